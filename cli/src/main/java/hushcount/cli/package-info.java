@@ -1,0 +1,5 @@
+/** The hushcount command. */
+@NullMarked
+package hushcount.cli;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>hushcount</groupId>
+    <artifactId>hushcount-parent</artifactId>
+    <version>1.0.0</version>
+  </parent>
+  <artifactId>hushcount-generator</artifactId>
+  <description>Synthetic listeners</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>hushcount</groupId>
+      <artifactId>hushcount-client</artifactId>
+    </dependency>
+  </dependencies>
+</project>

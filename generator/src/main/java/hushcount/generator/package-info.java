@@ -1,0 +1,5 @@
+/** Synthetic listeners. */
+@NullMarked
+package hushcount.generator;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** A node: ledger, counter, controller and HTTP. */
+@NullMarked
+package hushcount.server;
+
+import org.jspecify.annotations.NullMarked;
