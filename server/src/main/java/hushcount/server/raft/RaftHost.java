@@ -1,0 +1,35 @@
+package hushcount.server.raft;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+
+/** The Raft replicas of one node. Group 0 is the controller; the others are ledger shards. */
+public interface RaftHost extends AutoCloseable {
+    /**
+     * Starts this node's replica of a group in the background, behind the restart gate. If it is already open, only takes
+     * note of the new {@code members} and {@code mayStartEmpty}.
+     *
+     * @param members the group's last settled members as the caller knows them; a node that is to be added is not one
+     * @param mayStartEmpty whether the group begins from nothing when no member holds anything; false for a group that is
+     *     known to have run, or that begins from a {@linkplain #seed seed}
+     */
+    Replica open(long groupId, List<String> members, boolean mayStartEmpty, ReplicatedMachine machine);
+
+    /**
+     * Gives a new group its first state: a directory in the form that {@link ReplicatedMachine#snapshot} writes, with the
+     * same meaning on every member that seeds. The directory is moved, and is durable on return. It is deleted instead if
+     * the group has state here already. A member that is never seeded gets the state from the others.
+     */
+    void seed(long groupId, Path prepared) throws IOException;
+
+    /** Stops the replica, if open, and deletes its files. The machine is not called after this returns. */
+    void remove(long groupId) throws IOException;
+
+    /** The groups that have files here, open or not. */
+    Set<Long> storedGroups() throws IOException;
+
+    @Override
+    void close();
+}

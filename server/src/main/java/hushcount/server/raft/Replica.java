@@ -1,0 +1,49 @@
+package hushcount.server.raft;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's copy of a Raft group. No method blocks, and what depends on a returned future must not block either. */
+public interface Replica {
+    int MAX_ENTRY_BYTES = 2 << 20;
+
+    /**
+     * Logs an entry, and completes with the machine's answer once a majority has synced it and this replica has applied
+     * it. Entries proposed one after another are logged in that order. The array must not change afterwards.
+     *
+     * <p>Fails with {@link NotLeaderException} or {@link BusyException}.
+     */
+    CompletableFuture<byte[]> propose(byte[] entry);
+
+    /**
+     * Completes once this replica has confirmed with a majority that it still leads, and has applied all that was
+     * committed before the call. Fails with {@link NotLeaderException}.
+     */
+    CompletableFuture<Void> readBarrier();
+
+    /** Whether this replica believes that it leads, and has applied every entry of earlier leaders. */
+    boolean isLeader();
+
+    Optional<String> leaderHint();
+
+    /** On the leader, tries to hand over to another member. Does nothing unless that one is up and nearly caught up. */
+    void transferLeadership(String nodeId);
+
+    /**
+     * On the leader, starts a change to exactly these members, unless one is under way. Newcomers must have opened the
+     * group. Call it until {@link #status} shows them, settled, on the leader.
+     */
+    void changeMembers(List<String> members);
+
+    /** Asks for a snapshot of what has been applied so far, after which older snapshots and log entries are deleted. */
+    void snapshotSoon();
+
+    /**
+     * The operator's override: makes this replica the only member, with whatever it holds, which may lack acknowledged
+     * entries. The other members must be gone for good, or have removed the group.
+     */
+    CompletableFuture<Void> continueAlone();
+
+    ReplicaStatus status();
+}

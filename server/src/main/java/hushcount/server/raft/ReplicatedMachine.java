@@ -1,0 +1,38 @@
+package hushcount.server.raft;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * A deterministic state machine, fed by one Raft group. Calls never overlap, and each sees the effects of the last.
+ *
+ * <p>Every start of the replica begins with {@link #reset} or {@link #restore}, and the log is replayed from there. A
+ * replica starts again after any failure, an exception from these methods included, so the machine may go back in time.
+ */
+public interface ReplicatedMachine {
+    /** Applies a committed entry and returns the proposer's answer. Indexes rise, with gaps. May keep the array. */
+    byte[] apply(long index, byte[] entry) throws IOException;
+
+    /**
+     * Captures the present state into an empty directory. Entries wait meanwhile, so slow work belongs in the returned
+     * remainder. Files may be hard links to files that never change. The host checksums and syncs them all.
+     */
+    Remainder snapshot(Path directory) throws IOException;
+
+    /**
+     * Replaces all state with a verified snapshot's. The directory is deleted when a newer snapshot exists, so read or
+     * hard-link what is needed, and change nothing. It also holds files of the host's, whose names start with a dot.
+     */
+    void restore(Path directory) throws IOException;
+
+    /** Replaces all state with that of a group that has applied nothing. */
+    void reset() throws IOException;
+
+    /** The part of a snapshot that is written on another thread while entries are applied. It ends before any restore. */
+    @FunctionalInterface
+    interface Remainder {
+        Remainder NONE = () -> {};
+
+        void write() throws IOException;
+    }
+}

@@ -1,0 +1,34 @@
+package hushcount.server.store;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.util.function.LongSupplier;
+
+/** Says when to refuse new events, so that the disk keeps room for seals, snapshots and repair. */
+public final class DiskGuard {
+    private static final long MAX_RESERVE_BYTES = 2L << 30;
+    private static final int RESERVE_DIVISOR = 8;
+
+    private final LongSupplier freeBytes;
+    private final long reserveBytes;
+
+    public DiskGuard(LongSupplier freeBytes, long reserveBytes) {
+        this.freeBytes = freeBytes;
+        this.reserveBytes = reserveBytes;
+    }
+
+    /** Guards the disk of an existing directory, reserving an eighth of it, or 2 GiB if that is less. */
+    public static DiskGuard of(Path directory) {
+        File file = directory.toFile();
+        return new DiskGuard(file::getUsableSpace, Math.min(MAX_RESERVE_BYTES, file.getTotalSpace() / RESERVE_DIVISOR));
+    }
+
+    /** Costs one system call. */
+    public boolean hasRoom() {
+        return freeBytes() > reserveBytes;
+    }
+
+    public long freeBytes() {
+        return freeBytes.getAsLong();
+    }
+}

@@ -1,0 +1,64 @@
+package hushcount.server.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/** The names, sizes and checksums of a finished directory's files, kept inside it, so that any later change shows. */
+public final class Manifest {
+    private static final String NAME = ".manifest";
+    private static final FileFormat FORMAT = new FileFormat("HCMF", 1);
+    private static final int READ_BYTES = 1 << 18;
+
+    private Manifest() {}
+
+    /** Records the directory as it is now, and syncs all of it. */
+    public static void seal(Path directory) throws IOException {
+        Files.deleteIfExists(directory.resolve(NAME));
+        var files = Directories.filesUnder(directory);
+        try (var output = new ChecksummedOutput(directory.resolve(NAME), FORMAT)) {
+            for (Path file : files) {
+                output.writeSized(directory.relativize(file).toString().getBytes(UTF_8));
+                output.writeLong(Files.size(file));
+                output.writeInt(checksum(file));
+            }
+            output.commitUnsynced();
+        }
+        Directories.syncTree(directory);
+    }
+
+    /** Reads every recorded file, and throws {@link DamagedFileException} for the first that is missing or changed. */
+    public static void verify(Path directory) throws IOException {
+        try (var input = new ChecksummedInput(directory.resolve(NAME), FORMAT)) {
+            while (input.hasMore()) {
+                Path file = directory.resolve(new String(input.readSized(), UTF_8));
+                if (input.readLong() != Files.size(file) || input.readInt() != checksum(file)) {
+                    throw new DamagedFileException(file, "it differs from its directory's manifest");
+                }
+            }
+        } catch (NoSuchFileException e) {
+            throw new DamagedFileException(directory, e.getFile() + " is missing");
+        }
+    }
+
+    static boolean isSealed(Path directory) {
+        return Files.exists(directory.resolve(NAME));
+    }
+
+    private static int checksum(Path file) throws IOException {
+        CRC32C crc = new CRC32C();
+        ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
+        try (FileChannel channel = FileChannel.open(file)) {
+            while (channel.read(buffer.clear()) >= 0) {
+                crc.update(buffer.flip());
+            }
+        }
+        return (int) crc.getValue();
+    }
+}
