@@ -1,0 +1,13 @@
+package hushcount.wire;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Answers one method's requests. */
+@FunctionalInterface
+public interface RpcHandler {
+    /**
+     * Runs on the connection's reader thread, in the order of sending, and must not block. It owns the request array.
+     * A failure reaches the caller as an {@link RpcException} with the same message.
+     */
+    CompletableFuture<byte[]> handle(byte[] request);
+}
