@@ -84,8 +84,7 @@ final class Link implements AutoCloseable {
         readFully(payload);
         socket.setSoTimeout(0);
         if (payload.length > TLS_RECORD_BYTES) {
-            // Virtual threads are not preempted, and a busy socket never parks its reader.
-            Thread.yield();
+            letOthersRun();
         }
         return header.with(payload);
     }
@@ -186,10 +185,16 @@ final class Link implements AutoCloseable {
         for (int at = copied; at < payload.length; at += SLICE_BYTES) {
             if (at > copied) {
                 progressNanos = System.nanoTime();
-                Thread.yield();
+                letOthersRun();
             }
             out.write(payload, at, Math.min(SLICE_BYTES, payload.length - at));
         }
+    }
+
+    /** Virtual threads are not preempted, and a busy socket never parks its reader or writer. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    private static void letOthersRun() {
+        Thread.yield();
     }
 
     private void flush(ByteWriter buffer) throws IOException {
