@@ -1,0 +1,118 @@
+package hushcount.privacy;
+
+/**
+ * Decides whether a listener's next event fits the caps. Immutable, and it allocates nothing.
+ *
+ * <p>The caller keeps one {@code long} for each listener and day, and 16 bits for each (listener, day, key); both start
+ * at 0. {@code keyStates[i]} is the state, 0 to 65,535, of the event's key with index i. If {@link #fit} says that the
+ * event fits, the caller stores {@link #charge}'s answer and, after that, each key's {@link #nextKeyState}. Minutes are
+ * counted minutes of the day and may come in any order. Letting two keys share a state only tightens the caps.
+ */
+public final class CapRule {
+    /** That an event fits, or the cap that refuses it. */
+    public enum Fit {
+        FITS,
+        PER_KEY,
+        POINTS,
+        PER_HOUR
+    }
+
+    // A listener's state, low bits first: thousandths of points spent, events in the latest hour, events in the hour
+    // before it, and the latest hour. Two hours are kept because an early event counts in a minute still to come.
+    private static final long SPENT_MASK = (1L << 30) - 1;
+    private static final int LATEST_SHIFT = 30;
+    private static final int PREVIOUS_SHIFT = 41;
+    private static final int HOUR_SHIFT = 52;
+    private static final long HOURS_MASK = ((1L << 57) - 1) & ~SPENT_MASK;
+
+    // With spaced repeats a key's state is its count above its latest minute; otherwise it is just the count.
+    private static final int MINUTE_BITS = 11;
+    private static final int MINUTE_MASK = (1 << MINUTE_BITS) - 1;
+
+    private final long budget;
+    private final int perKey;
+    private final int perHour;
+    private final boolean spaced;
+    private final int[] shares;
+    /** By parting level: in thousandths, at least the overlap of any two events that part there or higher up. */
+    private final int[] overlaps = new int[Tree.LEVELS + 1];
+
+    public CapRule(Calibration calibration) {
+        Caps caps = calibration.parameters().caps();
+        budget = (long) caps.points() * KeySpec.UNITS;
+        perKey = caps.perKey();
+        perHour = caps.perHour();
+        spaced = caps.repeats() == Repeats.SPACED;
+        shares = calibration.parameters().keys().stream()
+                .mapToInt(KeySpec::shareUnits)
+                .toArray();
+        for (int level = 1; level <= Tree.LEVELS; level++) {
+            int overlap = (int) Math.ceil(KeySpec.UNITS * Tree.overlap(calibration.levelShares(), level));
+            overlaps[level] = Math.max(overlaps[level - 1], overlap);
+        }
+    }
+
+    public Fit fit(long listener, int[] keyStates, int minute) {
+        for (int key = 0; key < shares.length; key++) {
+            if (plays(keyStates[key]) >= perKey) {
+                return Fit.PER_KEY;
+            }
+        }
+        if ((listener & SPENT_MASK) + cost(keyStates, minute) > budget) {
+            return Fit.POINTS;
+        }
+        return perHour > 0 && eventsInHour(listener, minute / 60) >= perHour ? Fit.PER_HOUR : Fit.FITS;
+    }
+
+    /** The listener's state after an event that fits, given the key states from before it. */
+    public long charge(long listener, int[] keyStates, int minute) {
+        long charged = listener + cost(keyStates, minute);
+        return perHour > 0 ? countInHour(charged, minute / 60) : charged;
+    }
+
+    /** A key's state after an event that fits. Never 0. */
+    public int nextKeyState(int keyState, int minute) {
+        return spaced ? (plays(keyState) + 1) << MINUTE_BITS | Math.max(keyState & MINUTE_MASK, minute) : keyState + 1;
+    }
+
+    private int plays(int keyState) {
+        return spaced ? keyState >>> MINUTE_BITS : keyState;
+    }
+
+    /** At least what the event adds to the squared norm: 1, and twice its overlap with each earlier one on the key. */
+    private long cost(int[] keyStates, int minute) {
+        long cost = KeySpec.UNITS;
+        for (int key = 0; key < shares.length; key++) {
+            int state = keyStates[key];
+            if (state != 0) {
+                int level = spaced ? Tree.partingLevel(Math.min(state & MINUTE_MASK, minute), minute) : Tree.LEVELS;
+                cost += Math.ceilDiv(2L * plays(state) * overlaps[level] * shares[key], KeySpec.UNITS);
+            }
+        }
+        return cost;
+    }
+
+    /** An hour that is no longer remembered counts as full. */
+    private static int eventsInHour(long listener, int hour) {
+        int age = latestHour(listener) - hour;
+        if (age < 0) {
+            return 0;
+        }
+        return age > 1
+                ? Caps.MAX_PER_HOUR
+                : (int) (listener >>> (age == 0 ? LATEST_SHIFT : PREVIOUS_SHIFT)) & Caps.MAX_PER_HOUR;
+    }
+
+    private static long countInHour(long listener, int hour) {
+        int age = latestHour(listener) - hour;
+        if (age >= 0) {
+            return listener + (1L << (age == 0 ? LATEST_SHIFT : PREVIOUS_SHIFT));
+        }
+        long previous = eventsInHour(listener, hour - 1);
+        return (listener & ~HOURS_MASK) | (long) hour << HOUR_SHIFT | previous << PREVIOUS_SHIFT | 1L << LATEST_SHIFT;
+    }
+
+    private static int latestHour(long listener) {
+        return (int) (listener >>> HOUR_SHIFT) & 31;
+    }
+}

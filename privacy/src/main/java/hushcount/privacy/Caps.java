@@ -1,0 +1,45 @@
+package hushcount.privacy;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one listener may contribute in one UTC day.
+ *
+ * @param points the squared L2 norm of the listener's day
+ * @param perKey the most events on one key, which holds for each rollup's keys too
+ * @param perHour the most events in one UTC hour, or 0 for no such cap
+ */
+public record Caps(int points, int perKey, int perHour, Repeats repeats) {
+    public static final int MAX_POINTS = 1_000_000;
+    public static final int MAX_PER_KEY = 65_535;
+    public static final int MAX_PER_KEY_SPACED = 31;
+    public static final int MAX_PER_HOUR = 2_047;
+    public static final Caps DEFAULT = new Caps(256, 4, 0, Repeats.SPACED);
+
+    public Caps {
+        Objects.requireNonNull(repeats, "caps.repeats");
+        Require.range("caps.points", points, 1, MAX_POINTS);
+        Require.range("caps.per_key", perKey, 1, repeats == Repeats.SPACED ? MAX_PER_KEY_SPACED : MAX_PER_KEY);
+        Require.range("caps.per_hour", perHour, 0, MAX_PER_HOUR);
+    }
+
+    /** Caps under which n events on a key cost n² points. */
+    public Caps(int points, int perKey, int perHour) {
+        this(points, perKey, perHour, Repeats.SQUARED);
+    }
+
+    /**
+     * The caps of a configuration file, with null for what it leaves out. Whoever sets {@code points} or {@code
+     * per_key} gets the n² rule, which can be worked out by hand, unless they ask for the other.
+     */
+    public static Caps withDefaults(
+            @Nullable Integer points, @Nullable Integer perKey, @Nullable Integer perHour, @Nullable Repeats repeats) {
+        return new Caps(
+                Objects.requireNonNullElse(points, DEFAULT.points),
+                Objects.requireNonNullElse(perKey, DEFAULT.perKey),
+                Objects.requireNonNullElse(perHour, DEFAULT.perHour),
+                Objects.requireNonNullElse(
+                        repeats, points == null && perKey == null ? DEFAULT.repeats : Repeats.SQUARED));
+    }
+}

@@ -1,0 +1,32 @@
+package hushcount.privacy;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import javax.crypto.Mac;
+
+/** All that decides a day's published values, given its exact counts. {@code day} counts days since the epoch. */
+public record DayPlan(int day, Calibration calibration, DaySecret secret) {
+    private static final byte FINGERPRINT_DOMAIN = 'F';
+
+    /** Differs between plans that would publish differently, and says nothing about the secret. */
+    public long fingerprint() {
+        ByteBuffer numbers = ByteBuffer.allocate(1024).put(FINGERPRINT_DOMAIN).putInt(day);
+        Parameters parameters = calibration.parameters();
+        Caps caps = parameters.caps();
+        numbers.putDouble(parameters.epsilon()).putDouble(parameters.delta()).putDouble(calibration.z());
+        numbers.putInt(caps.points()).putInt(caps.perKey()).putInt(caps.perHour());
+        calibration.levelShares().forEach(numbers::putDouble);
+        calibration.keys().forEach(key -> numbers.putDouble(key.scale()).putLong(key.floor()));
+        StringBuilder names = new StringBuilder(parameters.lookups() + " " + caps.repeats());
+        for (KeySpec key : parameters.keys()) {
+            names.append(';').append(key.shareUnits());
+            key.fields()
+                    .forEach(field ->
+                            names.append(',').append(field.length()).append(':').append(field));
+        }
+        Mac mac = secret.mac();
+        mac.update(numbers.flip());
+        return ByteBuffer.wrap(mac.doFinal(names.toString().getBytes(StandardCharsets.UTF_8)))
+                .getLong();
+    }
+}

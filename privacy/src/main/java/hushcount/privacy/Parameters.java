@@ -1,0 +1,72 @@
+package hushcount.privacy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The settings that decide a day's guarantee and accuracy.
+ *
+ * @param keys the main key, then the rollups; their shares add up to 1
+ */
+public record Parameters(double epsilon, double delta, Lookups lookups, Caps caps, List<KeySpec> keys) {
+    public static final int MAX_KEYS = 8;
+
+    /** Only a test cluster may go above this epsilon. */
+    public static final double MAX_PRODUCTION_EPSILON = 20;
+
+    /** From this epsilon on there is no guarantee to keep, and the noise rounds to zero whatever the caps. */
+    public static final double EXACT_EPSILON = 1e7;
+
+    public static final Parameters DEFAULT =
+            of(2, 1e-9, Lookups.ANY, Caps.DEFAULT, List.of("track", "region"), List.of());
+
+    public Parameters {
+        Require.range("privacy.epsilon", epsilon, 0.01, 1e12);
+        Require.range("privacy.delta", delta, 1e-15, 0.1);
+        Objects.requireNonNull(lookups, "privacy.lookups");
+        keys = List.copyOf(keys);
+        Require.range("the number of rollups", keys.size() - 1, 0, MAX_KEYS - 1);
+        Require.that(
+                keys.stream().mapToInt(KeySpec::shareUnits).sum() == KeySpec.UNITS,
+                "the shares of the key and its rollups must add up to 1");
+        Require.that(
+                keys.stream().map(key -> Set.copyOf(key.fields())).distinct().count() == keys.size(),
+                "rollups must differ in their fields from the key and from each other");
+    }
+
+    /** Parameters whose main key gets the share that the rollups leave. */
+    public static Parameters of(
+            double epsilon, double delta, Lookups lookups, Caps caps, List<String> key, List<KeySpec> rollups) {
+        int left =
+                KeySpec.UNITS - rollups.stream().mapToInt(KeySpec::shareUnits).sum();
+        Require.that(left > 0, "each rollups.share must leave some budget for the key: together they must be under 1");
+        List<KeySpec> keys = new ArrayList<>(rollups);
+        keys.addFirst(new KeySpec(key, (double) left / KeySpec.UNITS));
+        return new Parameters(epsilon, delta, lookups, caps, keys);
+    }
+
+    public Parameters withEpsilon(double newEpsilon) {
+        return new Parameters(newEpsilon, delta, lookups, caps, keys);
+    }
+
+    public Parameters withCaps(Caps newCaps) {
+        return new Parameters(epsilon, delta, lookups, newCaps, keys);
+    }
+
+    /** Every field that some key needs, once, in the order of first use. */
+    public List<String> fields() {
+        return keys.stream().flatMap(key -> key.fields().stream()).distinct().toList();
+    }
+
+    /** The index of the key that has exactly these fields, or -1. */
+    public int indexOfKey(Set<String> fields) {
+        for (int index = 0; index < keys.size(); index++) {
+            if (Set.copyOf(keys.get(index).fields()).equals(fields)) {
+                return index;
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,116 @@
+package hushcount.privacy;
+
+import java.util.Objects;
+
+/**
+ * The only code that turns an exact count into a published one, or decides that a key is listed. One per thread and
+ * day; making one takes about a millisecond. Keys are in {@link KeyCodec}'s encoding and minutes are minutes of the
+ * day. Ranges of minutes include both ends, and a range costs little more than one of its minutes.
+ *
+ * <p>The caller must never publish two different counts for one key and minute: they would carry the same noise.
+ */
+public final class Publisher {
+    public static final int NOT_LISTED = -1;
+
+    private final Calibration calibration;
+    private final Gaussians gaussians;
+    private final double[] weights = new double[Tree.MINUTES * Tree.LEVELS];
+    private final long[][] thresholds;
+    /** By key index: no rounded noise is larger. */
+    private final long[] largestNoise;
+
+    private final int[] nodes = new int[Tree.LEAVES];
+    private final double[] byNode = new double[Tree.LEAVES];
+    private final long[] noise = new long[Tree.MINUTES];
+
+    public Publisher(DayPlan plan) {
+        calibration = plan.calibration();
+        gaussians = new Gaussians(plan.secret(), plan.day());
+        thresholds = new long[calibration.keys().size()][Tree.MINUTES];
+        double heaviest = 0;
+        for (int minute = 0; minute < Tree.MINUTES; minute++) {
+            double sum = 0;
+            for (int level = 0; level < Tree.LEVELS; level++) {
+                weights[minute * Tree.LEVELS + level] = Tree.weight(calibration.levelShares(), level, minute);
+                sum += weights[minute * Tree.LEVELS + level];
+            }
+            heaviest = Math.max(heaviest, sum);
+            for (int keyIndex = 0; keyIndex < thresholds.length; keyIndex++) {
+                thresholds[keyIndex][minute] = calibration.threshold(keyIndex, minute);
+            }
+        }
+        double reach = heaviest * Gaussians.LIMIT;
+        largestNoise = calibration.keys().stream()
+                .mapToLong(key -> Math.round(key.scale() * reach))
+                .toArray();
+    }
+
+    /** The published count of any key, played or not. */
+    public long publish(byte[] key, int offset, int length, int minute, long exactCount) {
+        deriveNoise(key, offset, length, minute, minute);
+        return exactCount + noise[minute];
+    }
+
+    /** Turns {@code counts[first..last]}, indexed by minute, from exact counts into published ones. */
+    public void publishSeries(byte[] key, int offset, int length, int first, int last, long[] counts) {
+        deriveNoise(key, offset, length, first, last);
+        for (int minute = first; minute <= last; minute++) {
+            counts[minute] += noise[minute];
+        }
+    }
+
+    /** The first minute of the range at which a key that stays at this count becomes listed, or {@link #NOT_LISTED}. */
+    public int firstListed(byte[] key, int offset, int length, int first, int last, long exactCount) {
+        int keyIndex = KeyCodec.keyIndex(key, offset);
+        if (exactCount < calibration.floor(keyIndex)
+                || exactCount + largestNoise[keyIndex]
+                        <= calibration.floor(keyIndex)
+                                + calibration.parameters().caps().perKey()) {
+            return NOT_LISTED;
+        }
+        deriveNoise(key, offset, length, first, last);
+        for (int minute = first; minute <= last; minute++) {
+            if (exactCount + noise[minute] >= thresholds[keyIndex][minute]) {
+                return minute;
+            }
+        }
+        return NOT_LISTED;
+    }
+
+    /**
+     * The least exact count at which the key becomes listed in some minute of the range. It needs no count, so it can be
+     * computed ahead and kept; until a key reaches it, {@link #firstListed} need not be asked. It is as secret as the
+     * noise.
+     */
+    public long listingBar(byte[] key, int offset, int length, int first, int last) {
+        int keyIndex = KeyCodec.keyIndex(key, offset);
+        boolean noisy = largestNoise[keyIndex] > 0;
+        if (noisy) {
+            deriveNoise(key, offset, length, first, last);
+        }
+        long bar = Long.MAX_VALUE;
+        for (int minute = first; minute <= last; minute++) {
+            bar = Math.min(bar, thresholds[keyIndex][minute] - (noisy ? noise[minute] : 0));
+        }
+        return Math.max(bar, calibration.floor(keyIndex));
+    }
+
+    private void deriveNoise(byte[] key, int offset, int length, int first, int last) {
+        Objects.checkFromToIndex(first, last + 1, Tree.MINUTES);
+        int count = 0;
+        for (int level = 0; level < Tree.LEVELS; level++) {
+            for (int node = Tree.node(level, first); node <= Tree.node(level, last); node++) {
+                nodes[count++] = node;
+            }
+        }
+        gaussians.derive(key, offset, length, nodes, count, byNode);
+        double scale = calibration.keys().get(KeyCodec.keyIndex(key, offset)).scale();
+        for (int minute = first; minute <= last; minute++) {
+            double sum = 0;
+            for (int level = 0; level < Tree.LEVELS; level++) {
+                sum += weights[minute * Tree.LEVELS + level] * byNode[Tree.node(level, minute)];
+            }
+            noise[minute] = Math.round(scale * sum);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package hushcount.privacy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The binary tree over a day's minutes, in the Haar basis.
+ *
+ * <p>Node 0 measures the day's total. Node n ≥ 1, with children 2n and 2n + 1, measures its left half's sum minus its
+ * right half's. A node is measured with its level's share of the budget, and the shares add up to 1, so one event has
+ * norm 1. Level 0 is the total and level 1 the root's difference.
+ */
+public final class Tree {
+    public static final int MINUTES = 1440;
+    static final int LEVELS = 12;
+    static final int LEAVES = 1 << (LEVELS - 1);
+
+    private Tree() {}
+
+    /** The node of this level that lies above the minute. */
+    static int node(int level, int minute) {
+        return level == 0 ? 0 : (LEAVES + minute) >> (LEVELS - level);
+    }
+
+    /** How much of that node's measurement the running total through the minute takes. */
+    static double coefficient(int level, int minute) {
+        if (level == 0) {
+            return (minute + 1.0) / LEAVES;
+        }
+        int width = LEAVES >> (level - 1);
+        int covered = minute % width + 1;
+        return (double) Math.min(covered, width - covered) / width;
+    }
+
+    /** The weight of that node's standard Gaussian in the minute's noise, for a multiplier and sensitivity of 1. */
+    static double weight(List<Double> shares, int level, int minute) {
+        return coefficient(level, minute) / Math.sqrt(shares.get(level));
+    }
+
+    /** The shares that make the day's mean squared error least. */
+    static List<Double> bestShares() {
+        double[] error = new double[LEVELS];
+        for (int level = 0; level < LEVELS; level++) {
+            for (int minute = 0; minute < MINUTES; minute++) {
+                error[level] += coefficient(level, minute) * coefficient(level, minute);
+            }
+            error[level] = Math.sqrt(error[level]);
+        }
+        double total = Arrays.stream(error).reduce(0, Double::sum);
+        List<Double> shares = new ArrayList<>();
+        for (double part : error) {
+            shares.add(part / total);
+        }
+        return shares;
+    }
+
+    /** The covariance of two minutes' noise, for a multiplier and sensitivity of 1. */
+    static double covariance(List<Double> shares, int first, int second) {
+        double sum = 0;
+        for (int level = 0; level < LEVELS && node(level, first) == node(level, second); level++) {
+            sum += weight(shares, level, first) * weight(shares, level, second);
+        }
+        return sum;
+    }
+
+    /** The deepest level whose node lies above both minutes, or {@link #LEVELS} if they are the same minute. */
+    static int partingLevel(int first, int second) {
+        return LEVELS - (Integer.SIZE - Integer.numberOfLeadingZeros(first ^ second));
+    }
+
+    /** The inner product of two events' measurements: they agree above the level where they part, and differ at it. */
+    static double overlap(List<Double> shares, int partingLevel) {
+        if (partingLevel == LEVELS) {
+            return 1;
+        }
+        double sum = -shares.get(partingLevel);
+        for (int level = 0; level < partingLevel; level++) {
+            sum += shares.get(level);
+        }
+        return sum;
+    }
+}
