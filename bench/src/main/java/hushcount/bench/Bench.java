@@ -1,0 +1,26 @@
+package hushcount.bench;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** What {@code bench/run} starts. Each benchmark is a subcommand that ends by printing its {@link Figures}. */
+@Command(
+        name = "bench/run",
+        description = "Runs a benchmark. Its figures come last, as one line of JSON.",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {
+            // One a line.
+            GeneratorBenchmark.class,
+        })
+public final class Bench {
+    private Bench() {}
+
+    public static void main(String[] args) {
+        System.exit(new CommandLine(new Bench())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(args));
+    }
+}

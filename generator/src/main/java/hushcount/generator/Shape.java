@@ -1,0 +1,71 @@
+package hushcount.generator;
+
+import java.util.Map;
+
+/**
+ * What a service's day looks like.
+ *
+ * @param listeners how many listen on a day, bots included
+ * @param eventsPerListener the mean over the day, bots included
+ * @param activitySpread the deviation of the logarithm of a listener's number of sessions
+ * @param regions how many of {@link Regions} have listeners
+ * @param tracks the size of the catalogue
+ * @param medianRank half of all choices from the world's chart fall on tracks that rank better than this
+ * @param rankSpread the deviation of the natural logarithm of the chosen rank
+ * @param favouriteShare the mean share of choices that come from a listener's own favourites
+ * @param botShare the share of events that bots make
+ * @param withinCaps listeners take turns, each with one session of at most 32 different tracks, so that caps refuse
+ *     nothing
+ */
+public record Shape(
+        int listeners,
+        double eventsPerListener,
+        double activitySpread,
+        int regions,
+        int tracks,
+        double medianRank,
+        double rankSpread,
+        double favouriteShare,
+        double botShare,
+        boolean withinCaps) {
+
+    /** A large on-demand service: 2 billion events on about 300 million keys. */
+    public static final Shape REALISTIC =
+            new Shape(40_000_000, 50, 0.9, Regions.COUNT, 100_000_000, 80_000, 3.9, 0.35, 0.02, false);
+
+    /** A service of lighter listeners in fewer countries, who keep to the charts and repeat themselves more. */
+    public static final Shape CASUAL = new Shape(40_000_000, 24, 1.2, 60, 30_000_000, 15_000, 3.5, 0.5, 0.01, false);
+
+    /** 1.5 million events a second all day, on about 300 million keys. */
+    public static final Shape FULL_RATE =
+            new Shape(40_000_000, 3240, 0.5, Regions.COUNT, 5_000_000, 20_000, 3.5, 0.35, 0.02, false);
+
+    /** The realistic catalogue and regions with no event refused: the hard case for speed. */
+    public static final Shape COUNTED =
+            new Shape(40_000_000, 50, 0.9, Regions.COUNT, 100_000_000, 80_000, 3.9, 0, 0, true);
+
+    /** The shapes by the names that commands use. */
+    public static final Map<String, Shape> NAMED =
+            Map.of("realistic", REALISTIC, "casual", CASUAL, "full-rate", FULL_RATE, "counted", COUNTED);
+
+    public Shape {
+        if (listeners < 1) {
+            throw new IllegalArgumentException("listeners must be at least 1, not " + listeners);
+        }
+    }
+
+    /** The same habits and catalogue with another number of listeners. */
+    public Shape withListeners(int count) {
+        return new Shape(
+                count,
+                eventsPerListener,
+                activitySpread,
+                regions,
+                tracks,
+                medianRank,
+                rankSpread,
+                favouriteShare,
+                botShare,
+                withinCaps);
+    }
+}
