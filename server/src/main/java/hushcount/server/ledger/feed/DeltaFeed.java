@@ -1,0 +1,39 @@
+package hushcount.server.ledger.feed;
+
+import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.ledger.outbox.Slice;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The counters' way to the ledgers' rows. */
+public interface DeltaFeed {
+    /**
+     * Fetches what follows a cursor, from whichever replica has it. The future stays open until there is something,
+     * and never fails; cancel it to give up. What depends on it must not block. Pulls share requests, so ask again as
+     * soon as an answer has been used.
+     *
+     * @param counterShards whose rows are wanted, in rising order
+     */
+    CompletableFuture<Outcome> pull(Cursor from, int[] counterShards);
+
+    sealed interface Outcome {}
+
+    /**
+     * A few megabytes at most of consecutive chunks, which end at the first seal. Every row belongs to the open minute
+     * of the cursor that was asked for. If {@code next.sealedMinute()} has moved, that minute is now whole, and the
+     * later ones through {@code next.sealedMinute()} have no rows.
+     *
+     * @param slices a counter shard may have none or several, and a key may be in several
+     * @param child the start of a shard that this seal split off; later minutes need its rows too
+     */
+    record Deltas(List<Slice> slices, Cursor next, @Nullable Cursor child) implements Outcome {}
+
+    /** Why nothing will ever follow a cursor. */
+    enum DeadEnd implements Outcome {
+        /** The ledgers have dropped those chunks. */
+        TRIMMED,
+        /** The ledger's history does not pass through the cursor. */
+        DIVERGED
+    }
+}
