@@ -1,0 +1,44 @@
+package hushcount.server.ingest;
+
+import java.io.IOException;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads records one by one, in bounded memory. A bad record is reported as such and spoils no other. */
+public interface EventReader {
+    int MOST_RECORD_BYTES = 8 << 20;
+    String TOO_LONG = "the record is longer than 8 MiB";
+
+    enum Format {
+        NDJSON,
+        /** An array of objects. */
+        JSON,
+        CSV
+    }
+
+    /**
+     * The next record, valid until the next call; null at the end.
+     *
+     * @throws BadInputException if there is no telling where the next record starts
+     */
+    @Nullable
+    ParsedEvent next() throws IOException;
+
+    /**
+     * Starts reading UTF-8, or UTF-16 with a byte-order mark. The caller closes the stream.
+     *
+     * @param format null to go by the first character
+     * @throws BadInputException for a CSV header that lacks a column, or JSON that is not an array
+     */
+    static EventReader open(InputStream in, @Nullable Format format, EventLayout layout) throws IOException {
+        Input input = Input.of(in);
+        int first = input.at(input.pastBlanks(MOST_RECORD_BYTES));
+        Format chosen =
+                format != null ? format : first == '[' ? Format.JSON : first == '{' ? Format.NDJSON : Format.CSV;
+        return switch (chosen) {
+            case NDJSON -> new NdjsonReader(input, layout);
+            case JSON -> new JsonArrayReader(input, layout);
+            case CSV -> new CsvReader(input, layout);
+        };
+    }
+}
