@@ -10,7 +10,7 @@ public record HashRange(long first, long last) {
 
     public HashRange {
         if (Long.compareUnsigned(first, last) > 0) {
-            throw new IllegalArgumentException("a hash range ends before it starts");
+            throw new MalformedException("a hash range ends before it starts");
         }
     }
 

@@ -1,0 +1,266 @@
+package hushcount.wire;
+
+import hushcount.wire.EventRules.TextFault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Events for one ledger shard, as they are sent and as they are logged: a view of bytes that it does not copy.
+ *
+ * <pre>
+ * batch: version (1 byte), event count (4), field count (varint), field names (strings), events
+ * event: listener hash (8), listener tag (4), fingerprint (8),
+ *        milliseconds after the previous event, or after 1970 (signed varint), each field's value (length, UTF-8)
+ * </pre>
+ */
+public final class EventBatch {
+    public static final int MAX_BYTES = 512 * 1024;
+    public static final int MAX_FIELDS = 64;
+
+    private static final int VERSION = 1;
+    private static final int COUNT_OFFSET = 1;
+    private static final int TAG_OFFSET = 8;
+    private static final int FINGERPRINT_OFFSET = 12;
+    private static final int HASH_BYTES = 20;
+
+    private final byte[] bytes;
+    private final int offset;
+    private final int size;
+    private final int count;
+    private final List<String> fields;
+    private final int eventsOffset;
+
+    private EventBatch(byte[] bytes, int offset, int size) {
+        if (size > MAX_BYTES) {
+            throw new MalformedException("a batch is longer than " + MAX_BYTES + " bytes");
+        }
+        ByteReader in = new ByteReader(bytes, offset, size);
+        in.expectVersion(VERSION, "the batch");
+        this.bytes = bytes;
+        this.offset = offset;
+        this.size = size;
+        count = in.readInt();
+        fields = readFields(in);
+        eventsOffset = in.position();
+        if (count < 0 || count > in.remaining() / HASH_BYTES) {
+            throw new MalformedException("a batch claims more events than it holds");
+        }
+    }
+
+    /** Reads the header only. Bytes from a producer also need {@link #validate}. */
+    public static EventBatch wrap(byte[] bytes, int offset, int length) {
+        return new EventBatch(bytes, offset, length);
+    }
+
+    public static EventBatch wrap(byte[] bytes) {
+        return wrap(bytes, 0, bytes.length);
+    }
+
+    static List<String> readFields(ByteReader in) {
+        int fieldCount = in.readCount();
+        if (fieldCount > MAX_FIELDS) {
+            throw new MalformedException("more than " + MAX_FIELDS + " fields");
+        }
+        List<String> names = new ArrayList<>(fieldCount);
+        for (int i = 0; i < fieldCount; i++) {
+            names.add(in.readString());
+        }
+        return List.copyOf(names);
+    }
+
+    static void writeFields(ByteWriter out, List<String> fields) {
+        out.writeVarint(fields.size());
+        fields.forEach(out::writeString);
+    }
+
+    public int count() {
+        return count;
+    }
+
+    public List<String> fields() {
+        return fields;
+    }
+
+    /** The length in bytes. */
+    public int size() {
+        return size;
+    }
+
+    /** Appends the batch's bytes, without their length. */
+    public void writeTo(ByteWriter out) {
+        out.writeRaw(bytes, offset, size);
+    }
+
+    public byte[] toByteArray() {
+        return new ByteReader(bytes, offset, size).readRaw(size);
+    }
+
+    public Cursor cursor() {
+        return new Cursor();
+    }
+
+    /**
+     * Checks every byte of an untrusted batch, so that no cursor over it can fail.
+     *
+     * @return whether every listener is in the range; if not, the sender's route is stale
+     * @throws MalformedException if the layout is broken or an event breaks {@link EventRules}
+     */
+    public boolean validate(HashRange range) {
+        if (Set.copyOf(fields).size() < fields.size()) {
+            throw new MalformedException("a batch names a field twice");
+        }
+        boolean inRange = true;
+        Cursor event = cursor();
+        while (event.next()) {
+            inRange &= range.contains(event.listenerHash());
+            String timeFault = EventRules.checkTime(event.timeMillis());
+            if (timeFault != null) {
+                throw new MalformedException(timeFault);
+            }
+            for (int field = 0; field < fields.size(); field++) {
+                TextFault fault = EventRules.checkText(bytes, event.valueOffset(field), event.valueLength(field));
+                if (fault != null) {
+                    throw new MalformedException(fault.reason("the value of field " + field));
+                }
+            }
+        }
+        event.in.expectEnd();
+        return inRange;
+    }
+
+    /** Walks the events without allocating. It starts before the first. */
+    public final class Cursor {
+        private final ByteReader in = new ByteReader(bytes, eventsOffset, offset + size - eventsOffset);
+        private final int[] bounds = new int[fields.size() + 1];
+        private int index = -1;
+        private int start;
+        private long timeMillis;
+
+        private Cursor() {}
+
+        public boolean next() {
+            if (index + 1 == count) {
+                return false;
+            }
+            index++;
+            start = in.skip(HASH_BYTES);
+            timeMillis += in.readSignedVarint();
+            bounds[0] = in.position();
+            for (int field = 1; field < bounds.length; field++) {
+                in.skip(in.readVarint());
+                bounds[field] = in.position();
+            }
+            return true;
+        }
+
+        /** The event's place in the batch. */
+        public int index() {
+            return index;
+        }
+
+        /** The first 64 of the listener's 96 bits, which pick the shard. */
+        public long listenerHash() {
+            return LittleEndian.getLong(bytes, start);
+        }
+
+        /** The last 32 of the listener's 96 bits. */
+        public int listenerTag() {
+            return LittleEndian.getInt(bytes, start + TAG_OFFSET);
+        }
+
+        /** Stands for the user and the event id together. */
+        public long fingerprint() {
+            return LittleEndian.getLong(bytes, start + FINGERPRINT_OFFSET);
+        }
+
+        public long timeMillis() {
+            return timeMillis;
+        }
+
+        /** The array that the offsets below point into. */
+        public byte[] array() {
+            return bytes;
+        }
+
+        /** Where a field's length and value start: its part of an encoded key. The next field follows directly. */
+        public int encodedOffset(int field) {
+            return bounds[field];
+        }
+
+        public int encodedLength(int field) {
+            return bounds[field + 1] - bounds[field];
+        }
+
+        /** Where a field's UTF-8 starts. */
+        public int valueOffset(int field) {
+            int at = bounds[field];
+            while (bytes[at] < 0) {
+                at++;
+            }
+            return at + 1;
+        }
+
+        public int valueLength(int field) {
+            return bounds[field + 1] - valueOffset(field);
+        }
+    }
+
+    /** Builds one batch, and checks nothing. Each {@link #add} must be followed by one value for each field. */
+    public static final class Writer {
+        private final ByteWriter out;
+        private int count;
+        private long previousMillis;
+
+        public Writer(List<String> fields) {
+            this(fields, 256);
+        }
+
+        public Writer(List<String> fields, int expectedBytes) {
+            out = new ByteWriter(expectedBytes).writeByte(VERSION).writeInt(0);
+            writeFields(out, fields);
+        }
+
+        public Writer add(long listenerHash, int listenerTag, long fingerprint, long timeMillis) {
+            int at = out.reserve(HASH_BYTES);
+            LittleEndian.putLong(out.array(), at, listenerHash);
+            LittleEndian.putInt(out.array(), at + TAG_OFFSET, listenerTag);
+            LittleEndian.putLong(out.array(), at + FINGERPRINT_OFFSET, fingerprint);
+            out.writeSignedVarint(timeMillis - previousMillis);
+            previousMillis = timeMillis;
+            count++;
+            return this;
+        }
+
+        public Writer value(String text) {
+            out.writeString(text);
+            return this;
+        }
+
+        /** Appends one or more values that already have their lengths in front. */
+        public Writer encodedValues(byte[] source, int offset, int length) {
+            out.writeRaw(source, offset, length);
+            return this;
+        }
+
+        /** Copies a whole event from a batch with the same fields. */
+        public Writer copy(Cursor event) {
+            int from = event.bounds[0];
+            return add(event.listenerHash(), event.listenerTag(), event.fingerprint(), event.timeMillis())
+                    .encodedValues(event.array(), from, event.in.position() - from);
+        }
+
+        public int count() {
+            return count;
+        }
+
+        public int size() {
+            return out.size();
+        }
+
+        public EventBatch finish() {
+            LittleEndian.putInt(out.array(), COUNT_OFFSET, count);
+            return wrap(out.array(), 0, out.size());
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package hushcount.wire;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The request that carries a producer's batches to one node, and its answer: one outcome for each part, in order.
+ *
+ * <p>A part with no events asks only who leads its shard. A replica answers it at once, without logging it.
+ */
+public final class Ingest {
+    public static final int METHOD = 1;
+
+    /** Takes an empty request and answers with an encoded {@link RouteTable}. */
+    public static final int ROUTE_METHOD = 2;
+
+    public static final int MAX_PARTS = 1024;
+
+    private static final int VERSION = 1;
+    private static final int JUDGED = 1;
+    private static final int NOT_LEADER = 2;
+    private static final int STALE_ROUTE = 3;
+    private static final int BUSY = 4;
+
+    /** One shard's batch. */
+    public record Part(int shard, EventBatch batch) {}
+
+    /** What a node did with a part. */
+    public sealed interface Outcome {}
+
+    /** The leader's verdicts. Some may be {@link Verdict#RETRY}. */
+    public record Judged(Verdicts verdicts) implements Outcome {}
+
+    /** This replica does not lead the shard. It names the node that it thinks does, if any. */
+    public record NotLeader(@Nullable String leader) implements Outcome {}
+
+    /** The node does not hold the shard, a listener is outside its range, or the batch lacks a field. */
+    public record StaleRoute() implements Outcome {}
+
+    /** The leader has no verdicts now; the same events should come again after a pause. */
+    public record Busy() implements Outcome {}
+
+    private Ingest() {}
+
+    public static byte[] encodeRequest(List<Part> parts) {
+        int size = 1 + Varint.size(parts.size());
+        for (Part part : parts) {
+            size += Varint.size(part.shard) + Varint.size(part.batch.size()) + part.batch.size();
+        }
+        ByteWriter out = new ByteWriter(size).writeByte(VERSION).writeVarint(parts.size());
+        for (Part part : parts) {
+            part.batch.writeTo(out.writeVarint(part.shard).writeVarint(part.batch.size()));
+        }
+        return out.array();
+    }
+
+    /** The batches are views of the request, and still need {@link EventBatch#validate}. */
+    public static List<Part> decodeRequest(byte[] request) {
+        ByteReader in = new ByteReader(request);
+        List<Part> parts = new ArrayList<>();
+        for (int left = readPartCount(in); left > 0; left--) {
+            int shard = in.readVarint();
+            int length = in.readVarint();
+            parts.add(new Part(shard, EventBatch.wrap(request, in.skip(length), length)));
+        }
+        in.expectEnd();
+        return parts;
+    }
+
+    public static byte[] encodeAnswer(List<? extends Outcome> outcomes) {
+        ByteWriter out = new ByteWriter(256).writeByte(VERSION).writeVarint(outcomes.size());
+        for (Outcome outcome : outcomes) {
+            switch (outcome) {
+                case Judged(Verdicts verdicts) -> verdicts.writeTo(out.writeByte(JUDGED));
+                case NotLeader(String leader) -> out.writeByte(NOT_LEADER).writeString(leader == null ? "" : leader);
+                case StaleRoute _ -> out.writeByte(STALE_ROUTE);
+                case Busy _ -> out.writeByte(BUSY);
+            }
+        }
+        return out.toByteArray();
+    }
+
+    public static List<Outcome> decodeAnswer(byte[] answer) {
+        ByteReader in = new ByteReader(answer);
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int left = readPartCount(in); left > 0; left--) {
+            outcomes.add(readOutcome(in));
+        }
+        in.expectEnd();
+        return outcomes;
+    }
+
+    private static int readPartCount(ByteReader in) {
+        in.expectVersion(VERSION, "the ingest message");
+        int count = in.readCount();
+        if (count > MAX_PARTS) {
+            throw new MalformedException("an ingest message has more than " + MAX_PARTS + " parts");
+        }
+        return count;
+    }
+
+    private static Outcome readOutcome(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case JUDGED -> new Judged(Verdicts.read(in));
+            case NOT_LEADER -> {
+                String leader = in.readString();
+                yield new NotLeader(leader.isEmpty() ? null : leader);
+            }
+            case STALE_ROUTE -> new StaleRoute();
+            case BUSY -> new Busy();
+            default -> throw new MalformedException("unknown outcome " + kind);
+        };
+    }
+}

@@ -1,0 +1,117 @@
+package hushcount.wire;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.zip.CRC32C;
+
+/**
+ * All that a producer needs to send events.
+ *
+ * @param version a table never replaces one with a higher version
+ * @param fields the fields that every event needs
+ * @param shards in the order of their ranges, which tile the hash space
+ */
+public record RouteTable(long version, IdHasher hasher, List<String> fields, List<Shard> shards) {
+    /** Where a node serves {@link #encode} over HTTP, to the ingest role. */
+    public static final String HTTP_PATH = "/v1/ingest/route";
+
+    private static final int FORMAT = 1;
+
+    /** A node and the address of its binary ingest port. */
+    public record Node(String id, String host, int port) {
+        public Node {
+            if (port < 0 || port > 65_535) {
+                throw new MalformedException(port + " is not a port");
+            }
+        }
+
+        public InetSocketAddress address() {
+            return InetSocketAddress.createUnresolved(host, port);
+        }
+    }
+
+    /** A ledger shard. Its first replica is the preferred leader. */
+    public record Shard(int id, HashRange range, List<Node> replicas) {
+        public Shard {
+            replicas = List.copyOf(replicas);
+            if (replicas.isEmpty()) {
+                throw new MalformedException("shard " + id + " has no replica");
+            }
+        }
+    }
+
+    public RouteTable {
+        fields = List.copyOf(fields);
+        shards = List.copyOf(shards);
+        Set<Integer> ids = new HashSet<>();
+        long next = 0;
+        for (Shard shard : shards) {
+            if (shard.range.first() != next || (next == 0 && !ids.isEmpty()) || !ids.add(shard.id)) {
+                throw new MalformedException("shard " + shard.id + " repeats another or leaves a gap");
+            }
+            next = shard.range.last() + 1;
+        }
+        if (shards.isEmpty() || next != 0) {
+            throw new MalformedException("the shards do not cover every listener");
+        }
+    }
+
+    /** Every node that holds a replica. */
+    public List<Node> nodes() {
+        return shards.stream()
+                .flatMap(shard -> shard.replicas.stream())
+                .distinct()
+                .toList();
+    }
+
+    public byte[] encode() {
+        ByteWriter out = new ByteWriter().writeByte(FORMAT).writeLong(version);
+        out.writeLong(hasher.listenerK0()).writeLong(hasher.listenerK1());
+        out.writeLong(hasher.eventK0()).writeLong(hasher.eventK1());
+        EventBatch.writeFields(out, fields);
+        out.writeVarint(shards.size());
+        for (Shard shard : shards) {
+            out.writeVarint(shard.id).writeLong(shard.range.first()).writeLong(shard.range.last());
+            out.writeVarint(shard.replicas.size());
+            shard.replicas.forEach(
+                    node -> out.writeString(node.id).writeString(node.host).writeVarint(node.port));
+        }
+        return out.writeInt(checksum(out.array(), out.size())).toByteArray();
+    }
+
+    public static RouteTable decode(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        in.expectVersion(FORMAT, "the route table");
+        long version = in.readLong();
+        IdHasher hasher = new IdHasher(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+        List<String> fields = EventBatch.readFields(in);
+        List<Shard> shards = new ArrayList<>();
+        for (int left = in.readCount(); left > 0; left--) {
+            shards.add(readShard(in));
+        }
+        if (checksum(bytes, in.position()) != in.readInt()) {
+            throw new MalformedException("the route table has a wrong checksum");
+        }
+        in.expectEnd();
+        return new RouteTable(version, hasher, fields, shards);
+    }
+
+    private static Shard readShard(ByteReader in) {
+        int id = in.readVarint();
+        HashRange range = new HashRange(in.readLong(), in.readLong());
+        List<Node> replicas = new ArrayList<>();
+        for (int left = in.readCount(); left > 0; left--) {
+            replicas.add(new Node(in.readString(), in.readString(), in.readVarint()));
+        }
+        return new Shard(id, range, replicas);
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+}

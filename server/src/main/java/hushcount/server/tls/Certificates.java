@@ -1,0 +1,148 @@
+package hushcount.server.tls;
+
+import hushcount.wire.TrustedCertificates;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
+import org.bouncycastle.asn1.x509.Time;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/** A cluster's certificate authority. Whoever holds its key can join the cluster, so no node is given it. */
+public final class Certificates {
+    public static final String AUTHORITY_KEY = "ca.key";
+
+    private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
+    // The longest that Apple's systems accept from a private authority is 825 days.
+    private static final Duration NODE_LIFE = Duration.ofDays(2 * 365);
+    /** A machine whose clock is a day slow must still be able to connect. */
+    private static final Duration BACKDATING = Duration.ofDays(7);
+
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final X509Certificate authority;
+    private final PrivateKey authorityKey;
+
+    private Certificates(X509Certificate authority, PrivateKey authorityKey) {
+        this.authority = authority;
+        this.authorityKey = authorityKey;
+    }
+
+    /** Makes a new authority, in memory. */
+    public static Certificates create(String clusterId) throws IOException {
+        try {
+            KeyPair keys = newKeys();
+            X500Name name = name("hushcount cluster " + clusterId);
+            X509v3CertificateBuilder draft = draft(name, keys.getPublic(), name, keys.getPublic(), AUTHORITY_LIFE)
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+            return new Certificates(sign(draft, keys.getPrivate()), keys.getPrivate());
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IOException("cannot make a certificate authority: " + e.getMessage(), e);
+        }
+    }
+
+    /** Reads what {@link #save} wrote. */
+    public static Certificates load(Path dir) throws IOException {
+        return new Certificates(
+                TrustedCertificates.read(dir.resolve(TlsFiles.AUTHORITY)).getFirst(),
+                PemFiles.readKey(dir.resolve(AUTHORITY_KEY)));
+    }
+
+    /** Writes ca.pem, which clients need, and ca.key, which is needed to add a node or renew a certificate. */
+    public void save(Path dir) throws IOException {
+        PemFiles.writeCertificate(dir.resolve(TlsFiles.AUTHORITY), authority);
+        PemFiles.writeKey(dir.resolve(AUTHORITY_KEY), authorityKey);
+    }
+
+    /**
+     * Writes a node's {@link TlsFiles} with a fresh key, replacing any that are there.
+     *
+     * @param hosts every DNS name and IP address by which the node is reached
+     */
+    public void issue(Path dir, String nodeId, List<String> hosts) throws IOException {
+        try {
+            KeyPair keys = newKeys();
+            X500Name issuer =
+                    X500Name.getInstance(authority.getSubjectX500Principal().getEncoded());
+            GeneralName[] names =
+                    hosts.stream().distinct().map(Certificates::hostName).toArray(GeneralName[]::new);
+            KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+            X509v3CertificateBuilder draft = draft(
+                            issuer, authority.getPublicKey(), name(nodeId), keys.getPublic(), NODE_LIFE)
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                    .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+            PemFiles.writeCertificate(dir.resolve(TlsFiles.AUTHORITY), authority);
+            PemFiles.writeKey(dir.resolve(TlsFiles.KEY), keys.getPrivate());
+            PemFiles.writeCertificate(dir.resolve(TlsFiles.CERTIFICATE), sign(draft, authorityKey));
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IOException("cannot make a certificate for " + nodeId + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static GeneralName hostName(String host) {
+        return new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+    }
+
+    private static X500Name name(String commonName) {
+        return new X500NameBuilder().addRDN(BCStyle.CN, commonName).build();
+    }
+
+    private static KeyPair newKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
+        return generator.generateKeyPair();
+    }
+
+    private static X509v3CertificateBuilder draft(
+            X500Name issuer, PublicKey issuerKey, X500Name subject, PublicKey subjectKey, Duration life)
+            throws GeneralSecurityException, IOException {
+        Instant now = Instant.now();
+        JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
+        return new X509v3CertificateBuilder(
+                        issuer,
+                        new BigInteger(127, RANDOM),
+                        new Time(Date.from(now.minus(BACKDATING))),
+                        new Time(Date.from(now.plus(life))),
+                        subject,
+                        SubjectPublicKeyInfo.getInstance(subjectKey.getEncoded()))
+                .addExtension(Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(subjectKey))
+                .addExtension(
+                        Extension.authorityKeyIdentifier, false, identifiers.createAuthorityKeyIdentifier(issuerKey));
+    }
+
+    private static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey key)
+            throws GeneralSecurityException, OperatorCreationException {
+        return new JcaX509CertificateConverter()
+                .getCertificate(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+    }
+}

@@ -1,0 +1,51 @@
+package hushcount.server.tls;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+
+/** Keys and certificates as PEM files, written atomically and readable by their owner alone. */
+final class PemFiles {
+    private PemFiles() {}
+
+    static PrivateKey readKey(Path file) throws IOException {
+        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file, ISO_8859_1))) {
+            if (parser.readObject() instanceof PrivateKeyInfo key) {
+                return new JcaPEMKeyConverter().getPrivateKey(key);
+            }
+            throw new IOException(file + " does not hold an unencrypted PKCS #8 key (BEGIN PRIVATE KEY)");
+        }
+    }
+
+    static void writeKey(Path file, PrivateKey key) throws IOException {
+        write(file, new JcaPKCS8Generator(key, null));
+    }
+
+    static void writeCertificate(Path file, X509Certificate certificate) throws IOException {
+        write(file, certificate);
+    }
+
+    private static void write(Path file, Object content) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+            writer.writeObject(content);
+        }
+        // A temporary file is created with mode 0600.
+        Path draft = Files.createTempFile(
+                Files.createDirectories(file.toAbsolutePath().getParent()), "pem", ".tmp");
+        Files.writeString(draft, text.toString(), StandardOpenOption.SYNC);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

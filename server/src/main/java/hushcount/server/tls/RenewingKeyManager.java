@@ -1,0 +1,119 @@
+package hushcount.server.tls;
+
+import hushcount.wire.TrustedCertificates;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.security.GeneralSecurityException;
+import java.security.Principal;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.X509ExtendedKeyManager;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Presents the newest sound pair of certificate and key that a node's TLS directory has held. */
+final class RenewingKeyManager extends X509ExtendedKeyManager {
+    private static final Logger LOG = LoggerFactory.getLogger(RenewingKeyManager.class);
+    private static final String KEY_TYPE = "EC";
+
+    private record Identity(List<X509Certificate> chain, PrivateKey key) {}
+
+    private final Path certificateFile;
+    private final Path keyFile;
+    // An alias is an index here, so a handshake that spans a renewal still gets a certificate and key that match.
+    private final List<Identity> identities = new ArrayList<>();
+    private List<FileTime> seenVersion;
+
+    RenewingKeyManager(Path dir) throws IOException {
+        certificateFile = dir.resolve(TlsFiles.CERTIFICATE);
+        keyFile = dir.resolve(TlsFiles.KEY);
+        seenVersion = version();
+        identities.add(read());
+    }
+
+    private List<FileTime> version() throws IOException {
+        return List.of(Files.getLastModifiedTime(certificateFile), Files.getLastModifiedTime(keyFile));
+    }
+
+    private Identity read() throws IOException {
+        Identity identity = new Identity(TrustedCertificates.read(certificateFile), PemFiles.readKey(keyFile));
+        try {
+            Signature signature = Signature.getInstance("SHA256withECDSA");
+            signature.initSign(identity.key);
+            byte[] signed = signature.sign();
+            signature.initVerify(identity.chain.getFirst());
+            if (!signature.verify(signed)) {
+                throw new IOException(keyFile + " is not the key of " + certificateFile);
+            }
+        } catch (GeneralSecurityException e) {
+            throw new IOException(keyFile + " and " + certificateFile + " must hold an elliptic-curve key", e);
+        }
+        return identity;
+    }
+
+    private synchronized @Nullable String newestAlias(String... keyTypes) {
+        if (!List.of(keyTypes).contains(KEY_TYPE)) {
+            return null;
+        }
+        try {
+            List<FileTime> version = version();
+            if (!version.equals(seenVersion)) {
+                seenVersion = version;
+                identities.add(read());
+                LOG.info("Using the renewed certificate in {}", certificateFile);
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Keeping the certificate in use: {}", e.toString());
+        }
+        return Integer.toString(identities.size() - 1);
+    }
+
+    @Override
+    public synchronized X509Certificate[] getCertificateChain(String alias) {
+        return identities.get(Integer.parseInt(alias)).chain.toArray(X509Certificate[]::new);
+    }
+
+    @Override
+    public synchronized PrivateKey getPrivateKey(String alias) {
+        return identities.get(Integer.parseInt(alias)).key;
+    }
+
+    @Override
+    public @Nullable String chooseClientAlias(String[] keyTypes, Principal[] issuers, Socket socket) {
+        return newestAlias(keyTypes);
+    }
+
+    @Override
+    public @Nullable String chooseEngineClientAlias(String[] keyTypes, Principal[] issuers, SSLEngine engine) {
+        return newestAlias(keyTypes);
+    }
+
+    @Override
+    public @Nullable String chooseServerAlias(String keyType, Principal[] issuers, Socket socket) {
+        return newestAlias(keyType);
+    }
+
+    @Override
+    public @Nullable String chooseEngineServerAlias(String keyType, Principal[] issuers, SSLEngine engine) {
+        return newestAlias(keyType);
+    }
+
+    @Override
+    public String @Nullable [] getClientAliases(String keyType, Principal[] issuers) {
+        return getServerAliases(keyType, issuers);
+    }
+
+    @Override
+    public String @Nullable [] getServerAliases(String keyType, Principal[] issuers) {
+        String alias = newestAlias(keyType);
+        return alias == null ? null : new String[] {alias};
+    }
+}
