@@ -1,0 +1,13 @@
+package hushcount.server.cluster;
+
+import java.util.List;
+import java.util.OptionalLong;
+
+/** The time that a group may act on. */
+public interface ClusterClock {
+    /**
+     * A time that a majority of the nodes' clocks have reached, or empty if too few of them answer; on a test cluster,
+     * the test clock. Never blocks. It may go back, so state machines keep the maximum.
+     */
+    OptionalLong agreedMillis(List<String> nodes);
+}

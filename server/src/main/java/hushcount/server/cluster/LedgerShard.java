@@ -1,0 +1,28 @@
+package hushcount.server.cluster;
+
+import hushcount.wire.HashRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Raft group and the listeners that it owns. Ids are positive and never reused.
+ *
+ * @param parent the shard that this one was split from, or 0 if it began empty at the {@link Origin}
+ * @param splitChild if not 0, the shard must hand the upper half of its range to this new shard at its next seal. When
+ *     a copy reports that child, the controller narrows the range and lists the child on the same nodes.
+ * @param rescue the operator's latest order to go on from one surviving copy; it stays listed until the shard has
+ *     three copies again
+ */
+public record LedgerShard(
+        int id,
+        HashRange range,
+        Placement placement,
+        int parent,
+        int splitChild,
+        @Nullable Rescue rescue) {
+    /** The serial tells one order from the next, so that the survivor obeys each once. */
+    public record Rescue(String survivor, long serial) {}
+
+    public LedgerShard with(Placement moved) {
+        return new LedgerShard(id, range, moved, parent, splitChild, rescue);
+    }
+}

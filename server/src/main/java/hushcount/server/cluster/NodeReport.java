@@ -1,0 +1,49 @@
+package hushcount.server.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node's account of its copies, for the controller. */
+public record NodeReport(String node, boolean diskNearlyFull, List<LedgerCopy> ledgers, List<CounterCopy> counters) {
+    /**
+     * A copy of a ledger shard.
+     *
+     * @param ready past the restart gate
+     * @param members the group's committed members as this copy knows them; empty while they are changing
+     * @param children the shards that were split from this one
+     * @param trouble why the copy cannot work, in words for the operator
+     */
+    public record LedgerCopy(
+            int shard,
+            boolean leader,
+            boolean ready,
+            List<String> members,
+            int sealedMinute,
+            List<Integer> children,
+            @Nullable String trouble) {}
+
+    /**
+     * A copy of a counter shard.
+     *
+     * @param origin the first minute of the {@link Origin} that this copy follows
+     * @param firstMinute the minute of the first digest: the view's {@code nextMinute}
+     * @param digests of the closed minutes from {@code firstMinute} on, at most {@link #MOST_DIGESTS}. A copy whose
+     *     digest differs from a published one reports none.
+     * @param histories for the same minutes, a hash of the ledgers' chain heads. It is the same for every counter shard,
+     *     so no release mixes two histories of one ledger.
+     * @param durableMinute a restart would resume after this minute
+     * @param complete it matches the view's publication and holds every retained closed day
+     * @param trouble why the copy cannot work, in words for the operator
+     */
+    public record CounterCopy(
+            int shard,
+            int origin,
+            int firstMinute,
+            List<Long> digests,
+            List<Long> histories,
+            int durableMinute,
+            boolean complete,
+            @Nullable String trouble) {
+        public static final int MOST_DIGESTS = 120;
+    }
+}

@@ -1,0 +1,43 @@
+package hushcount.server.cluster;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.annotation.JsonNaming;
+
+/**
+ * The cluster as its operator sees it.
+ *
+ * @param lagSeconds since the end of the oldest unpublished minute; 0 if that minute is still open
+ * @param lastReleaseLagSeconds from the end of the published minute until it could be read, if this leader published it
+ * @param withheld why the next release is overdue; null if it is not
+ * @param problems faults that have not stopped releases
+ */
+@JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+public record Status(
+        String cluster,
+        String controller,
+        @Nullable Instant clock,
+        @Nullable Instant publishedMinute,
+        double lagSeconds,
+        @Nullable Double lastReleaseLagSeconds,
+        @Nullable Withheld withheld,
+        List<NodeStatus> nodes,
+        int movingShards,
+        List<String> problems) {
+    /** Shards are named like "ledger 4" and "counter 17". */
+    public record Withheld(Instant minute, String reason, List<String> shards, String remedy) {}
+
+    /** The state is up, starting (some copies are still catching up), silent, draining or gone. */
+    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+    public record NodeStatus(
+            String id,
+            String host,
+            int port,
+            String zone,
+            String state,
+            int ledgerCopies,
+            int ledgersLed,
+            int counterCopies) {}
+}

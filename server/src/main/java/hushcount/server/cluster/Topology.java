@@ -1,0 +1,28 @@
+package hushcount.server.cluster;
+
+import hushcount.server.config.Token;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Who holds what, and who may ask.
+ *
+ * @param ledgers in the order of their ranges, which tile the hash space
+ * @param counters by counter shard
+ */
+public record Topology(
+        long version,
+        Roster roster,
+        Origin origin,
+        List<LedgerShard> ledgers,
+        List<Placement> counters,
+        List<Token> tokens) {
+    public Optional<LedgerShard> ledger(int id) {
+        return ledgers.stream().filter(shard -> shard.id() == id).findFirst();
+    }
+
+    public Optional<Token> authenticate(String secret) {
+        String hash = Token.hash(secret);
+        return tokens.stream().filter(token -> token.sha256().equals(hash)).findFirst();
+    }
+}

@@ -1,0 +1,62 @@
+package hushcount.server.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A thread that repeats one step, at the pace that the step asks for or sooner when woken. */
+public final class Worker implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+    private static final Duration AFTER_FAILURE = Duration.ofMillis(500);
+
+    public interface Step {
+        /** Returns how long to rest. After an exception, which is logged, the step runs again. */
+        Duration run() throws IOException, InterruptedException;
+    }
+
+    private final Semaphore wakeUps = new Semaphore(0);
+    private final Thread thread;
+    private volatile boolean closed;
+
+    public Worker(String name, Step step) {
+        thread = Thread.ofPlatform().name(name).daemon().unstarted(() -> repeat(step));
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    /** Runs the step once more as soon as it can. */
+    public void wake() {
+        wakeUps.release();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        thread.interrupt();
+    }
+
+    private void repeat(Step step) {
+        try {
+            while (!closed) {
+                Duration rest = AFTER_FAILURE;
+                try {
+                    rest = step.run();
+                } catch (IOException | RuntimeException e) {
+                    if (!closed) {
+                        LOG.warn("A step of {} failed", Thread.currentThread().getName(), e);
+                    }
+                }
+                if (wakeUps.tryAcquire(rest.toNanos(), TimeUnit.NANOSECONDS)) {
+                    wakeUps.drainPermits();
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

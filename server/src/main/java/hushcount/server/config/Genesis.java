@@ -1,0 +1,70 @@
+package hushcount.server.config;
+
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is fixed when a cluster is created. Every node holds the same one.
+ *
+ * @param listenerKey hashes users; producers are given it
+ * @param eventKey fingerprints event ids; producers are given it
+ * @param countKey hashes keys; it never leaves the servers
+ * @param nodes the first members
+ * @param settings the first settings
+ * @param tokens the first tokens
+ * @param testClockMillis where a test cluster's clock starts; null on the real clock
+ */
+public record Genesis(
+        String clusterId,
+        HashKey listenerKey,
+        HashKey eventKey,
+        HashKey countKey,
+        int counterShards,
+        List<NodeAddress> nodes,
+        Settings settings,
+        List<Token> tokens,
+        @Nullable Long testClockMillis) {
+    private static final int FEWEST_COUNTER_SHARDS = 128;
+
+    /** A SipHash key. */
+    public record HashKey(long k0, long k1) {
+        static HashKey random(SecureRandom random) {
+            return new HashKey(random.nextLong(), random.nextLong());
+        }
+
+        @Override
+        public String toString() {
+            return "HashKey[hidden]";
+        }
+    }
+
+    public Genesis {
+        settings.checkFor(testClockMillis != null);
+    }
+
+    public static Genesis create(
+            List<NodeAddress> nodes, Settings settings, List<Token> tokens, @Nullable Long testClockMillis) {
+        SecureRandom random = new SecureRandom();
+        return new Genesis(
+                HexFormat.of().toHexDigits(random.nextLong()),
+                HashKey.random(random),
+                HashKey.random(random),
+                HashKey.random(random),
+                Math.max(FEWEST_COUNTER_SHARDS, nodes.size()),
+                nodes,
+                settings,
+                tokens,
+                testClockMillis);
+    }
+
+    public boolean onTestClock() {
+        return testClockMillis != null;
+    }
+
+    /** The counter shard of a key whose encoding has this 64-bit SipHash under {@link #countKey}. */
+    public int counterShardOf(long keyHash) {
+        return (int) Math.unsignedMultiplyHigh(keyHash, counterShards);
+    }
+}

@@ -1,0 +1,26 @@
+package hushcount.server.config;
+
+import java.nio.file.Path;
+
+/** The layout of a node's directory. Only {@link #data} may be lost or rolled back unnoticed. */
+public record NodeDirectory(Path root) {
+    public Path config() {
+        return root.resolve("node.json");
+    }
+
+    public Path tls() {
+        return root.resolve("tls");
+    }
+
+    public Path witness() {
+        return root.resolve("witness");
+    }
+
+    public Path roster() {
+        return root.resolve("roster");
+    }
+
+    public Path data() {
+        return root.resolve("data");
+    }
+}

@@ -1,0 +1,241 @@
+package hushcount.server.controller;
+
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.NodeReport;
+import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.Progress;
+import hushcount.server.cluster.Refusal;
+import hushcount.server.cluster.Roster;
+import hushcount.server.cluster.Topology;
+import hushcount.server.config.Json;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.config.Role;
+import hushcount.server.config.Settings;
+import hushcount.server.config.Token;
+import hushcount.server.controller.ControllerState.Policy;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides an operator's request. Repeating one that succeeded changes nothing more, since its answer may be lost.
+ *
+ * @param overdue whether the next release is being withheld
+ */
+record Administration(ControllerState state, Census census, long nowMillis, boolean overdue) {
+    private static final int MOST_TOKENS = 1000;
+    private static final long LONGEST_CLOCK_STEP_MILLIS = Duration.ofDays(366).toMillis();
+
+    /** @param action for the audit log; null for reads and for the test clock */
+    record Decision(ControllerState next, @Nullable String action, Object answer) {}
+
+    /** Throws {@link Refusal}. */
+    Decision decide(AdminRequest request) {
+        return switch (request) {
+            case AdminRequest.SetClock(Instant now) -> setClock(now);
+            case AdminRequest.AddNode(NodeAddress node) -> addNode(node);
+            case AdminRequest.Drain(String node) -> drain(node);
+            case AdminRequest.DeclareLost(int shard, String survivor) -> declareLost(shard, survivor);
+            case AdminRequest.AbandonDay(LocalDate day) -> abandon(day);
+            case AdminRequest.CreateToken(Token token) -> createToken(token);
+            case AdminRequest.RevokeToken(String name) -> revokeToken(name);
+            case AdminRequest.ApplyConfig(Settings settings) -> applyConfig(settings);
+            case AdminRequest.ListTokens() ->
+                unchanged(Map.of(
+                        "tokens",
+                        tokens().map(token -> Map.of("name", token.name(), "role", token.role()))
+                                .toList()));
+            case AdminRequest.ShowConfig() -> unchanged(configuration(state));
+            case AdminRequest.AuditLog() -> unchanged(Map.of("entries", state.audit()));
+        };
+    }
+
+    private Decision setClock(Instant now) {
+        Progress old = state.progress();
+        if (old.testClockMillis() == 0) {
+            throw new Refusal(
+                    409, "This cluster runs on the real clock. Only one created with --test-clock has a clock to set.");
+        }
+        Instant shown = Instant.ofEpochMilli(old.testClockMillis());
+        if (now.isBefore(shown)) {
+            throw new Refusal(409, "The clock shows " + shown + " and cannot move back.");
+        }
+        if (now.isAfter(shown.plusMillis(LONGEST_CLOCK_STEP_MILLIS))) {
+            throw new Refusal(400, "The clock shows " + shown + " and moves at most a year at a time.");
+        }
+        Progress moved = new Progress(
+                old.published(), old.nextMinute(), old.durableMinute(), now.toEpochMilli(), old.lostThroughMinute());
+        return new Decision(moved.equals(old) ? state : state.with(moved), null, Map.of("now", now));
+    }
+
+    private Decision addNode(NodeAddress node) {
+        Topology old = state.topology();
+        Map<String, String> answer = Map.of("added", node.id());
+        for (NodeAddress other : old.roster().nodes()) {
+            if (other.equals(node) && !state.policy().draining().contains(node.id())) {
+                return unchanged(answer);
+            }
+            if (other.id().equals(node.id())) {
+                throw new Refusal(409, "There is a node " + node.id() + " already.");
+            }
+            if (other.host().equals(node.host())
+                    && Math.abs(other.port() - node.port()) <= node.peerPort() - node.port()) {
+                throw new Refusal(409, "Node " + other.id() + " uses those ports already.");
+            }
+        }
+        Roster roster = new Roster(
+                old.roster().version() + 1,
+                plus(old.roster().nodes(), node),
+                old.roster().controller());
+        Topology topology =
+                new Topology(old.version() + 1, roster, old.origin(), old.ledgers(), old.counters(), old.tokens());
+        return new Decision(
+                state.with(topology), "add-node " + node.id() + " at " + node.host() + ":" + node.port(), answer);
+    }
+
+    private Decision drain(String node) {
+        Policy old = state.policy();
+        Roster roster = state.topology().roster();
+        if (roster.node(node).isEmpty()) {
+            throw new Refusal(404, "There is no node " + node + ".");
+        }
+        if (old.draining().contains(node)) {
+            return unchanged(Map.of("draining", node));
+        }
+        if (roster.nodes().size() - old.draining().size() <= Placements.COPIES) {
+            throw new Refusal(409, "Three copies need three nodes. Add a node first.");
+        }
+        return new Decision(
+                state.with(new Policy(old.settings(), old.nextLedgerId(), plus(old.draining(), node))),
+                "drain " + node,
+                Map.of("draining", node));
+    }
+
+    /** The caller has checked that the survivor extends the published history. */
+    private Decision declareLost(int id, String survivor) {
+        Topology old = state.topology();
+        LedgerShard shard = old.ledger(id).orElseThrow(() -> new Refusal(404, "There is no ledger shard " + id + "."));
+        Map<String, Object> answer = Map.of("shard", id, "survivor", survivor);
+        if (shard.rescue() != null && shard.placement().members().equals(List.of(survivor))) {
+            return unchanged(answer);
+        }
+        if (!shard.placement().heldBy(survivor) || census.ledger(survivor, id).isEmpty()) {
+            throw new Refusal(409, survivor + " is not up with a copy of ledger " + id + ".");
+        }
+        if (census.copiesOf(shard).stream().anyMatch(NodeReport.LedgerCopy::leader)) {
+            throw new Refusal(409, "Ledger " + id + " has a leader, so it is not lost.");
+        }
+        LedgerShard rescued = new LedgerShard(
+                id,
+                shard.range(),
+                Placement.on(List.of(survivor)),
+                shard.parent(),
+                shard.splitChild(),
+                new LedgerShard.Rescue(survivor, state.version()));
+        List<LedgerShard> ledgers = old.ledgers().stream()
+                .map(other -> other.id() == id ? rescued : other)
+                .toList();
+        Topology topology =
+                new Topology(old.version() + 1, old.roster(), old.origin(), ledgers, old.counters(), old.tokens());
+        return new Decision(state.with(topology), "declare-lost ledger " + id + ", going on from " + survivor, answer);
+    }
+
+    private Decision abandon(LocalDate named) {
+        // Ledgers start again empty, so no day on which they took events can go on.
+        int today = Minutes.day(Math.max(Minutes.of(nowMillis), state.progress().lostThroughMinute()));
+        if (named.toEpochDay() != today) {
+            throw new Refusal(
+                    409,
+                    "Only today, " + Minutes.formatDay(today)
+                            + ", can be abandoned. Earlier days that are still open end with it.");
+        }
+        int resumes = Minutes.firstOf(today + 1);
+        Map<String, String> answer = Map.of("abandoned", named.toString(), "resumes", Minutes.format(resumes));
+        if (state.topology().origin().firstMinute() == resumes
+                && !state.progress().halted()) {
+            return unchanged(answer);
+        }
+        List<NodeAddress> usable = Planner.usable(state, census);
+        if (!overdue || usable.isEmpty()) {
+            throw new Refusal(
+                    409,
+                    overdue
+                            ? "No node is up with room on its disk."
+                            : "No release is being withheld, so there is nothing to abandon.");
+        }
+        return new Decision(Calendar.abandon(state, today, usable), "abandon-day " + named, answer);
+    }
+
+    private Decision createToken(Token token) {
+        Map<String, Object> answer = Map.of("name", token.name(), "role", token.role());
+        if (tokens().anyMatch(token::equals)) {
+            return unchanged(answer);
+        }
+        if (tokens().anyMatch(other ->
+                other.name().equals(token.name()) || other.sha256().equals(token.sha256()))) {
+            throw new Refusal(409, "There is a token with that name or secret already.");
+        }
+        if (tokens().count() >= MOST_TOKENS) {
+            throw new Refusal(409, "A cluster holds at most " + MOST_TOKENS + " tokens. Revoke one first.");
+        }
+        return new Decision(
+                withTokens(plus(state.topology().tokens(), token)),
+                "create-token " + token.name() + " for role "
+                        + token.role().name().toLowerCase(Locale.ROOT),
+                answer);
+    }
+
+    private Decision revokeToken(String name) {
+        List<Token> kept = tokens().filter(token -> !token.name().equals(name)).toList();
+        if (kept.size() == state.topology().tokens().size()) {
+            throw new Refusal(404, "There is no token of that name.");
+        }
+        if (kept.stream().noneMatch(token -> token.role() == Role.OPERATOR)) {
+            throw new Refusal(409, "That is the last operator token. Create another first.");
+        }
+        return new Decision(withTokens(kept), "revoke-token " + name, Map.of("revoked", name));
+    }
+
+    private Decision applyConfig(Settings settings) {
+        try {
+            settings.checkFor(state.progress().testClockMillis() != 0);
+        } catch (IllegalArgumentException e) {
+            throw new Refusal(400, String.valueOf(e.getMessage()));
+        }
+        Policy old = state.policy();
+        ControllerState next = settings.equals(old.settings())
+                ? state
+                : state.with(new Policy(settings, old.nextLedgerId(), old.draining()));
+        return new Decision(next, "apply-config " + Json.MAPPER.writeValueAsString(settings), configuration(next));
+    }
+
+    private static Map<String, Object> configuration(ControllerState state) {
+        return Map.of(
+                "settings", state.policy().settings(), "from_day", Minutes.formatDay(Calendar.firstUnfrozenDay(state)));
+    }
+
+    private Stream<Token> tokens() {
+        return state.topology().tokens().stream();
+    }
+
+    private ControllerState withTokens(List<Token> tokens) {
+        Topology old = state.topology();
+        return state.with(
+                new Topology(old.version() + 1, old.roster(), old.origin(), old.ledgers(), old.counters(), tokens));
+    }
+
+    private Decision unchanged(Object answer) {
+        return new Decision(state, null, answer);
+    }
+
+    private static <T> List<T> plus(List<T> list, T item) {
+        return Stream.concat(list.stream(), Stream.of(item)).toList();
+    }
+}

@@ -1,0 +1,96 @@
+package hushcount.server.controller;
+
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.NodeReport;
+import hushcount.server.cluster.NodeReport.CounterCopy;
+import hushcount.server.cluster.NodeReport.LedgerCopy;
+import hushcount.server.cluster.Roster;
+import hushcount.server.cluster.Topology;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** What the leader has heard from the nodes, and how long ago. Times are milliseconds on any steady clock. */
+final class Census {
+    /** A restart, even with a full day's state, fits in this; after it a node's copies are rebuilt elsewhere. */
+    static final long GONE_AFTER_MILLIS = 60_000;
+
+    private record Heard(
+            NodeReport report, long atMillis, Map<Integer, LedgerCopy> ledgers, Map<Integer, CounterCopy> counters) {}
+
+    private final Map<String, Heard> heard = new HashMap<>();
+    private final Map<String, Long> awaitedSince = new HashMap<>();
+    private long nowMillis;
+    private long silentAfterMillis;
+
+    /** Heartbeats slow down in a large cluster, so that the leader gets about 200 a second at most. */
+    static Duration heartbeat(int nodes) {
+        return Duration.ofMillis(Math.max(1000, 5L * nodes));
+    }
+
+    void advance(long millis, Roster roster) {
+        nowMillis = millis;
+        silentAfterMillis = 3 * heartbeat(roster.nodes().size()).toMillis();
+        roster.nodes().forEach(node -> awaitedSince.putIfAbsent(node.id(), millis));
+        if (awaitedSince.size() > roster.nodes().size()) {
+            awaitedSince.keySet().removeIf(id -> roster.node(id).isEmpty());
+            heard.keySet().retainAll(awaitedSince.keySet());
+        }
+    }
+
+    void hear(NodeReport report) {
+        if (awaitedSince.containsKey(report.node())) {
+            heard.put(
+                    report.node(),
+                    new Heard(
+                            report,
+                            nowMillis,
+                            report.ledgers().stream().collect(Collectors.toMap(LedgerCopy::shard, copy -> copy)),
+                            report.counters().stream().collect(Collectors.toMap(CounterCopy::shard, copy -> copy))));
+        }
+    }
+
+    /** The node's report, if it is recent. */
+    Optional<NodeReport> report(String node) {
+        return recent(node).map(Heard::report);
+    }
+
+    boolean up(String node) {
+        return recent(node).isPresent();
+    }
+
+    boolean gone(String node) {
+        Heard last = heard.get(node);
+        return nowMillis - (last != null ? last.atMillis() : awaitedSince.getOrDefault(node, nowMillis))
+                > GONE_AFTER_MILLIS;
+    }
+
+    Optional<LedgerCopy> ledger(String node, int shard) {
+        return recent(node).map(last -> last.ledgers().get(shard));
+    }
+
+    Optional<CounterCopy> counter(String node, int shard) {
+        return recent(node).map(last -> last.counters().get(shard));
+    }
+
+    List<LedgerCopy> copiesOf(LedgerShard shard) {
+        return shard.placement().holders().stream()
+                .flatMap(node -> ledger(node, shard.id()).stream())
+                .toList();
+    }
+
+    /** The copies of a counter shard that follow the topology's origin. */
+    List<CounterCopy> counterCopies(Topology topology, int shard) {
+        return topology.counters().get(shard).holders().stream()
+                .flatMap(node -> counter(node, shard).stream())
+                .filter(copy -> copy.origin() == topology.origin().firstMinute())
+                .toList();
+    }
+
+    private Optional<Heard> recent(String node) {
+        return Optional.ofNullable(heard.get(node)).filter(last -> nowMillis - last.atMillis() <= silentAfterMillis);
+    }
+}

@@ -1,0 +1,205 @@
+package hushcount.server.controller;
+
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.ControllerClient;
+import hushcount.server.cluster.NodeReport;
+import hushcount.server.cluster.Refusal;
+import hushcount.server.cluster.Status;
+import hushcount.server.cluster.View;
+import hushcount.server.cluster.Worker;
+import hushcount.server.config.Json;
+import hushcount.server.controller.Protocol.Heartbeat;
+import hushcount.server.controller.Protocol.Order;
+import hushcount.server.controller.Protocol.Outcome;
+import hushcount.server.peer.Peers;
+import hushcount.wire.RpcException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A node's side of the controller: it follows the view, sends heartbeats, and bears witness to each release. */
+public final class ControllerLink implements ClusterView, ControllerClient, AutoCloseable {
+    private static final Duration QUICK = Duration.ofSeconds(1);
+    private static final Duration SLOW = Duration.ofSeconds(5);
+    private static final Duration PATIENCE = Duration.ofMillis(2500);
+    private static final Duration BETWEEN_REPORTS = Duration.ofMillis(10);
+
+    private final RosterKeeper rosters;
+    private final LeaderCaller leader;
+    private final Witness witness;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final List<Worker> workers = new CopyOnWriteArrayList<>();
+    private final ExecutorService witnessWriter = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("witness").daemon().factory());
+    private volatile @Nullable View view;
+    private volatile @Nullable Worker reporter;
+    private CompletableFuture<?> runningRead = CompletableFuture.completedFuture(null);
+    private @Nullable CompletableFuture<View> nextRead;
+
+    public ControllerLink(Peers peers, RosterKeeper rosters, Path witnessFile) throws IOException {
+        this.rosters = rosters;
+        this.leader = new LeaderCaller(peers, rosters);
+        this.witness = new Witness(witnessFile);
+        peers.register(
+                Protocol.WITNESS,
+                request -> CompletableFuture.supplyAsync(
+                        () -> Json.write(witness.record(Json.read(request, Integer.class))), witnessWriter));
+    }
+
+    public void start(Supplier<NodeReport> reports) {
+        Worker reporting = new Worker("reporter", () -> report(reports.get()));
+        reporter = reporting;
+        workers.addAll(
+                List.of(reporting, new Worker("view-watcher", this::watch), new Worker("roster", this::keepRoster)));
+        workers.forEach(Worker::start);
+    }
+
+    @Override
+    public @Nullable View current() {
+        return view;
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public void reportSoon() {
+        Worker reporting = reporter;
+        if (reporting != null) {
+            reporting.wake();
+        }
+    }
+
+    /** A read that is under way began too early to serve this caller, so callers share the one after it. */
+    @Override
+    public CompletableFuture<View> freshView() {
+        CompletableFuture<View> read = new CompletableFuture<>();
+        CompletableFuture<?> running;
+        synchronized (this) {
+            if (nextRead != null) {
+                return nextRead.copy();
+            }
+            nextRead = read;
+            running = runningRead;
+        }
+        var _ = running.whenComplete((_, _) -> beginRead(read));
+        return read.copy();
+    }
+
+    @Override
+    public CompletableFuture<Status> status() {
+        return leader.call(Protocol.STATUS, Protocol.NOTHING, PATIENCE, PATIENCE)
+                .thenApply(answer -> Json.read(answer, Status.class));
+    }
+
+    @Override
+    public CompletableFuture<JsonNode> admin(String operator, AdminRequest request) {
+        return leader.call(Protocol.ADMIN, Json.write(new Order(operator, request)), PATIENCE, SLOW)
+                .thenApply(answer -> {
+                    Outcome outcome = Json.read(answer, Outcome.class);
+                    if (outcome.status() != 200) {
+                        throw new Refusal(outcome.status(), outcome.body().asString());
+                    }
+                    return outcome.body();
+                });
+    }
+
+    @Override
+    public void close() {
+        workers.forEach(Worker::close);
+        witnessWriter.shutdown();
+    }
+
+    private void beginRead(CompletableFuture<View> read) {
+        synchronized (this) {
+            nextRead = null;
+            runningRead = read;
+        }
+        var _ = fetch(Protocol.FRESH_VIEW, QUICK, PATIENCE)
+                .thenAccept(_ -> read.complete(Objects.requireNonNull(view)))
+                .exceptionally(failure -> {
+                    read.completeExceptionally(failure);
+                    return null;
+                });
+    }
+
+    private CompletableFuture<Void> fetch(int method, Duration attempt, Duration patience) {
+        View base = view;
+        return leader.call(method, Json.write(base == null ? 0 : base.version()), attempt, patience)
+                .thenAccept(answer -> {
+                    if (answer.length > 0) {
+                        adopt(Json.read(answer, ViewPatch.class).applyTo(base));
+                    }
+                });
+    }
+
+    private void adopt(View newer) {
+        rosters.adoptFromController(newer.topology().roster());
+        synchronized (this) {
+            if (view != null && view.version() >= newer.version()) {
+                return;
+            }
+            view = newer;
+        }
+        listeners.forEach(Runnable::run);
+    }
+
+    private Duration watch() throws InterruptedException {
+        // The first view must be fresh: a node deletes the copies that its view does not give it.
+        CompletableFuture<Void> next = view == null
+                ? fetch(Protocol.FRESH_VIEW, SLOW, QUICK)
+                : fetch(Protocol.WATCH, heartbeat().plus(QUICK), QUICK);
+        return succeeds(next) ? Duration.ZERO : BETWEEN_REPORTS;
+    }
+
+    private Duration report(NodeReport report) throws InterruptedException {
+        View seen = view;
+        byte[] heartbeat = Json.write(new Heartbeat(report, witness.minute(), seen == null ? 0 : seen.version()));
+        boolean heard = succeeds(leader.call(Protocol.REPORT, heartbeat, QUICK, QUICK));
+        // Shards close their minute one after another; this merges their wake-ups.
+        Thread.sleep(BETWEEN_REPORTS);
+        return heard ? heartbeat() : Duration.ZERO;
+    }
+
+    private Duration keepRoster() throws IOException {
+        if (!rosters.confirmed() || !leader.heardWithin(heartbeat().plus(QUICK))) {
+            rosters.askAround();
+        }
+        rosters.save();
+        View seen = view;
+        if (seen != null && seen.progress().published() != null) {
+            witness.record(seen.progress().published().minute());
+        }
+        return Duration.ofMillis(rosters.confirmed() ? 500 : 100);
+    }
+
+    private Duration heartbeat() {
+        return Census.heartbeat(rosters.current().nodes().size());
+    }
+
+    /** Failing is ordinary here: it means that the controller has no leader just now. */
+    private static boolean succeeds(CompletableFuture<?> call) throws InterruptedException {
+        try {
+            call.get();
+            return true;
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof RuntimeException bug && !(bug instanceof RpcException)) {
+                throw bug;
+            }
+            return false;
+        }
+    }
+}

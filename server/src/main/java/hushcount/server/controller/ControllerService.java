@@ -1,0 +1,186 @@
+package hushcount.server.controller;
+
+import hushcount.server.cluster.ClusterClock;
+import hushcount.server.cluster.Roster;
+import hushcount.server.cluster.Worker;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Json;
+import hushcount.server.controller.Protocol.Heartbeat;
+import hushcount.server.controller.Protocol.Order;
+import hushcount.server.peer.Peers;
+import hushcount.server.raft.RaftHost;
+import hushcount.server.raft.Replica;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's replica of the controller, if the roster gives it one, and the thread that acts while it leads. */
+public final class ControllerService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerService.class);
+    private static final long GROUP = 0;
+    private static final int MOST_WAITING_QUESTIONS = 256;
+    private static final Duration IDLE_STEP = Duration.ofMillis(100);
+
+    private interface Answering {
+        Object answer(Tenure tenure) throws ExecutionException, InterruptedException, TimeoutException;
+    }
+
+    private record Question(Answering answering, CompletableFuture<byte[]> answer) {}
+
+    private final Genesis genesis;
+    private final Peers peers;
+    private final RaftHost raft;
+    private final RosterKeeper rosters;
+    private final ClusterClock clock;
+    private final ControllerMachine machine = new ControllerMachine();
+    private final ViewBoard board = new ViewBoard();
+    private final Map<String, Heartbeat> heartbeats = new ConcurrentHashMap<>();
+    private final BlockingQueue<Question> questions = new ArrayBlockingQueue<>(MOST_WAITING_QUESTIONS);
+    private final Worker worker;
+    private volatile @Nullable Replica replica;
+    private @Nullable Tenure tenure;
+    private long tenureTerm;
+    private long followedRoster;
+
+    public ControllerService(Genesis genesis, Peers peers, RaftHost raft, RosterKeeper rosters, ClusterClock clock) {
+        this.genesis = genesis;
+        this.peers = peers;
+        this.raft = raft;
+        this.rosters = rosters;
+        this.clock = clock;
+        this.worker = new Worker("controller", this::step);
+        peers.register(Protocol.REPORT, this::hear);
+        peers.register(Protocol.WATCH, this::watch);
+        peers.register(Protocol.FRESH_VIEW, this::freshView);
+        peers.register(Protocol.STATUS, _ -> ask(Tenure::status));
+        peers.register(Protocol.ADMIN, request -> ask(leader -> leader.carryOut(Json.read(request, Order.class))));
+        worker.start();
+    }
+
+    @Override
+    public void close() {
+        worker.close();
+    }
+
+    private CompletableFuture<byte[]> hear(byte[] request) {
+        return asLeader(_ -> {
+            Heartbeat heartbeat = Json.read(request, Heartbeat.class);
+            heartbeats.put(heartbeat.report().node(), heartbeat);
+            worker.wake();
+            return CompletableFuture.completedFuture(Protocol.NOTHING);
+        });
+    }
+
+    private CompletableFuture<byte[]> watch(byte[] request) {
+        long known = Json.read(request, Long.class);
+        return asLeader(_ -> board.reach(known + 1)
+                .completeOnTimeout(
+                        null, Census.heartbeat(rosters.current().nodes().size()).toMillis(), TimeUnit.MILLISECONDS)
+                .thenApply(_ -> board.patchFrom(known)));
+    }
+
+    private CompletableFuture<byte[]> freshView(byte[] request) {
+        long known = Json.read(request, Long.class);
+        return asLeader(leader -> leader.readBarrier()
+                .thenCompose(_ -> {
+                    ControllerState state = machine.state();
+                    // A node that is ahead must wait until its heartbeat has halted the cluster.
+                    return board.reach(Math.max(known, state == null ? 1 : state.version()));
+                })
+                .orTimeout(3, TimeUnit.SECONDS)
+                .thenApply(_ -> board.patchFrom(known)));
+    }
+
+    private CompletableFuture<byte[]> ask(Answering answering) {
+        return asLeader(_ -> {
+            Question question = new Question(answering, new CompletableFuture<>());
+            if (!questions.offer(question)) {
+                return CompletableFuture.failedFuture(new IOException("the controller is busy"));
+            }
+            worker.wake();
+            return question.answer();
+        });
+    }
+
+    private CompletableFuture<byte[]> asLeader(Function<Replica, CompletableFuture<byte[]>> action) {
+        Replica local = replica;
+        return local != null && local.isLeader() ? action.apply(local) : CompletableFuture.failedFuture(notLeading());
+    }
+
+    private Duration step() throws IOException, InterruptedException {
+        followRoster();
+        Replica local = replica;
+        if (local != null && local.isLeader()) {
+            try {
+                lead(local);
+                return IDLE_STEP;
+            } catch (ExecutionException | TimeoutException e) {
+                LOG.info(
+                        "The controller's leader starts over: {}",
+                        String.valueOf(e.getCause() == null ? e : e.getCause()));
+            }
+        }
+        tenure = null;
+        heartbeats.clear();
+        for (Question question = questions.poll(); question != null; question = questions.poll()) {
+            question.answer().completeExceptionally(notLeading());
+        }
+        return IDLE_STEP;
+    }
+
+    private void lead(Replica local) throws ExecutionException, InterruptedException, TimeoutException {
+        long term = local.status().term();
+        Tenure current = tenure;
+        tenure = null;
+        if (current == null || term != tenureTerm) {
+            current = new Tenure(new Tenure.Office(genesis, peers, local, machine, board, clock), rosters.current());
+            tenureTerm = term;
+            LOG.info("Leading the controller in term {}", term);
+        }
+        current.step(heartbeats.keySet().stream()
+                .map(heartbeats::remove)
+                .filter(Objects::nonNull)
+                .toList());
+        Question question = questions.poll();
+        if (question != null) {
+            try {
+                question.answer().complete(Json.write(question.answering().answer(current)));
+            } finally {
+                question.answer().completeExceptionally(notLeading());
+            }
+            worker.wake();
+        }
+        tenure = current;
+    }
+
+    private void followRoster() throws IOException {
+        Roster roster = rosters.current();
+        if (!rosters.confirmed() || roster.version() == followedRoster) {
+            return;
+        }
+        if (roster.controller().heldBy(peers.self())) {
+            // A log that begins again from nothing is a rollback like any other, which the witnesses then show.
+            replica = raft.open(GROUP, roster.controller().members(), true, machine);
+        } else {
+            replica = null;
+            raft.remove(GROUP);
+        }
+        followedRoster = roster.version();
+    }
+
+    private IOException notLeading() {
+        return new IOException(peers.self() + " does not lead the controller");
+    }
+}

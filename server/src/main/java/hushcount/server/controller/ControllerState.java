@@ -1,0 +1,69 @@
+package hushcount.server.controller;
+
+import hushcount.server.cluster.Progress;
+import hushcount.server.cluster.Publication;
+import hushcount.server.cluster.Schedule;
+import hushcount.server.cluster.Topology;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Settings;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * All that the controller's log builds up.
+ *
+ * @param audit the newest operator actions, oldest first
+ */
+record ControllerState(View view, Policy policy, List<AuditEntry> audit) {
+    /**
+     * What only the controller needs.
+     *
+     * @param settings for the days that are not frozen yet
+     * @param draining nodes that are to be emptied and then forgotten
+     */
+    record Policy(Settings settings, int nextLedgerId, List<String> draining) {
+        Policy withNextLedgerId(int id) {
+            return new Policy(settings, id, draining);
+        }
+    }
+
+    record AuditEntry(Instant time, String operator, String action) {}
+
+    long version() {
+        return view.version();
+    }
+
+    Topology topology() {
+        return view.topology();
+    }
+
+    Schedule schedule() {
+        return view.schedule();
+    }
+
+    Progress progress() {
+        return view.progress();
+    }
+
+    ControllerState with(Topology topology) {
+        return new ControllerState(new View(version() + 1, topology, schedule(), progress()), policy, audit);
+    }
+
+    ControllerState with(Schedule schedule) {
+        return new ControllerState(new View(version() + 1, topology(), schedule, progress()), policy, audit);
+    }
+
+    ControllerState with(Progress progress) {
+        return new ControllerState(new View(version() + 1, topology(), schedule(), progress), policy, audit);
+    }
+
+    ControllerState with(Policy changed) {
+        return new ControllerState(new View(version() + 1, topology(), schedule(), progress()), changed, audit);
+    }
+
+    /** The newest minute whose release is known to exist or to have existed; 0 if none. */
+    int accountedMinute() {
+        Publication published = progress().published();
+        return Math.max(progress().lostThroughMinute(), published == null ? 0 : published.minute());
+    }
+}

@@ -1,0 +1,189 @@
+package hushcount.server.controller;
+
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.NodeReport;
+import hushcount.server.cluster.NodeReport.CounterCopy;
+import hushcount.server.cluster.NodeReport.LedgerCopy;
+import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.Progress;
+import hushcount.server.cluster.Status.NodeStatus;
+import hushcount.server.cluster.Status.Withheld;
+import hushcount.server.cluster.Topology;
+import hushcount.server.config.Minutes;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Tells the operator what is wrong, and what to do about it. */
+record Diagnosis(ControllerState state, Census census) {
+    private static final int MOST_PROBLEMS = 100;
+    private static final String ABANDON = "`hushcount admin abandon-day`, which ends today's releases where they stand";
+
+    /** Why the next minute, which is overdue, is not published. */
+    Withheld withheld() {
+        Progress progress = state.progress();
+        int minute = progress.nextMinute();
+        if (progress.halted()) {
+            return withheld(
+                    "The cluster's disks were rolled back: releases up to "
+                            + Minutes.format(progress.lostThroughMinute())
+                            + " were published and are no longer on record. Going on would reuse their noise on other counts.",
+                    List.of(),
+                    "Run " + ABANDON + ". Counting resumes at the next midnight UTC.");
+        }
+        if (state.schedule().day(Minutes.day(minute)).isEmpty()) {
+            return withheld(
+                    "The day has no plan and no secret yet.", List.of(), "Check the clocks of the controller's nodes.");
+        }
+        List<String> unsealed = state.topology().ledgers().stream()
+                .filter(shard -> census.copiesOf(shard).stream().noneMatch(copy -> copy.sealedMinute() >= minute))
+                .map(shard -> "ledger " + shard.id())
+                .toList();
+        if (!unsealed.isEmpty()) {
+            return withheld(
+                    "These ledger shards have not sealed the minute: most of their copies are down or waiting for the others, or their nodes' clocks disagree.",
+                    unsealed,
+                    "Bring their nodes back. If two copies are gone for good, run `hushcount admin declare-lost` with the survivor; if all are, run "
+                            + ABANDON + ".");
+        }
+        List<String> disputed = counters(shard -> disputed(shard, minute));
+        if (!disputed.isEmpty()) {
+            return withheld(
+                    "The copies of these counter shards disagree: their counts or their secrets differ.",
+                    disputed,
+                    "Restart their nodes one at a time, which rebuilds the minute from the ledgers. If they still disagree, run "
+                            + ABANDON + ".");
+        }
+        List<String> missing = counters(shard -> !agreed(shard, minute));
+        if (!missing.isEmpty()) {
+            return withheld(
+                    "Too few copies of these counter shards have finished the minute.",
+                    missing,
+                    "Bring their nodes back or wait for the repair, and see the problems listed. If every copy of a shard is gone for good, run "
+                            + ABANDON + ".");
+        }
+        return withheld(
+                "The counter shards followed different histories of a ledger shard.",
+                List.of(),
+                "They rebuild the minute by themselves. If this lasts, run " + ABANDON + ".");
+    }
+
+    List<NodeStatus> nodes() {
+        Map<String, Long> ledgers =
+                copiesByNode(state.topology().ledgers().stream().map(LedgerShard::placement));
+        Map<String, Long> counters = copiesByNode(state.topology().counters().stream());
+        return state.topology().roster().nodes().stream()
+                .map(node -> {
+                    int ledgerCopies = ledgers.getOrDefault(node.id(), 0L).intValue();
+                    int counterCopies = counters.getOrDefault(node.id(), 0L).intValue();
+                    int led = census.report(node.id())
+                            .map(report -> (int) report.ledgers().stream()
+                                    .filter(LedgerCopy::leader)
+                                    .count())
+                            .orElse(0);
+                    return new NodeStatus(
+                            node.id(),
+                            node.host(),
+                            node.port(),
+                            node.zone(),
+                            stateOf(node.id(), ledgerCopies + counterCopies),
+                            ledgerCopies,
+                            led,
+                            counterCopies);
+                })
+                .toList();
+    }
+
+    int movingShards() {
+        Topology topology = state.topology();
+        return (int) (topology.ledgers().stream()
+                        .filter(shard -> shard.placement().moving() || shard.splitChild() != 0)
+                        .count()
+                + topology.counters().stream().filter(Placement::moving).count()
+                + (topology.roster().controller().moving() ? 1 : 0));
+    }
+
+    List<String> problems() {
+        return state.topology().roster().nodes().stream()
+                .flatMap(node -> problemsOf(node.id()))
+                .limit(MOST_PROBLEMS)
+                .toList();
+    }
+
+    private Stream<String> problemsOf(String node) {
+        Optional<NodeReport> heard = census.report(node);
+        if (heard.isEmpty()) {
+            return Stream.of(node + " is not answering");
+        }
+        List<String> problems = new ArrayList<>();
+        if (heard.get().diskNearlyFull()) {
+            problems.add(node + " has a nearly full disk");
+        }
+        for (LedgerCopy copy : heard.get().ledgers()) {
+            if (copy.trouble() != null) {
+                problems.add(node + ", ledger " + copy.shard() + ": " + copy.trouble());
+            }
+        }
+        heard.get().counters().stream()
+                .filter(copy -> copy.trouble() != null)
+                .collect(Collectors.groupingBy(
+                        copy -> String.valueOf(copy.trouble()),
+                        TreeMap::new,
+                        Collectors.mapping(CounterCopy::shard, Collectors.toList())))
+                .forEach((trouble, shards) -> problems.add(node + ", counter " + shards.getFirst()
+                        + (shards.size() > 1 ? " and " + (shards.size() - 1) + " more" : "") + ": " + trouble));
+        return problems.stream();
+    }
+
+    private String stateOf(String node, int copies) {
+        Optional<NodeReport> heard = census.report(node);
+        if (heard.isEmpty()) {
+            return census.gone(node) ? "gone" : "silent";
+        }
+        if (state.policy().draining().contains(node)) {
+            return "draining";
+        }
+        long working = heard.get().ledgers().stream().filter(LedgerCopy::ready).count()
+                + heard.get().counters().stream().filter(CounterCopy::complete).count();
+        return working >= copies ? "up" : "starting";
+    }
+
+    private boolean agreed(int shard, int minute) {
+        Topology topology = state.topology();
+        return Agreement.agreed(census.counterCopies(topology, shard), Agreement.quorum(topology, shard), minute)
+                .isPresent();
+    }
+
+    private boolean disputed(int shard, int minute) {
+        return !agreed(shard, minute)
+                && Set.copyOf(Agreement.claims(census.counterCopies(state.topology(), shard), minute))
+                                .size()
+                        > 1;
+    }
+
+    private List<String> counters(IntPredicate which) {
+        return IntStream.range(0, state.topology().counters().size())
+                .filter(which)
+                .mapToObj(shard -> "counter " + shard)
+                .toList();
+    }
+
+    private Withheld withheld(String reason, List<String> shards, String remedy) {
+        return new Withheld(
+                Instant.ofEpochMilli(Minutes.startMillis(state.progress().nextMinute())), reason, shards, remedy);
+    }
+
+    private static Map<String, Long> copiesByNode(Stream<Placement> placements) {
+        return placements
+                .flatMap(placement -> placement.holders().stream())
+                .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
+    }
+}

@@ -1,0 +1,230 @@
+package hushcount.server.controller;
+
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.NodeReport.CounterCopy;
+import hushcount.server.cluster.NodeReport.LedgerCopy;
+import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.Roster;
+import hushcount.server.cluster.Topology;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.controller.ControllerState.Policy;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One round of keeping the topology right: finishes moves and splits that the nodes report done, starts the next ones,
+ * and forgets drained nodes. A shard is never moved and split at once.
+ */
+final class Planner {
+    private static final int MOST_LEDGER_ARRIVALS = 2;
+    private static final int MOST_COUNTER_ARRIVALS = 8;
+
+    /** A shard splits when it owns more than this part of one node's even share of the listeners. */
+    private static final double WIDEST_SHARE = 2.0 / 3;
+
+    private final ControllerState state;
+    private final Census census;
+    private final List<NodeAddress> usable;
+    private final int staying;
+    private int nextLedgerId;
+
+    private Planner(ControllerState state, Census census) {
+        this.state = state;
+        this.census = census;
+        this.usable = usable(state, census);
+        this.staying = state.topology().roster().nodes().size()
+                - state.policy().draining().size();
+        this.nextLedgerId = state.policy().nextLedgerId();
+    }
+
+    /** @param controllerMembers the controller group's committed members; empty while they are changing */
+    static Optional<ControllerState> next(ControllerState state, Census census, List<String> controllerMembers) {
+        return state.progress().halted() ? Optional.empty() : new Planner(state, census).plan(controllerMembers);
+    }
+
+    /** The nodes that may be given copies. */
+    static List<NodeAddress> usable(ControllerState state, Census census) {
+        return state.topology().roster().nodes().stream()
+                .filter(node -> !state.policy().draining().contains(node.id()))
+                .filter(node -> census.report(node.id())
+                        .filter(report -> !report.diskNearlyFull())
+                        .isPresent())
+                .toList();
+    }
+
+    private Optional<ControllerState> plan(List<String> controllerMembers) {
+        Topology old = state.topology();
+        List<LedgerShard> ledgers = ledgers();
+        List<Placement> counters = counters();
+        Placement controller = controller(controllerMembers);
+        Set<String> holders = Stream.of(
+                        ledgers.stream().map(LedgerShard::placement), counters.stream(), Stream.of(controller))
+                .flatMap(placements -> placements)
+                .flatMap(placement -> placement.holders().stream())
+                .collect(Collectors.toSet());
+        Policy policy = state.policy();
+        List<NodeAddress> nodes = old.roster().nodes().stream()
+                .filter(node ->
+                        holders.contains(node.id()) || !policy.draining().contains(node.id()))
+                .toList();
+        Roster roster = nodes.equals(old.roster().nodes())
+                        && controller.equals(old.roster().controller())
+                ? old.roster()
+                : new Roster(old.roster().version() + 1, nodes, controller);
+        if (roster.equals(old.roster()) && ledgers.equals(old.ledgers()) && counters.equals(old.counters())) {
+            return Optional.empty();
+        }
+        return Optional.of(state.with(
+                        new Topology(old.version() + 1, roster, old.origin(), ledgers, counters, old.tokens()))
+                .with(new Policy(
+                        policy.settings(),
+                        nextLedgerId,
+                        policy.draining().stream().filter(holders::contains).toList())));
+    }
+
+    private Placement controller(List<String> committed) {
+        Mover mover = mover(Placements.controllerSize(staying), 1);
+        return mover.repair(settleGroup(state.topology().roster().controller(), committed, mover), 1);
+    }
+
+    private List<LedgerShard> ledgers() {
+        Mover mover = mover(Math.min(Placements.COPIES, staying), MOST_LEDGER_ARRIVALS);
+        List<LedgerShard> shards = new ArrayList<>();
+        for (LedgerShard shard : state.topology().ledgers()) {
+            shards.addAll(settle(shard, mover));
+        }
+        shards.forEach(shard -> mover.count(shard.placement(), Placements.weight(shard)));
+        shards.replaceAll(shard -> hasLeader(shard) && shard.splitChild() == 0
+                ? shard.with(mover.repair(shard.placement(), Placements.weight(shard)))
+                : shard);
+        shards.replaceAll(shard -> healthy(shard) ? splitOrBalance(shard, mover) : shard);
+        spreadLeaders(shards);
+        return List.copyOf(shards);
+    }
+
+    private List<LedgerShard> settle(LedgerShard shard, Mover mover) {
+        List<LedgerCopy> copies = census.copiesOf(shard);
+        if (shard.splitChild() != 0
+                && copies.stream().anyMatch(copy -> copy.children().contains(shard.splitChild()))) {
+            return List.of(
+                    new LedgerShard(
+                            shard.id(), shard.range().split(2).getFirst(), shard.placement(), shard.parent(), 0, null),
+                    new LedgerShard(
+                            shard.splitChild(),
+                            shard.range().split(2).getLast(),
+                            shard.placement(),
+                            shard.id(),
+                            0,
+                            null));
+        }
+        List<String> committed = copies.stream()
+                .filter(LedgerCopy::leader)
+                .findFirst()
+                .map(LedgerCopy::members)
+                .orElse(List.of());
+        Placement placement = settleGroup(shard.placement(), committed, mover);
+        boolean whole = !placement.moving() && placement.members().size() >= Math.min(Placements.COPIES, staying);
+        return List.of(new LedgerShard(
+                shard.id(),
+                shard.range(),
+                placement,
+                shard.parent(),
+                shard.splitChild(),
+                whole ? null : shard.rescue()));
+    }
+
+    /** Ends a Raft group's move if the group has committed it, or calls it off if it cannot be and was not. */
+    private static Placement settleGroup(Placement placement, List<String> committed, Mover mover) {
+        Set<String> members = Set.copyOf(committed);
+        if (placement.moving() && members.equals(Set.copyOf(placement.target()))) {
+            return Placement.on(placement.target());
+        }
+        return mover.stuck(placement) && members.equals(Set.copyOf(placement.members()))
+                ? Placement.on(placement.members())
+                : placement;
+    }
+
+    private LedgerShard splitOrBalance(LedgerShard shard, Mover mover) {
+        if (Placements.weight(shard) * usable.size() > WIDEST_SHARE + Loads.TOLERANCE) {
+            return new LedgerShard(shard.id(), shard.range(), shard.placement(), shard.parent(), nextLedgerId++, null);
+        }
+        return shard.with(mover.balance(shard.placement(), Placements.weight(shard)));
+    }
+
+    private void spreadLeaders(List<LedgerShard> shards) {
+        Loads led = new Loads(usable);
+        shards.forEach(shard -> led.add(shard.placement().target().getFirst(), Placements.weight(shard)));
+        shards.replaceAll(shard -> {
+            List<String> members = shard.placement().target();
+            List<String> idlestFirst =
+                    members.stream().sorted(Comparator.comparingDouble(led::of)).toList();
+            double weight = Placements.weight(shard);
+            if (!healthy(shard)
+                    || led.of(members.getFirst()) - led.of(idlestFirst.getFirst()) <= weight + Loads.TOLERANCE) {
+                return shard;
+            }
+            led.add(members.getFirst(), -weight);
+            led.add(idlestFirst.getFirst(), weight);
+            return shard.with(Placement.on(idlestFirst));
+        });
+    }
+
+    private boolean hasLeader(LedgerShard shard) {
+        return census.copiesOf(shard).stream().anyMatch(LedgerCopy::leader);
+    }
+
+    private boolean healthy(LedgerShard shard) {
+        return !shard.placement().moving()
+                && shard.splitChild() == 0
+                && shard.rescue() == null
+                && hasLeader(shard)
+                && shard.placement().members().stream()
+                        .allMatch(node -> !unwanted(node)
+                                && census.ledger(node, shard.id())
+                                        .filter(LedgerCopy::ready)
+                                        .isPresent());
+    }
+
+    private List<Placement> counters() {
+        Mover mover = mover(Math.min(Placements.COPIES, staying), MOST_COUNTER_ARRIVALS);
+        List<Placement> placements = new ArrayList<>();
+        for (Placement placement : state.topology().counters()) {
+            List<String> arriving = placement.target().stream()
+                    .filter(node -> !placement.members().contains(node))
+                    .toList();
+            if (placement.moving() && complete(placements.size(), arriving)) {
+                placements.add(Placement.on(placement.target()));
+            } else {
+                placements.add(mover.stuck(placement) ? Placement.on(placement.members()) : placement);
+            }
+        }
+        placements.forEach(placement -> mover.count(placement, 1));
+        placements.replaceAll(placement -> mover.repair(placement, 1));
+        for (int shard = 0; shard < placements.size(); shard++) {
+            if (complete(shard, placements.get(shard).members())) {
+                placements.set(shard, mover.balance(placements.get(shard), 1));
+            }
+        }
+        return List.copyOf(placements);
+    }
+
+    private boolean complete(int counterShard, List<String> nodes) {
+        return nodes.stream()
+                .allMatch(node -> census.counter(node, counterShard)
+                        .filter(CounterCopy::complete)
+                        .isPresent());
+    }
+
+    private Mover mover(int copies, int mostArrivals) {
+        return new Mover(usable, census, this::unwanted, copies, mostArrivals);
+    }
+
+    private boolean unwanted(String node) {
+        return census.gone(node) || state.policy().draining().contains(node);
+    }
+}

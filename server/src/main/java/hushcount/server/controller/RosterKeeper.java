@@ -1,0 +1,125 @@
+package hushcount.server.controller;
+
+import hushcount.server.cluster.Roster;
+import hushcount.server.config.Json;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.config.NodeConfig;
+import hushcount.server.peer.Peers;
+import hushcount.server.store.AtomicFile;
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.FileFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the controller without its help. The roster on disk is only a hint of whom to ask: the node takes the newest
+ * that any node knows, and trusts it once most of the controller's members have had their say.
+ */
+public final class RosterKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(RosterKeeper.class);
+    private static final FileFormat FORMAT = new FileFormat("HCRO", 1);
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private final Path file;
+    private final Peers peers;
+    private final List<NodeAddress> seeds;
+    private final Consumer<List<NodeAddress>> addressBook;
+    private final Set<String> answered = ConcurrentHashMap.newKeySet();
+    private final Set<String> asking = ConcurrentHashMap.newKeySet();
+    private final AtomicReference<Roster> current;
+    private volatile boolean confirmed;
+    private long savedVersion;
+    private int nextOther;
+
+    /** The address book is told every node that this one may need to call. */
+    public RosterKeeper(NodeConfig config, Path file, Peers peers, Consumer<List<NodeAddress>> addressBook)
+            throws IOException {
+        this.file = file;
+        this.peers = peers;
+        this.seeds = config.seeds();
+        this.addressBook = addressBook;
+        Roster first = Placements.firstRoster(config.genesis());
+        try {
+            first = Files.exists(file) ? Json.read(AtomicFile.read(file, FORMAT), Roster.class) : first;
+        } catch (DamagedFileException e) {
+            LOG.warn("{} is damaged, so the first nodes are asked for the roster", file);
+        }
+        current = new AtomicReference<>(first);
+        savedVersion = first.version();
+        announce(first);
+        peers.register(Protocol.ROSTER, _ -> CompletableFuture.completedFuture(Json.write(current())));
+    }
+
+    Roster current() {
+        return Objects.requireNonNull(current.get());
+    }
+
+    boolean confirmed() {
+        return confirmed;
+    }
+
+    /** Takes a roster that came from the controller itself. */
+    void adoptFromController(Roster roster) {
+        adopt(roster);
+        confirmed = true;
+    }
+
+    /** Asks the controller's members, and one other node in turn in case they are all gone. */
+    void askAround() {
+        Roster roster = current();
+        List<NodeAddress> others =
+                Stream.concat(seeds.stream(), roster.nodes().stream()).toList();
+        String other = others.get(Math.floorMod(nextOther++, others.size())).id();
+        for (String node : Stream.concat(roster.controller().holders().stream(), Stream.of(other))
+                .toList()) {
+            if (asking.add(node)) {
+                var _ = peers.call(Peers.Lane.CONTROL, node, Protocol.ROSTER, Protocol.NOTHING, TIMEOUT)
+                        .thenAccept(answer -> heard(node, Json.read(answer, Roster.class)))
+                        .whenComplete((_, _) -> asking.remove(node));
+            }
+        }
+    }
+
+    void save() throws IOException {
+        Roster roster = current();
+        if (roster.version() != savedVersion) {
+            AtomicFile.write(file, FORMAT, Json.write(roster));
+            savedVersion = roster.version();
+        }
+    }
+
+    private void heard(String node, Roster roster) {
+        adopt(roster);
+        answered.add(node);
+        List<String> members = current().controller().members();
+        if (members.stream().filter(answered::contains).count() > members.size() / 2) {
+            confirmed = true;
+        }
+    }
+
+    private synchronized void adopt(Roster roster) {
+        if (roster.version() > current().version()) {
+            announce(roster);
+            current.set(roster);
+        }
+    }
+
+    private void announce(Roster roster) {
+        addressBook.accept(Stream.concat(
+                        roster.nodes().stream(),
+                        seeds.stream().filter(seed -> roster.node(seed.id()).isEmpty()))
+                .toList());
+    }
+}

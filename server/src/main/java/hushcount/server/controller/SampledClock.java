@@ -1,0 +1,69 @@
+package hushcount.server.controller;
+
+import hushcount.server.cluster.ClusterClock;
+import hushcount.server.peer.Peers;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The time that most of a group's clocks have reached: the median of three, or the lower of two. A peer's reading is
+ * dated to its arrival, so it is never ahead of that peer's clock.
+ */
+public final class SampledClock implements ClusterClock {
+    private static final Duration REFRESH = Duration.ofSeconds(1);
+    private static final Duration VALID = Duration.ofSeconds(5);
+
+    private record Sample(long millis, long atNanos) {}
+
+    private final Peers peers;
+    private final InstantSource wallClock;
+    private final Map<String, Sample> samples = new ConcurrentHashMap<>();
+    private final Map<String, Long> askedAtNanos = new ConcurrentHashMap<>();
+
+    public SampledClock(Peers peers, InstantSource wallClock) {
+        this.peers = peers;
+        this.wallClock = wallClock;
+        peers.register(
+                Protocol.CLOCK,
+                _ -> CompletableFuture.completedFuture(ByteBuffer.allocate(Long.BYTES)
+                        .putLong(wallClock.millis())
+                        .array()));
+    }
+
+    @Override
+    public OptionalLong agreedMillis(List<String> nodes) {
+        long[] readings = new long[nodes.size()];
+        int known = 0;
+        for (String node : nodes) {
+            OptionalLong reading = node.equals(peers.self()) ? OptionalLong.of(wallClock.millis()) : read(node);
+            if (reading.isPresent()) {
+                readings[known++] = reading.getAsLong();
+            }
+        }
+        int majority = nodes.size() / 2 + 1;
+        Arrays.sort(readings, 0, known);
+        return known < majority ? OptionalLong.empty() : OptionalLong.of(readings[known - majority]);
+    }
+
+    private OptionalLong read(String node) {
+        long nanos = System.nanoTime();
+        Long asked = askedAtNanos.get(node);
+        if (asked == null || nanos - asked > REFRESH.toNanos()) {
+            askedAtNanos.put(node, nanos);
+            var _ = peers.call(Peers.Lane.CONTROL, node, Protocol.CLOCK, Protocol.NOTHING, REFRESH)
+                    .thenAccept(answer ->
+                            samples.put(node, new Sample(ByteBuffer.wrap(answer).getLong(), System.nanoTime())));
+        }
+        Sample sample = samples.get(node);
+        return sample == null || nanos - sample.atNanos() > VALID.toNanos()
+                ? OptionalLong.empty()
+                : OptionalLong.of(sample.millis() + (nanos - sample.atNanos()) / 1_000_000);
+    }
+}

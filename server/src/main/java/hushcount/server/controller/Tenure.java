@@ -1,0 +1,241 @@
+package hushcount.server.controller;
+
+import hushcount.privacy.DaySecret;
+import hushcount.server.cluster.ClusterClock;
+import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.Publication;
+import hushcount.server.cluster.Refusal;
+import hushcount.server.cluster.Roster;
+import hushcount.server.cluster.Status;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Json;
+import hushcount.server.config.Minutes;
+import hushcount.server.controller.ControllerState.AuditEntry;
+import hushcount.server.controller.Protocol.Heartbeat;
+import hushcount.server.controller.Protocol.Order;
+import hushcount.server.controller.Protocol.Outcome;
+import hushcount.server.peer.Peers;
+import hushcount.server.raft.Replica;
+import hushcount.server.raft.ReplicaStatus;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One term as the controller's leader, run by one thread. Each change is decided, logged, witnessed and only then
+ * posted, and nothing is decided until a majority of witnesses have shown that the log was not rolled back.
+ */
+final class Tenure {
+    private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
+    private static final Duration STEP_TIMEOUT = Duration.ofSeconds(3);
+    private static final long WITHHELD_AFTER_MILLIS = 3000;
+    private static final long PLAN_EVERY_MILLIS = 250;
+    private static final int PLANNING_TIME_DIVISOR = 20;
+
+    /** What outlasts a term. */
+    record Office(
+            Genesis genesis,
+            Peers peers,
+            Replica replica,
+            ControllerMachine machine,
+            ViewBoard board,
+            ClusterClock clock) {}
+
+    private final Office office;
+    private final Census census = new Census();
+    private ControllerState state;
+    private int witnessedMinute = -1;
+    private long planAtMillis;
+    private long lastOnTimeMillis = steadyMillis();
+    private @Nullable Double lastReleaseLagSeconds;
+
+    Tenure(Office office, Roster roster) throws ExecutionException, InterruptedException, TimeoutException {
+        this.office = office;
+        await(office.replica().readBarrier());
+        if (office.machine().state() == null) {
+            Long testClock = office.genesis().testClockMillis();
+            long now = testClock != null
+                    ? testClock
+                    : office.clock()
+                            .agreedMillis(roster.controller().members())
+                            .orElseThrow(() -> new TimeoutException("waiting for the other nodes' clocks"));
+            await(office.replica()
+                    .propose(ControllerMachine.encode(
+                            Change.between(null, Calendar.create(office.genesis(), now), null))));
+        }
+        state = Objects.requireNonNull(office.machine().state());
+        reveal();
+    }
+
+    /** Any exception ends the tenure. */
+    void step(Collection<Heartbeat> heartbeats) throws ExecutionException, InterruptedException, TimeoutException {
+        census.advance(steadyMillis(), state.topology().roster());
+        for (Heartbeat heartbeat : heartbeats) {
+            commit(Calendar.noticeRollback(state, heartbeat.seenMinute(), heartbeat.seenVersion()));
+            census.hear(heartbeat.report());
+        }
+        OptionalLong now = now();
+        if (commit(Calendar.publish(state, census))) {
+            lastOnTimeMillis = steadyMillis();
+            lastReleaseLagSeconds = Math.max(
+                            0,
+                            now().orElse(0)
+                                    - Minutes.startMillis(state.progress().nextMinute()))
+                    / 1000.0;
+        } else if (lagMillis(now) < 0 && now.isPresent()) {
+            lastOnTimeMillis = steadyMillis();
+        }
+        if (now.isPresent()) {
+            commit(Calendar.freeze(state, now.getAsLong(), () -> DaySecret.generate(new SecureRandom())));
+        }
+        if (steadyMillis() >= planAtMillis) {
+            plan();
+        }
+    }
+
+    Status status() {
+        Diagnosis diagnosis = new Diagnosis(state, census);
+        Publication published = state.progress().published();
+        OptionalLong now = now();
+        return new Status(
+                office.genesis().clusterId(),
+                office.peers().self(),
+                now.isPresent() ? Instant.ofEpochMilli(now.getAsLong()) : null,
+                published == null ? null : Instant.ofEpochMilli(Minutes.startMillis(published.minute())),
+                Math.max(0, lagMillis(now)) / 1000.0,
+                lastReleaseLagSeconds,
+                overdue() ? diagnosis.withheld() : null,
+                diagnosis.nodes(),
+                diagnosis.movingShards(),
+                diagnosis.problems());
+    }
+
+    Outcome carryOut(Order order) throws ExecutionException, InterruptedException, TimeoutException {
+        await(office.replica().readBarrier());
+        long now = now().orElseThrow(() -> new TimeoutException("waiting for the other nodes' clocks"));
+        Administration.Decision decision;
+        try {
+            decision = new Administration(state, census, now, overdue()).decide(order.request());
+        } catch (Refusal refusal) {
+            return new Outcome(refusal.status(), Json.MAPPER.valueToTree(refusal.getMessage()));
+        }
+        if (decision.next().version() != state.version()) {
+            AuditEntry entry = decision.action() == null
+                    ? null
+                    : new AuditEntry(Instant.ofEpochMilli(now), order.operator(), decision.action());
+            log(decision.next(), entry);
+            reveal();
+            if (entry != null) {
+                LOG.info("Operator {}: {}", entry.operator(), entry.action());
+            }
+        }
+        return new Outcome(200, Json.MAPPER.valueToTree(decision.answer()));
+    }
+
+    private void plan() throws ExecutionException, InterruptedException, TimeoutException {
+        ReplicaStatus group = office.replica().status();
+        long start = steadyMillis();
+        Optional<ControllerState> next =
+                Planner.next(state, census, group.membersSettled() ? group.members() : List.of());
+        long end = steadyMillis();
+        planAtMillis = end + Math.max(PLAN_EVERY_MILLIS, PLANNING_TIME_DIVISOR * (end - start));
+        commit(next);
+        List<String> target = state.topology().roster().controller().target();
+        if (!Set.copyOf(group.members()).equals(Set.copyOf(target))) {
+            office.replica().changeMembers(target);
+        }
+    }
+
+    private boolean commit(Optional<ControllerState> next)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        if (next.isPresent()) {
+            log(next.get(), null);
+            reveal();
+        }
+        return next.isPresent();
+    }
+
+    private void log(ControllerState next, @Nullable AuditEntry action)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        byte[] took = await(office.replica().propose(ControllerMachine.encode(Change.between(state, next, action))));
+        ControllerState applied = office.machine().state();
+        if (took[0] == 0 || applied == null) {
+            throw new TimeoutException("another leader has changed the state");
+        }
+        if (applied.progress().halted() && !state.progress().halted()) {
+            LOG.error(
+                    "The cluster's disks were rolled back, so releases are withheld. `hushcount status` gives the remedy.");
+        }
+        // Expired days' secrets must leave the disk too.
+        if (applied.schedule().version() != state.schedule().version()) {
+            office.replica().snapshotSoon();
+        }
+        state = applied;
+    }
+
+    private void reveal() throws ExecutionException, InterruptedException, TimeoutException {
+        while (witnessedMinute < state.accountedMinute()) {
+            int minute = state.accountedMinute();
+            Placement controller = state.topology().roster().controller();
+            int seen = Math.max(
+                    witness(controller.members(), minute),
+                    controller.moving() ? witness(controller.target(), minute) : 0);
+            witnessedMinute = minute;
+            Optional<ControllerState> halted = Calendar.noticeRollback(state, seen, 0);
+            if (halted.isPresent()) {
+                log(halted.get(), null);
+            }
+        }
+        office.board().post(state.view());
+    }
+
+    private int witness(List<String> nodes, int minute)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        List<byte[]> answers = await(Quorum.of(
+                nodes,
+                node -> office.peers()
+                        .call(Peers.Lane.CONTROL, node, Protocol.WITNESS, Json.write(minute), STEP_TIMEOUT)));
+        return answers.stream()
+                .mapToInt(answer -> Json.read(answer, Integer.class))
+                .max()
+                .orElseThrow();
+    }
+
+    private boolean overdue() {
+        return state.progress().halted() || steadyMillis() - lastOnTimeMillis > WITHHELD_AFTER_MILLIS;
+    }
+
+    /** Since the end of the first unpublished minute; negative while it is open. */
+    private long lagMillis(OptionalLong now) {
+        return now.orElse(0) - Minutes.startMillis(state.progress().nextMinute() + 1);
+    }
+
+    private OptionalLong now() {
+        return office.genesis().onTestClock()
+                ? OptionalLong.of(state.progress().testClockMillis())
+                : office.clock()
+                        .agreedMillis(state.topology().roster().controller().members());
+    }
+
+    private static <T> T await(CompletableFuture<T> future)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        return future.get(STEP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static long steadyMillis() {
+        return System.nanoTime() / 1_000_000;
+    }
+}

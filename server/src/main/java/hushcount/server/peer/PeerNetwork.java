@@ -1,0 +1,108 @@
+package hushcount.server.peer;
+
+import hushcount.server.config.NodeAddress;
+import hushcount.wire.RpcConnection;
+import hushcount.wire.RpcException;
+import hushcount.wire.RpcHandler;
+import hushcount.wire.RpcServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
+
+/** {@link Peers} over sockets. Connections open at their first call, and a call to this node itself uses none. */
+public final class PeerNetwork implements Peers, AutoCloseable {
+    private record Route(InetSocketAddress address, Map<Lane, RpcConnection> lanes) {
+        void close() {
+            lanes.values().forEach(RpcConnection::close);
+        }
+    }
+
+    private final String self;
+    private final SSLContext tls;
+    private final RpcServer server;
+    private final Map<Integer, RpcHandler> handlers = new ConcurrentHashMap<>();
+    private final Map<String, Route> routes = new ConcurrentHashMap<>();
+    private final ExecutorService localCalls = Executors.newVirtualThreadPerTaskExecutor();
+
+    public PeerNetwork(String self, InetSocketAddress listenOn, SSLContext tls) throws IOException {
+        this.self = self;
+        this.tls = tls;
+        this.server = new RpcServer(listenOn, tls);
+    }
+
+    /** Makes exactly these nodes reachable. */
+    public synchronized void know(List<NodeAddress> nodes) {
+        Map<String, InetSocketAddress> addresses = nodes.stream()
+                .collect(Collectors.toMap(
+                        NodeAddress::id, node -> InetSocketAddress.createUnresolved(node.host(), node.peerPort())));
+        routes.forEach((node, route) -> {
+            if (!route.address().equals(addresses.get(node))) {
+                routes.remove(node);
+                route.close();
+            }
+        });
+        addresses.forEach((node, address) -> routes.putIfAbsent(node, new Route(address, new ConcurrentHashMap<>())));
+    }
+
+    @Override
+    public String self() {
+        return self;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
+        if (node.equals(self)) {
+            return callSelf(method, request, timeout);
+        }
+        Route route = routes.get(node);
+        if (route == null) {
+            return CompletableFuture.failedFuture(
+                    new RpcException(RpcException.Kind.UNREACHABLE, node + " is not a known node"));
+        }
+        return route.lanes()
+                .computeIfAbsent(lane, _ -> new RpcConnection(route.address(), tls))
+                .call(method, request, timeout);
+    }
+
+    @Override
+    public void register(int method, RpcHandler handler) {
+        server.register(method, handler);
+        handlers.put(method, handler);
+    }
+
+    /** The connections that other nodes hold to this one. */
+    public int connections() {
+        return server.connections();
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        know(List.of());
+    }
+
+    /** Behaves as a remote call does: the handler runs on another thread, and failures are {@link RpcException}s. */
+    private CompletableFuture<byte[]> callSelf(int method, byte[] request, Duration timeout) {
+        RpcHandler handler = handlers.get(method);
+        if (handler == null) {
+            return CompletableFuture.failedFuture(
+                    new RpcException(RpcException.Kind.REMOTE, "method " + method + " is not served yet"));
+        }
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(handler::handle, localCalls)
+                .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new RpcException(
+                        failure instanceof TimeoutException ? RpcException.Kind.TIMEOUT : RpcException.Kind.REMOTE,
+                        RpcException.describe(failure))));
+    }
+}

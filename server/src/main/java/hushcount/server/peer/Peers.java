@@ -1,0 +1,30 @@
+package hushcount.server.peer;
+
+import hushcount.wire.RpcHandler;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's way to every node, itself included. */
+public interface Peers {
+    /** Each lane is a connection of its own, so large messages never queue in front of urgent ones. */
+    enum Lane {
+        /** Small and urgent: votes, heartbeats, clocks, reports. */
+        CONTROL,
+        /** Raft's entries. */
+        REPLICATION,
+        /** Counted rows on their way to the counters. */
+        DELTAS,
+        /** Forwarded ingest and analysts' reads. */
+        REQUESTS,
+        /** File copies. */
+        FILES
+    }
+
+    String self();
+
+    /** Never blocks. Fails if the node is unknown, unreachable, or silent for the time-out. */
+    CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout);
+
+    /** The handler must not block. */
+    void register(int method, RpcHandler handler);
+}
