@@ -1,0 +1,132 @@
+package hushcount.server.store;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import hushcount.server.peer.Peers;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.RpcException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Copies sets of files between nodes, for snapshots, moves and repair. Every piece is checksummed on the way, and a set
+ * that includes a {@link Manifest} is checked against it on arrival. A copy has one piece in flight, which throttles it.
+ */
+public final class FileCopier implements AutoCloseable {
+    static final int VERSION = 1;
+    static final int OPEN = 20;
+    static final int READ = 21;
+    static final int RELEASE = 22;
+
+    /** Long, since a source may check its files before it offers them. */
+    private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Peers peers;
+    private final FileLender lender;
+
+    /** Finds the files that a name stands for. Runs on a thread of its own, and may block. */
+    @FunctionalInterface
+    public interface Source {
+        Offer find(String name) throws IOException;
+    }
+
+    /**
+     * Files under a root. They are opened at once and copied at their length then, so they may afterwards be deleted,
+     * replaced or appended to, but not overwritten.
+     */
+    public record Offer(Path root, List<Path> files) {
+        public static Offer wholeDirectory(Path root) throws IOException {
+            return new Offer(root, Directories.filesUnder(root));
+        }
+    }
+
+    /** One per node. */
+    public FileCopier(Peers peers) {
+        this.peers = peers;
+        this.lender = new FileLender(peers);
+    }
+
+    /** Lets other nodes fetch one kind of thing, such as "snapshot". */
+    public void serve(String kind, Source source) {
+        lender.serve(kind, source);
+    }
+
+    /**
+     * Replaces the target directory's content with a copy of what the node offers, and syncs it. Blocks, and can be
+     * interrupted. A failure deletes the target, but a crash can leave a part: fetch to a scratch name, then move it.
+     */
+    public void fetch(String node, String kind, String name, Path target) throws IOException {
+        Directories.deleteTree(target);
+        var listing =
+                new ByteReader(call(node, OPEN, request().writeString(kind).writeString(name), OPEN_TIMEOUT));
+        long loan = listing.readLong();
+        try {
+            Directories.create(target);
+            for (int number = 0; listing.hasRemaining(); number++) {
+                copy(node, loan, number, inside(target, listing.readString()), listing.readVarlong());
+            }
+            if (Manifest.isSealed(target)) {
+                Manifest.verify(target);
+            }
+            Directories.syncTree(target);
+        } catch (IOException e) {
+            Directories.deleteTree(target);
+            throw e;
+        } finally {
+            // A loan that is not released expires.
+            var _ = peers.call(
+                    Peers.Lane.FILES, node, RELEASE, request().writeLong(loan).toByteArray(), READ_TIMEOUT);
+        }
+    }
+
+    @Override
+    public void close() {
+        lender.close();
+    }
+
+    private void copy(String node, long loan, int number, Path file, long size) throws IOException {
+        Files.createDirectories(Directories.parentOf(file));
+        try (OutputStream output = Files.newOutputStream(file, CREATE_NEW, WRITE)) {
+            for (long offset = 0; offset < size; ) {
+                var request = request().writeLong(loan).writeVarint(number).writeVarint(offset);
+                byte[] piece = call(node, READ, request, READ_TIMEOUT);
+                output.write(piece);
+                offset += piece.length;
+            }
+        }
+    }
+
+    private static Path inside(Path directory, String name) throws IOException {
+        Path file = directory.resolve(name).normalize();
+        if (!file.startsWith(directory.normalize())) {
+            throw new IOException("the offered file " + name + " lies outside its directory");
+        }
+        return file;
+    }
+
+    private static ByteWriter request() {
+        return new ByteWriter().writeByte(VERSION);
+    }
+
+    private byte[] call(String node, int method, ByteWriter request, Duration timeout) throws IOException {
+        try {
+            return peers.call(Peers.Lane.FILES, node, method, request.toByteArray(), timeout)
+                    .get();
+        } catch (ExecutionException e) {
+            throw new IOException("cannot copy from " + node + ": " + RpcException.describe(e), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the copy from " + node + " was interrupted");
+        }
+    }
+}

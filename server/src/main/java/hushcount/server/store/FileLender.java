@@ -1,0 +1,150 @@
+package hushcount.server.store;
+
+import hushcount.server.peer.Peers;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** The serving end of {@link FileCopier}. A loan holds its files open, so that deleting them does not break a copy. */
+final class FileLender implements AutoCloseable {
+    private static final int PIECE_BYTES = 1 << 20;
+    private static final int MOST_LOANS = 32;
+    private static final int THREADS = 4;
+    private static final int IDLE_SECONDS = 15;
+
+    private final Map<String, FileCopier.Source> sources = new ConcurrentHashMap<>();
+    private final Map<Long, Loan> loans = new ConcurrentHashMap<>();
+    private final Semaphore freeLoans = new Semaphore(MOST_LOANS);
+    private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
+            THREADS, Thread.ofPlatform().daemon().name("file-lender-", 0).factory());
+
+    private record OpenFile(FileChannel channel, long size) {}
+
+    private static final class Loan {
+        final List<OpenFile> files = new ArrayList<>();
+        volatile long usedNanos = System.nanoTime();
+    }
+
+    private interface Handler {
+        byte[] answer(ByteReader request) throws IOException;
+    }
+
+    FileLender(Peers peers) {
+        register(peers, FileCopier.OPEN, this::open);
+        register(peers, FileCopier.READ, this::read);
+        register(peers, FileCopier.RELEASE, request -> {
+            release(request.readLong());
+            return new byte[0];
+        });
+        var _ = threads.scheduleWithFixedDelay(this::releaseIdle, IDLE_SECONDS, IDLE_SECONDS, TimeUnit.SECONDS);
+    }
+
+    void serve(String kind, FileCopier.Source source) {
+        sources.put(kind, source);
+    }
+
+    @Override
+    public void close() {
+        threads.shutdown();
+        loans.keySet().forEach(this::release);
+    }
+
+    private void register(Peers peers, int method, Handler handler) {
+        peers.register(method, bytes -> CompletableFuture.supplyAsync(() -> answer(handler, bytes), threads));
+    }
+
+    private static byte[] answer(Handler handler, byte[] bytes) {
+        var request = new ByteReader(bytes);
+        request.expectVersion(FileCopier.VERSION, "file copy request");
+        try {
+            return handler.answer(request);
+        } catch (IOException e) {
+            throw new CompletionException(e);
+        }
+    }
+
+    private byte[] open(ByteReader request) throws IOException {
+        String kind = request.readString();
+        var source = sources.get(kind);
+        if (source == null) {
+            throw new IOException("this node offers no files of kind " + kind);
+        }
+        var offer = source.find(request.readString());
+        if (!freeLoans.tryAcquire()) {
+            throw new IOException("this node is already serving " + MOST_LOANS + " copies");
+        }
+        // Random, so that a loan from before a restart is not mistaken for a new one.
+        long id = ThreadLocalRandom.current().nextLong();
+        var loan = new Loan();
+        loans.put(id, loan);
+        try {
+            var listing = new ByteWriter().writeLong(id);
+            for (Path file : offer.files()) {
+                var channel = FileChannel.open(file);
+                var opened = new OpenFile(channel, channel.size());
+                loan.files.add(opened);
+                listing.writeString(offer.root().relativize(file).toString()).writeVarint(opened.size());
+            }
+            return listing.toByteArray();
+        } catch (IOException e) {
+            release(id);
+            throw e;
+        }
+    }
+
+    private byte[] read(ByteReader request) throws IOException {
+        Loan loan = loans.get(request.readLong());
+        if (loan == null) {
+            throw new IOException("the copy has expired");
+        }
+        loan.usedNanos = System.nanoTime();
+        OpenFile file = loan.files.get(request.readVarint());
+        long offset = request.readVarlong();
+        var piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, file.size() - offset));
+        while (piece.hasRemaining()) {
+            if (file.channel().read(piece, offset + piece.position()) < 0) {
+                throw new EOFException("a file shrank while it was being copied");
+            }
+        }
+        return piece.array();
+    }
+
+    private void releaseIdle() {
+        loans.forEach((id, loan) -> {
+            if (System.nanoTime() - loan.usedNanos > TimeUnit.SECONDS.toNanos(IDLE_SECONDS)) {
+                release(id);
+            }
+        });
+    }
+
+    private void release(long id) {
+        Loan loan = loans.remove(id);
+        if (loan == null) {
+            return;
+        }
+        freeLoans.release();
+        try {
+            for (OpenFile file : loan.files) {
+                file.channel().close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
