@@ -165,19 +165,32 @@ public final class ControllerService implements AutoCloseable {
         tenure = current;
     }
 
-    private void followRoster() throws IOException {
+    private void followRoster() throws IOException, InterruptedException {
         Roster roster = rosters.current();
         if (!rosters.confirmed() || roster.version() == followedRoster) {
             return;
         }
         if (roster.controller().heldBy(peers.self())) {
             // A log that begins again from nothing is a rollback like any other, which the witnesses then show.
-            replica = raft.open(GROUP, roster.controller().members(), true, machine);
+            Replica local = raft.open(GROUP, roster.controller().members(), true, machine);
+            replica = local;
+            // The controller shrinks to one member only by the operator's order.
+            if (roster.controller().holders().size() == 1 && roster.nodes().size() > 1 && !local.isLeader()) {
+                continueAlone(local);
+            }
         } else {
             replica = null;
             raft.remove(GROUP);
         }
         followedRoster = roster.version();
+    }
+
+    private static void continueAlone(Replica local) throws IOException, InterruptedException {
+        try {
+            local.continueAlone().get(1, TimeUnit.MINUTES);
+        } catch (ExecutionException | TimeoutException e) {
+            throw new IOException("the controller cannot go on from this node", e);
+        }
     }
 
     private IOException notLeading() {

@@ -50,16 +50,36 @@ public final class RosterKeeper {
         this.peers = peers;
         this.seeds = config.seeds();
         this.addressBook = addressBook;
-        Roster first = Placements.firstRoster(config.genesis());
-        try {
-            first = Files.exists(file) ? Json.read(AtomicFile.read(file, FORMAT), Roster.class) : first;
-        } catch (DamagedFileException e) {
-            LOG.warn("{} is damaged, so the first nodes are asked for the roster", file);
-        }
+        Roster first = load(config, file);
         current = new AtomicReference<>(first);
         savedVersion = first.version();
         announce(first);
         peers.register(Protocol.ROSTER, _ -> CompletableFuture.completedFuture(Json.write(current())));
+    }
+
+    /**
+     * The operator's override for a controller whose majority is gone for good: when this stopped node starts, it is the
+     * controller's only member.
+     */
+    public static void declareControllerLost(NodeConfig config, Path file) throws IOException {
+        Roster old = load(config, file);
+        String self = config.self().id();
+        if (!old.controller().heldBy(self)) {
+            throw new IOException(self + " holds no copy of the controller; these nodes do: " + String.join(", ", old.controller().holders()));
+        }
+        // Higher than any roster that the lost members made after this node last heard from them.
+        AtomicFile.write(file, FORMAT, Json.write(new Roster(old.version() + (1L << 31), old.nodes(), Placement.on(List.of(self)))));
+    }
+
+    private static Roster load(NodeConfig config, Path file) throws IOException {
+        try {
+            if (Files.exists(file)) {
+                return Json.read(AtomicFile.read(file, FORMAT), Roster.class);
+            }
+        } catch (DamagedFileException e) {
+            LOG.warn("{} is damaged, so the first nodes are asked for the roster", file);
+        }
+        return Placements.firstRoster(config.genesis());
     }
 
     Roster current() {

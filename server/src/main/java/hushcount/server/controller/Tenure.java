@@ -77,6 +77,9 @@ final class Tenure {
                             Change.between(null, Calendar.create(office.genesis(), now), null))));
         }
         state = Objects.requireNonNull(office.machine().state());
+        if (roster.version() > state.topology().roster().version()) {
+            log(Calendar.rescue(state, roster), null);
+        }
         reveal();
     }
 

@@ -1,0 +1,131 @@
+package hushcount.server.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.NodeReport;
+import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.Topology;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Json;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.config.Role;
+import hushcount.server.config.Settings;
+import hushcount.server.config.Token;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+import hushcount.privacy.DaySecret;
+import hushcount.server.cluster.NodeReport.CounterCopy;
+import hushcount.server.cluster.NodeReport.LedgerCopy;
+
+/** A controller's state with imagined nodes, which do at once whatever the topology asks. */
+final class PaperCluster {
+    static final Instant START = Instant.parse("2026-03-05T23:00:00Z");
+    static final int FIRST_MINUTE = Minutes.of(START.toEpochMilli());
+
+    final Census census = new Census();
+    final Set<String> down = new HashSet<>();
+    ControllerState state;
+    private long millis;
+
+    PaperCluster(int nodes, int zones) {
+        List<NodeAddress> addresses = IntStream.range(0, nodes).mapToObj(i -> node(i, zones)).toList();
+        Genesis genesis = Genesis.create(addresses, Settings.DEFAULT, List.of(Token.of("root", Role.OPERATOR, "secret")), START.toEpochMilli());
+        state = Calendar.create(genesis, START.toEpochMilli());
+        census.advance(0, state.topology().roster());
+        freeze(START.toEpochMilli());
+    }
+
+    static NodeAddress node(int index, int zones) {
+        return new NodeAddress("n" + (index + 1), "host" + index, 7700, zones == 0 ? "" : "z" + index % zones);
+    }
+
+    /** Takes the next state as a follower would, through the log's encoding. */
+    void commit(ControllerState next) {
+        Change change = Json.read(Json.write(Change.between(state, next, null)), Change.class);
+        state = change.applyTo(state).orElseThrow();
+        assertThat(state).isEqualTo(next);
+    }
+
+    void freeze(long nowMillis) {
+        Optional<ControllerState> next;
+        while ((next = Calendar.freeze(state, nowMillis, () -> DaySecret.generate(new SecureRandom()))).isPresent()) {
+            commit(next.get());
+        }
+    }
+
+    void order(AdminRequest request, long nowMillis, boolean overdue) {
+        commit(new Administration(state, census, nowMillis, overdue).decide(request).next());
+    }
+
+    void order(AdminRequest request) {
+        order(request, START.toEpochMilli(), false);
+    }
+
+    /** Every live node reports, after a second. Counters have closed as many minutes as the claims give digests. */
+    void report(BiFunction<String, Integer, List<Agreement.Claim>> claims) {
+        millis += 1000;
+        Topology topology = state.topology();
+        census.advance(millis, topology.roster());
+        for (NodeAddress address : topology.roster().nodes()) {
+            String node = address.id();
+            if (!down.contains(node)) {
+                census.hear(new NodeReport(
+                        node,
+                        false,
+                        topology.ledgers().stream().filter(shard -> shard.placement().heldBy(node)).map(shard -> ledger(node, shard)).toList(),
+                        IntStream.range(0, topology.counters().size()).filter(shard -> topology.counters().get(shard).heldBy(node)).mapToObj(shard -> counter(shard, claims.apply(node, shard))).toList()));
+            }
+        }
+    }
+
+    /** Lets a second pass, and says whether the planner changed anything. */
+    boolean plan() {
+        report((_, _) -> List.of());
+        Optional<ControllerState> next = Planner.next(state, census, committed(state.topology().roster().controller()));
+        next.ifPresent(this::commit);
+        return next.isPresent();
+    }
+
+    void settle() {
+        for (int round = 0; plan(); round++) {
+            assertThat(round).as("rounds of planning").isLessThan(500);
+        }
+    }
+
+    void waitUntilGone() {
+        for (long waited = 0; waited <= Census.GONE_AFTER_MILLIS; waited += 1000) {
+            report((_, _) -> List.of());
+        }
+    }
+
+    List<Placement> placements() {
+        Topology topology = state.topology();
+        return Stream.concat(topology.ledgers().stream().map(LedgerShard::placement), topology.counters().stream()).toList();
+    }
+
+    private LedgerCopy ledger(String node, LedgerShard shard) {
+        List<String> members = committed(shard.placement());
+        List<String> live = members.stream().filter(member -> !down.contains(member)).toList();
+        boolean leads = live.size() > members.size() / 2 && live.getFirst().equals(node);
+        return new LedgerCopy(shard.id(), leads, true, members, state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1), shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()), null);
+    }
+
+    private CounterCopy counter(int shard, List<Agreement.Claim> claims) {
+        int next = state.progress().nextMinute();
+        return new CounterCopy(shard, state.topology().origin().firstMinute(), next, claims.stream().map(Agreement.Claim::digest).toList(), claims.stream().map(Agreement.Claim::history).toList(), next - 1, true, null);
+    }
+
+    private List<String> committed(Placement placement) {
+        return placement.target().stream().anyMatch(node -> down.contains(node) && !placement.members().contains(node)) ? placement.members() : placement.target();
+    }
+}

@@ -1,0 +1,130 @@
+package hushcount.server.controller;
+
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.Topology;
+import hushcount.server.config.NodeAddress;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.DoubleSummaryStatistics;
+
+class PlannerTest {
+    @Test
+    void aNewClusterNeedsNoMoves() {
+        for (int nodes : new int[] {1, 2, 3, 4, 7, 48}) {
+            PaperCluster cluster = new PaperCluster(nodes, nodes == 48 ? 3 : 0);
+            List<Placement> first = cluster.placements();
+            cluster.settle();
+            assertThat(cluster.placements()).map(placement -> Set.copyOf(placement.members())).isEqualTo(first.stream().map(placement -> Set.copyOf(placement.members())).toList());
+            assertTiled(cluster);
+        }
+    }
+
+    @Test
+    void aSilentNodeKeepsItsCopiesUntilItIsGone() {
+        PaperCluster cluster = new PaperCluster(7, 0);
+        cluster.settle();
+        cluster.down.add("n2");
+        for (int second = 0; second < 50; second++) {
+            assertThat(cluster.plan()).isFalse();
+        }
+        cluster.waitUntilGone();
+        cluster.settle();
+        assertThat(cluster.placements()).allSatisfy(placement -> assertThat(placement.holders()).hasSize(3).doesNotContain("n2"));
+        assertThat(cluster.state.topology().roster().controller().holders()).hasSize(5).doesNotContain("n2");
+
+        cluster.down.clear();
+        cluster.settle();
+        assertThat(cluster.placements()).anyMatch(placement -> placement.heldBy("n2"));
+    }
+
+    @Test
+    void withNoNodeToSpareAGoneNodeStaysAMember() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        cluster.down.add("n3");
+        cluster.waitUntilGone();
+        assertThat(cluster.plan()).isFalse();
+        assertThatThrownBy(() -> cluster.order(new AdminRequest.Drain("n3"))).hasMessageContaining("Add a node first");
+    }
+
+    @Test
+    void aMoveToANodeThatDiesIsCalledOff() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
+        cluster.plan();
+        cluster.down.add("n4");
+        cluster.waitUntilGone();
+        cluster.settle();
+        assertThat(cluster.placements()).allSatisfy(placement -> assertThat(placement.holders()).containsExactlyInAnyOrder("n1", "n2", "n3"));
+    }
+
+    @Test
+    void aDeadNodeIsReplacedAtOnceWhenDrained() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        cluster.down.add("n1");
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
+        cluster.order(new AdminRequest.Drain("n1"));
+        cluster.settle();
+        assertThat(cluster.state.topology().roster().nodes()).map(NodeAddress::id).containsExactly("n2", "n3", "n4");
+        assertThat(cluster.state.policy().draining()).isEmpty();
+    }
+
+    @Test
+    void oneNodeGrowsToThreeCopies() {
+        PaperCluster cluster = new PaperCluster(1, 0);
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(1, 0)));
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(2, 0)));
+        cluster.settle();
+        assertThat(cluster.placements()).allSatisfy(placement -> assertThat(placement.members()).hasSize(3));
+        assertThat(cluster.state.topology().roster().controller().members()).hasSize(3);
+    }
+
+    @Test
+    void threeNodesGrowToAHundredEvenlyAndAcrossZones() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        IntStream.range(3, 100).forEach(i -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(i, 3))));
+        cluster.settle();
+        Topology topology = cluster.state.topology();
+        assertTiled(cluster);
+        assertThat(cluster.placements()).allSatisfy(placement -> assertThat(placement.holders().stream().map(node -> topology.roster().node(node).orElseThrow().zone())).containsExactlyInAnyOrder("z0", "z1", "z2"));
+        DoubleSummaryStatistics shares = topology.roster().nodes().stream()
+                .mapToDouble(node -> topology.ledgers().stream().filter(shard -> shard.placement().heldBy(node.id())).mapToDouble(Placements::weight).sum())
+                .summaryStatistics();
+        assertThat(shares.getMax() / shares.getMin()).isLessThan(1.25);
+        assertThat(topology.roster().nodes()).allMatch(node -> topology.counters().stream().anyMatch(placement -> placement.heldBy(node.id())));
+    }
+
+    @Test
+    void aRescuedLedgerGrowsBackToThreeCopies() {
+        PaperCluster cluster = new PaperCluster(7, 0);
+        LedgerShard shard = cluster.state.topology().ledgers().getFirst();
+        List<String> members = shard.placement().members();
+        cluster.plan();
+        AdminRequest rescue = new AdminRequest.DeclareLost(shard.id(), members.get(2));
+        assertThatThrownBy(() -> cluster.order(rescue)).hasMessageContaining("has a leader");
+        cluster.down.addAll(members.subList(0, 2));
+        cluster.waitUntilGone();
+        assertThat(new Diagnosis(cluster.state, cluster.census).withheld().shards()).contains("ledger " + shard.id());
+        cluster.order(rescue);
+        cluster.settle();
+        LedgerShard rescued = cluster.state.topology().ledger(shard.id()).orElseThrow();
+        assertThat(rescued.rescue()).isNull();
+        assertThat(rescued.placement().holders()).hasSize(3).doesNotContainAnyElementsOf(cluster.down);
+    }
+
+    private static void assertTiled(PaperCluster cluster) {
+        long next = 0;
+        for (LedgerShard shard : cluster.state.topology().ledgers()) {
+            assertThat(shard.range().first()).isEqualTo(next);
+            next = shard.range().last() + 1;
+        }
+        assertThat(next).isZero();
+    }
+}

@@ -1,0 +1,56 @@
+package hushcount.server.controller;
+
+import hushcount.server.peer.Peers;
+import hushcount.wire.RpcHandler;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SampledClockTest {
+    private static final long NOW = 1_800_000_000_000L;
+    private static final long DAY = 86_400_000;
+    private static final List<String> GROUP = List.of("self", "a", "b");
+
+    @Test
+    void oneWrongClockOfThreeIsOutvoted() {
+        assertThat(agreed(NOW + DAY, Map.of("a", NOW, "b", NOW)).orElseThrow()).isBetween(NOW, NOW + DAY / 2);
+        assertThat(agreed(NOW - DAY, Map.of("a", NOW, "b", NOW)).orElseThrow()).isBetween(NOW, NOW + DAY / 2);
+        assertThat(agreed(NOW, Map.of("a", NOW + DAY, "b", NOW - DAY))).hasValue(NOW);
+    }
+
+    @Test
+    void ofTwoClocksTheLowerCounts() {
+        assertThat(agreed(NOW, Map.of("a", NOW + DAY))).hasValue(NOW);
+    }
+
+    @Test
+    void oneClockOfThreeIsNoTime() {
+        assertThat(agreed(NOW, Map.of())).isEmpty();
+    }
+
+    private static OptionalLong agreed(long own, Map<String, Long> others) {
+        Peers peers = new Peers() {
+            @Override
+            public String self() {
+                return "self";
+            }
+
+            @Override
+            public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
+                return others.containsKey(node) ? CompletableFuture.completedFuture(ByteBuffer.allocate(8).putLong(others.get(node)).array()) : new CompletableFuture<>();
+            }
+
+            @Override
+            public void register(int method, RpcHandler handler) {}
+        };
+        return new SampledClock(peers, InstantSource.fixed(Instant.ofEpochMilli(own))).agreedMillis(GROUP);
+    }
+}
