@@ -116,8 +116,10 @@ final class Calendar {
     /** Adopts an operator's roster for a lost controller. The lost members may have published more, so the day halts. */
     static ControllerState rescue(ControllerState state, Roster roster) {
         Topology old = state.topology();
-        ControllerState adopted = state.with(new Topology(old.version() + 1, roster, old.origin(), old.ledgers(), old.counters(), old.tokens()));
-        return noticeRollback(adopted, 0, Math.max(roster.version(), adopted.version() + 1)).orElseThrow();
+        ControllerState adopted = state.with(
+                new Topology(old.version() + 1, roster, old.origin(), old.ledgers(), old.counters(), old.tokens()));
+        return noticeRollback(adopted, 0, Math.max(roster.version(), adopted.version() + 1))
+                .orElseThrow();
     }
 
     /** Ends every open day up to the given one where it stands, and starts empty ledgers at the midnight after it. */

@@ -1,5 +1,6 @@
 package hushcount.server.controller;
 
+import hushcount.server.cluster.Placement;
 import hushcount.server.cluster.Roster;
 import hushcount.server.config.Json;
 import hushcount.server.config.NodeAddress;
@@ -65,10 +66,14 @@ public final class RosterKeeper {
         Roster old = load(config, file);
         String self = config.self().id();
         if (!old.controller().heldBy(self)) {
-            throw new IOException(self + " holds no copy of the controller; these nodes do: " + String.join(", ", old.controller().holders()));
+            throw new IOException(self + " holds no copy of the controller; these nodes do: "
+                    + String.join(", ", old.controller().holders()));
         }
         // Higher than any roster that the lost members made after this node last heard from them.
-        AtomicFile.write(file, FORMAT, Json.write(new Roster(old.version() + (1L << 31), old.nodes(), Placement.on(List.of(self)))));
+        AtomicFile.write(
+                file,
+                FORMAT,
+                Json.write(new Roster(old.version() + (1L << 31), old.nodes(), Placement.on(List.of(self)))));
     }
 
     private static Roster load(NodeConfig config, Path file) throws IOException {

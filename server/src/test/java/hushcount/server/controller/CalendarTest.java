@@ -1,26 +1,25 @@
 package hushcount.server.controller;
 
+import static hushcount.server.controller.PaperCluster.FIRST_MINUTE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.Day;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.Publication;
 import hushcount.server.cluster.Status;
 import hushcount.server.cluster.View;
+import hushcount.server.cluster.View.Unreadable;
 import hushcount.server.config.Minutes;
 import hushcount.server.config.Settings;
+import hushcount.server.controller.Agreement.Claim;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-
-import static hushcount.server.controller.PaperCluster.FIRST_MINUTE;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import hushcount.server.cluster.View.Unreadable;
-import hushcount.server.controller.Agreement.Claim;
 
 class CalendarTest {
     private static final LocalDate FIRST_DAY = LocalDate.parse("2026-03-05");
@@ -29,11 +28,13 @@ class CalendarTest {
 
     @Test
     void publishesAsFarAsTwoCopiesOfEveryShardHaveCome() {
-        cluster.report((node, shard) -> claims(node.equals("n1") ? 9 : node.equals("n2") && shard == 77 ? 4 : node.equals("n2") ? 7 : 0, shard, 0));
+        cluster.report((node, shard) -> claims(
+                node.equals("n1") ? 9 : node.equals("n2") && shard == 77 ? 4 : node.equals("n2") ? 7 : 0, shard, 0));
         assertThat(publish()).isTrue();
         Publication published = cluster.state.progress().published();
         assertThat(published.minute()).isEqualTo(FIRST_MINUTE + 3);
-        assertThat(published.digests().get(5)).isEqualTo(claims(4, 5, 0).getLast().digest());
+        assertThat(published.digests().get(5))
+                .isEqualTo(claims(4, 5, 0).getLast().digest());
         assertThat(cluster.state.view().standing(FIRST_MINUTE + 3)).isInstanceOf(View.Published.class);
         assertThat(cluster.state.view().standing(FIRST_MINUTE + 4)).isEqualTo(Unreadable.NOT_YET);
         assertThat(cluster.state.view().standing(FIRST_MINUTE - 1)).isEqualTo(Unreadable.NEVER);
@@ -54,7 +55,8 @@ class CalendarTest {
         assertThat(withheld().reason()).contains("disagree");
         cluster.report((node, shard) -> claims(1, node.equals("n1") ? -1 : shard, 0));
         assertThat(publish()).isTrue();
-        assertThat(cluster.state.progress().published().digests().get(9)).isEqualTo(claims(1, 9, 0).getFirst().digest());
+        assertThat(cluster.state.progress().published().digests().get(9))
+                .isEqualTo(claims(1, 9, 0).getFirst().digest());
     }
 
     @Test
@@ -76,10 +78,13 @@ class CalendarTest {
 
     @Test
     void newSettingsWaitForTheFirstUnfrozenDayAndRetentionDropsSecrets() {
-        Settings changed = new Settings(Settings.DEFAULT.privacy().withEpsilon(1), Duration.ofHours(2), Duration.ZERO, 1);
+        Settings changed =
+                new Settings(Settings.DEFAULT.privacy().withEpsilon(1), Duration.ofHours(2), Duration.ZERO, 1);
         cluster.order(new AdminRequest.ApplyConfig(changed));
         cluster.freeze(PaperCluster.START.plus(Duration.ofDays(1)).toEpochMilli());
-        assertThat(cluster.state.schedule().days()).map(day -> day.plan().calibration().parameters().epsilon()).containsExactly(2.0, 2.0, 1.0);
+        assertThat(cluster.state.schedule().days())
+                .map(day -> day.plan().calibration().parameters().epsilon())
+                .containsExactly(2.0, 2.0, 1.0);
         while (cluster.state.progress().nextMinute() < FIRST_MINUTE + 60 + 1440) {
             publishMinutes(120);
         }
@@ -90,8 +95,10 @@ class CalendarTest {
     @Test
     void aRollbackHaltsUntilTheDayIsAbandoned() {
         publishMinutes(2);
-        assertThat(Calendar.noticeRollback(cluster.state, FIRST_MINUTE + 1, cluster.state.version())).isEmpty();
-        cluster.commit(Calendar.noticeRollback(cluster.state, FIRST_MINUTE + 10, 0).orElseThrow());
+        assertThat(Calendar.noticeRollback(cluster.state, FIRST_MINUTE + 1, cluster.state.version()))
+                .isEmpty();
+        cluster.commit(
+                Calendar.noticeRollback(cluster.state, FIRST_MINUTE + 10, 0).orElseThrow());
         cluster.report((_, shard) -> claims(20, shard, 0));
         assertThat(publish()).isFalse();
         assertThat(withheld().reason()).contains("rolled back");
@@ -99,7 +106,10 @@ class CalendarTest {
 
         List<LedgerShard> oldLedgers = cluster.state.topology().ledgers();
         cluster.order(new AdminRequest.AbandonDay(FIRST_DAY), PaperCluster.START.toEpochMilli(), true);
-        assertThat(cluster.state.topology().ledgers()).map(LedgerShard::id).doesNotContainAnyElementsOf(oldLedgers.stream().map(LedgerShard::id).toList());
+        assertThat(cluster.state.topology().ledgers())
+                .map(LedgerShard::id)
+                .doesNotContainAnyElementsOf(
+                        oldLedgers.stream().map(LedgerShard::id).toList());
         assertThat(cluster.state.progress().latestKnown()).isFalse();
         assertThat(publish()).as("reports from before the new origin").isFalse();
         publishMinutes(1);
@@ -111,7 +121,8 @@ class CalendarTest {
 
     @Test
     void emptiedDisksDoNotSpendTheDaysBudgetAgain() {
-        cluster.commit(Calendar.noticeRollback(cluster.state, FIRST_MINUTE - 30, 0).orElseThrow());
+        cluster.commit(
+                Calendar.noticeRollback(cluster.state, FIRST_MINUTE - 30, 0).orElseThrow());
         assertThat(cluster.state.progress().halted()).isTrue();
     }
 
@@ -127,15 +138,18 @@ class CalendarTest {
     void onlyTodayAndOnlyAWithheldDayCanBeAbandoned() {
         cluster.plan();
         long now = PaperCluster.START.toEpochMilli();
-        assertThatThrownBy(() -> cluster.order(new AdminRequest.AbandonDay(FIRST_DAY), now, false)).hasMessageContaining("nothing to abandon");
-        assertThatThrownBy(() -> cluster.order(new AdminRequest.AbandonDay(FIRST_DAY.plusDays(1)), now, true)).hasMessageContaining("Only today, 2026-03-05");
+        assertThatThrownBy(() -> cluster.order(new AdminRequest.AbandonDay(FIRST_DAY), now, false))
+                .hasMessageContaining("nothing to abandon");
+        assertThatThrownBy(() -> cluster.order(new AdminRequest.AbandonDay(FIRST_DAY.plusDays(1)), now, true))
+                .hasMessageContaining("Only today, 2026-03-05");
     }
 
     @Test
     void aDeposedLeadersDecisionIsVoid() {
         ControllerState stale = cluster.state;
         publishMinutes(1);
-        Change late = Change.between(stale, Calendar.noticeRollback(stale, FIRST_MINUTE, 0).orElseThrow(), null);
+        Change late = Change.between(
+                stale, Calendar.noticeRollback(stale, FIRST_MINUTE, 0).orElseThrow(), null);
         assertThat(late.applyTo(cluster.state)).isEmpty();
     }
 
@@ -155,6 +169,8 @@ class CalendarTest {
     }
 
     private static List<Claim> claims(int minutes, long content, long history) {
-        return IntStream.range(0, minutes).mapToObj(minute -> new Claim(content * 1000 + minute, history)).toList();
+        return IntStream.range(0, minutes)
+                .mapToObj(minute -> new Claim(content * 1000 + minute, history))
+                .toList();
     }
 }

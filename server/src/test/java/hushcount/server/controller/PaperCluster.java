@@ -1,9 +1,13 @@
 package hushcount.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.privacy.DaySecret;
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.NodeReport;
+import hushcount.server.cluster.NodeReport.CounterCopy;
+import hushcount.server.cluster.NodeReport.LedgerCopy;
 import hushcount.server.cluster.Placement;
 import hushcount.server.cluster.Topology;
 import hushcount.server.config.Genesis;
@@ -23,10 +27,6 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-import hushcount.privacy.DaySecret;
-import hushcount.server.cluster.NodeReport.CounterCopy;
-import hushcount.server.cluster.NodeReport.LedgerCopy;
-
 /** A controller's state with imagined nodes, which do at once whatever the topology asks. */
 final class PaperCluster {
     static final Instant START = Instant.parse("2026-03-05T23:00:00Z");
@@ -38,8 +38,10 @@ final class PaperCluster {
     private long millis;
 
     PaperCluster(int nodes, int zones) {
-        List<NodeAddress> addresses = IntStream.range(0, nodes).mapToObj(i -> node(i, zones)).toList();
-        Genesis genesis = Genesis.create(addresses, Settings.DEFAULT, List.of(Token.of("root", Role.OPERATOR, "secret")), START.toEpochMilli());
+        List<NodeAddress> addresses =
+                IntStream.range(0, nodes).mapToObj(i -> node(i, zones)).toList();
+        Genesis genesis = Genesis.create(
+                addresses, Settings.DEFAULT, List.of(Token.of("root", Role.OPERATOR, "secret")), START.toEpochMilli());
         state = Calendar.create(genesis, START.toEpochMilli());
         census.advance(0, state.topology().roster());
         freeze(START.toEpochMilli());
@@ -57,14 +59,17 @@ final class PaperCluster {
     }
 
     void freeze(long nowMillis) {
-        Optional<ControllerState> next;
-        while ((next = Calendar.freeze(state, nowMillis, () -> DaySecret.generate(new SecureRandom()))).isPresent()) {
-            commit(next.get());
-        }
+        Calendar.freeze(state, nowMillis, () -> DaySecret.generate(new SecureRandom()))
+                .ifPresent(next -> {
+                    commit(next);
+                    freeze(nowMillis);
+                });
     }
 
     void order(AdminRequest request, long nowMillis, boolean overdue) {
-        commit(new Administration(state, census, nowMillis, overdue).decide(request).next());
+        commit(new Administration(state, census, nowMillis, overdue)
+                .decide(request)
+                .next());
     }
 
     void order(AdminRequest request) {
@@ -82,8 +87,14 @@ final class PaperCluster {
                 census.hear(new NodeReport(
                         node,
                         false,
-                        topology.ledgers().stream().filter(shard -> shard.placement().heldBy(node)).map(shard -> ledger(node, shard)).toList(),
-                        IntStream.range(0, topology.counters().size()).filter(shard -> topology.counters().get(shard).heldBy(node)).mapToObj(shard -> counter(shard, claims.apply(node, shard))).toList()));
+                        topology.ledgers().stream()
+                                .filter(shard -> shard.placement().heldBy(node))
+                                .map(shard -> ledger(node, shard))
+                                .toList(),
+                        IntStream.range(0, topology.counters().size())
+                                .filter(shard -> topology.counters().get(shard).heldBy(node))
+                                .mapToObj(shard -> counter(shard, claims.apply(node, shard)))
+                                .toList()));
             }
         }
     }
@@ -91,7 +102,8 @@ final class PaperCluster {
     /** Lets a second pass, and says whether the planner changed anything. */
     boolean plan() {
         report((_, _) -> List.of());
-        Optional<ControllerState> next = Planner.next(state, census, committed(state.topology().roster().controller()));
+        Optional<ControllerState> next =
+                Planner.next(state, census, committed(state.topology().roster().controller()));
         next.ifPresent(this::commit);
         return next.isPresent();
     }
@@ -110,22 +122,43 @@ final class PaperCluster {
 
     List<Placement> placements() {
         Topology topology = state.topology();
-        return Stream.concat(topology.ledgers().stream().map(LedgerShard::placement), topology.counters().stream()).toList();
+        return Stream.concat(topology.ledgers().stream().map(LedgerShard::placement), topology.counters().stream())
+                .toList();
     }
 
     private LedgerCopy ledger(String node, LedgerShard shard) {
         List<String> members = committed(shard.placement());
-        List<String> live = members.stream().filter(member -> !down.contains(member)).toList();
+        List<String> live =
+                members.stream().filter(member -> !down.contains(member)).toList();
         boolean leads = live.size() > members.size() / 2 && live.getFirst().equals(node);
-        return new LedgerCopy(shard.id(), leads, true, members, state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1), shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()), null);
+        return new LedgerCopy(
+                shard.id(),
+                leads,
+                true,
+                members,
+                state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1),
+                shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),
+                null);
     }
 
     private CounterCopy counter(int shard, List<Agreement.Claim> claims) {
         int next = state.progress().nextMinute();
-        return new CounterCopy(shard, state.topology().origin().firstMinute(), next, claims.stream().map(Agreement.Claim::digest).toList(), claims.stream().map(Agreement.Claim::history).toList(), next - 1, true, null);
+        return new CounterCopy(
+                shard,
+                state.topology().origin().firstMinute(),
+                next,
+                claims.stream().map(Agreement.Claim::digest).toList(),
+                claims.stream().map(Agreement.Claim::history).toList(),
+                next - 1,
+                true,
+                null);
     }
 
     private List<String> committed(Placement placement) {
-        return placement.target().stream().anyMatch(node -> down.contains(node) && !placement.members().contains(node)) ? placement.members() : placement.target();
+        return placement.target().stream()
+                        .anyMatch(node ->
+                                down.contains(node) && !placement.members().contains(node))
+                ? placement.members()
+                : placement.target();
     }
 }

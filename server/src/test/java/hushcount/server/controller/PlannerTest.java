@@ -1,19 +1,18 @@
 package hushcount.server.controller;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.Placement;
 import hushcount.server.cluster.Topology;
 import hushcount.server.config.NodeAddress;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import java.util.DoubleSummaryStatistics;
 
 class PlannerTest {
     @Test
@@ -22,7 +21,11 @@ class PlannerTest {
             PaperCluster cluster = new PaperCluster(nodes, nodes == 48 ? 3 : 0);
             List<Placement> first = cluster.placements();
             cluster.settle();
-            assertThat(cluster.placements()).map(placement -> Set.copyOf(placement.members())).isEqualTo(first.stream().map(placement -> Set.copyOf(placement.members())).toList());
+            assertThat(cluster.placements())
+                    .map(placement -> Set.copyOf(placement.members()))
+                    .isEqualTo(first.stream()
+                            .map(placement -> Set.copyOf(placement.members()))
+                            .toList());
             assertTiled(cluster);
         }
     }
@@ -37,8 +40,12 @@ class PlannerTest {
         }
         cluster.waitUntilGone();
         cluster.settle();
-        assertThat(cluster.placements()).allSatisfy(placement -> assertThat(placement.holders()).hasSize(3).doesNotContain("n2"));
-        assertThat(cluster.state.topology().roster().controller().holders()).hasSize(5).doesNotContain("n2");
+        assertThat(cluster.placements())
+                .allSatisfy(
+                        placement -> assertThat(placement.holders()).hasSize(3).doesNotContain("n2"));
+        assertThat(cluster.state.topology().roster().controller().holders())
+                .hasSize(5)
+                .doesNotContain("n2");
 
         cluster.down.clear();
         cluster.settle();
@@ -62,7 +69,8 @@ class PlannerTest {
         cluster.down.add("n4");
         cluster.waitUntilGone();
         cluster.settle();
-        assertThat(cluster.placements()).allSatisfy(placement -> assertThat(placement.holders()).containsExactlyInAnyOrder("n1", "n2", "n3"));
+        assertThat(cluster.placements())
+                .allSatisfy(placement -> assertThat(placement.holders()).containsExactlyInAnyOrder("n1", "n2", "n3"));
     }
 
     @Test
@@ -72,7 +80,9 @@ class PlannerTest {
         cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
         cluster.order(new AdminRequest.Drain("n1"));
         cluster.settle();
-        assertThat(cluster.state.topology().roster().nodes()).map(NodeAddress::id).containsExactly("n2", "n3", "n4");
+        assertThat(cluster.state.topology().roster().nodes())
+                .map(NodeAddress::id)
+                .containsExactly("n2", "n3", "n4");
         assertThat(cluster.state.policy().draining()).isEmpty();
     }
 
@@ -82,7 +92,8 @@ class PlannerTest {
         cluster.order(new AdminRequest.AddNode(PaperCluster.node(1, 0)));
         cluster.order(new AdminRequest.AddNode(PaperCluster.node(2, 0)));
         cluster.settle();
-        assertThat(cluster.placements()).allSatisfy(placement -> assertThat(placement.members()).hasSize(3));
+        assertThat(cluster.placements())
+                .allSatisfy(placement -> assertThat(placement.members()).hasSize(3));
         assertThat(cluster.state.topology().roster().controller().members()).hasSize(3);
     }
 
@@ -93,12 +104,22 @@ class PlannerTest {
         cluster.settle();
         Topology topology = cluster.state.topology();
         assertTiled(cluster);
-        assertThat(cluster.placements()).allSatisfy(placement -> assertThat(placement.holders().stream().map(node -> topology.roster().node(node).orElseThrow().zone())).containsExactlyInAnyOrder("z0", "z1", "z2"));
+        assertThat(cluster.placements())
+                .allSatisfy(placement -> assertThat(placement.holders().stream()
+                                .map(node -> topology.roster()
+                                        .node(node)
+                                        .orElseThrow()
+                                        .zone()))
+                        .containsExactlyInAnyOrder("z0", "z1", "z2"));
         DoubleSummaryStatistics shares = topology.roster().nodes().stream()
-                .mapToDouble(node -> topology.ledgers().stream().filter(shard -> shard.placement().heldBy(node.id())).mapToDouble(Placements::weight).sum())
+                .mapToDouble(node -> topology.ledgers().stream()
+                        .filter(shard -> shard.placement().heldBy(node.id()))
+                        .mapToDouble(Placements::weight)
+                        .sum())
                 .summaryStatistics();
         assertThat(shares.getMax() / shares.getMin()).isLessThan(1.25);
-        assertThat(topology.roster().nodes()).allMatch(node -> topology.counters().stream().anyMatch(placement -> placement.heldBy(node.id())));
+        assertThat(topology.roster().nodes())
+                .allMatch(node -> topology.counters().stream().anyMatch(placement -> placement.heldBy(node.id())));
     }
 
     @Test
@@ -111,7 +132,8 @@ class PlannerTest {
         assertThatThrownBy(() -> cluster.order(rescue)).hasMessageContaining("has a leader");
         cluster.down.addAll(members.subList(0, 2));
         cluster.waitUntilGone();
-        assertThat(new Diagnosis(cluster.state, cluster.census).withheld().shards()).contains("ledger " + shard.id());
+        assertThat(new Diagnosis(cluster.state, cluster.census).withheld().shards())
+                .contains("ledger " + shard.id());
         cluster.order(rescue);
         cluster.settle();
         LedgerShard rescued = cluster.state.topology().ledger(shard.id()).orElseThrow();

@@ -1,5 +1,7 @@
 package hushcount.server.controller;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import hushcount.server.peer.Peers;
 import hushcount.wire.RpcHandler;
 import java.nio.ByteBuffer;
@@ -11,8 +13,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SampledClockTest {
     private static final long NOW = 1_800_000_000_000L;
@@ -44,8 +44,12 @@ class SampledClockTest {
             }
 
             @Override
-            public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
-                return others.containsKey(node) ? CompletableFuture.completedFuture(ByteBuffer.allocate(8).putLong(others.get(node)).array()) : new CompletableFuture<>();
+            public CompletableFuture<byte[]> call(
+                    Lane lane, String node, int method, byte[] request, Duration timeout) {
+                return others.containsKey(node)
+                        ? CompletableFuture.completedFuture(
+                                ByteBuffer.allocate(8).putLong(others.get(node)).array())
+                        : new CompletableFuture<>();
             }
 
             @Override
