@@ -1,0 +1,44 @@
+package hushcount.server.counter.query;
+
+import hushcount.server.cluster.Topology;
+import hushcount.server.cluster.View.Published;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads published counts from whichever copies can prove that they hold them. Minutes count from the epoch, and must
+ * lie in the given day, at or before its proof. Keys are in {@code KeyCodec}'s encoding.
+ *
+ * <p>No method blocks. An answer is whole, or its future fails within seconds with {@link UnavailableException}.
+ * Stages of the futures must not block.
+ */
+public interface CounterReader {
+    /** Keys times minutes in one look-up. */
+    int MOST_VALUES = 2_000_000;
+
+    int MOST_TOP_ROWS = 10_000;
+
+    /**
+     * Each key's counts at each minute, in the order of the keys. One key at every minute is a series.
+     *
+     * @param minutes at least one, in rising order
+     */
+    CompletableFuture<List<KeyCounts>> lookUp(Topology topology, Published day, List<byte[]> keys, int[] minutes);
+
+    /**
+     * Some tens of thousands of the listed rows, in the order of their keys' unsigned bytes.
+     *
+     * @param after empty for the first page, then the previous page's {@link Page#next}
+     */
+    CompletableFuture<Page> listed(Topology topology, Published day, int minute, KeyFilter filter, byte[] after);
+
+    /** The listed keys with the largest counts, ties in the order of their keys. */
+    CompletableFuture<List<Row>> top(Topology topology, Published day, int minute, KeyFilter filter, int n);
+
+    /**
+     * The keys listed at {@code minute} whose counts rose most after the earlier minute {@code since}. With {@code
+     * lookups = "listed"}, keys that were not listed by then are left out.
+     */
+    CompletableFuture<List<Row>> risers(
+            Topology topology, Published day, int since, int minute, KeyFilter filter, int n);
+}

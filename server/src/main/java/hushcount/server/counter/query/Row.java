@@ -1,0 +1,20 @@
+package hushcount.server.counter.query;
+
+import java.util.Arrays;
+import java.util.Comparator;
+
+/**
+ * A listed key and its published count.
+ *
+ * @param earlier among risers, its published count at the earlier minute; otherwise 0
+ */
+@SuppressWarnings("ArrayRecordComponent") // Rows are passed on, never compared for equality.
+public record Row(byte[] key, long count, long earlier) {
+    public static final Comparator<Row> BY_KEY = (first, second) -> Arrays.compareUnsigned(first.key, second.key);
+    public static final Comparator<Row> LARGEST_FIRST =
+            Comparator.comparingLong(Row::rise).reversed().thenComparing(BY_KEY);
+
+    public long rise() {
+        return count - earlier;
+    }
+}
