@@ -1,0 +1,62 @@
+package hushcount.server.counter.file;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import hushcount.server.counter.file.Section.Kind;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** A closed day's file: its log without the runs that were merged, and with keys that need no index in memory. */
+public final class Archive implements AutoCloseable {
+    private final Arena arena;
+    private final DayContents contents;
+
+    private Archive(Arena arena, DayContents contents) {
+        this.arena = arena;
+        this.contents = contents;
+    }
+
+    /** Writes and syncs the archive of a log. */
+    public static void write(DayContents log, KeyHasher hasher, Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE)) {
+            Commit commit = log.commit();
+            SectionWriter writer = new SectionWriter(channel, 0);
+            writer.write(Kind.KEY_DIRECTORY, commit.first(), commit.last(), to -> KeyDirectory.write(log, hasher, to));
+            for (Section run : log.sections(Kind.RUN)) {
+                writer.write(run);
+            }
+            writer.join(log.sections(Kind.LISTINGS));
+            writer.write(commit.toSection());
+            writer.sync();
+        }
+    }
+
+    /** Maps the file, and reads only its headers and stamps. */
+    public static Archive open(Path path) throws IOException {
+        Arena arena = Arena.ofShared();
+        try (FileChannel channel = FileChannel.open(path)) {
+            return new Archive(
+                    arena,
+                    DayContents.scan(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), false)
+                            .filter(contents -> contents.directory().isPresent())
+                            .orElseThrow(() -> new DamageException(path + " is not a whole archive")));
+        } catch (IOException | RuntimeException e) {
+            arena.close();
+            throw e;
+        }
+    }
+
+    public DayContents contents() {
+        return contents;
+    }
+
+    /** Readers of its sections fail from now on. */
+    @Override
+    public void close() {
+        arena.close();
+    }
+}

@@ -1,0 +1,11 @@
+package hushcount.server.counter.file;
+
+import java.util.List;
+
+/**
+ * What a log lacks of some published minutes.
+ *
+ * @param keys those first seen in these minutes
+ * @param sections the minutes' runs and listings, in order
+ */
+public record Checkpoint(Section keys, List<Section> sections, Commit commit) {}

@@ -1,0 +1,111 @@
+package hushcount.server.counter.file;
+
+import hushcount.server.counter.file.Section.Kind;
+import hushcount.wire.ByteReader;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a day's file holds, up to its last commit.
+ *
+ * @param file its bytes, up to the end of that commit
+ * @param sections all but commits and the runs that were merged into others
+ * @param commit the last one, with the stamps of all
+ */
+public record DayContents(MemorySegment file, List<Section> sections, Commit commit) {
+    /** Receives a log's keys in the order of their ordinals, each with the place of its bytes in the file. */
+    public interface KeyVisitor {
+        void key(int ordinal, long hash, long offset, int length);
+    }
+
+    /** Empty if the file has no whole checkpoint. It verifies no more than a power cut could have torn. */
+    static Optional<DayContents> scan(MemorySegment file, boolean mayBeTorn) {
+        List<Section> all = SectionHeader.walk(file, 0);
+        dropAfterLastCommit(all);
+        if (mayBeTorn && !lastCheckpointIsWhole(all)) {
+            all.removeLast();
+            dropAfterLastCommit(all);
+        }
+        return all.isEmpty() ? Optional.empty() : Optional.of(extend(null, file, all));
+    }
+
+    /** Adds sections that end with a commit. */
+    static DayContents extend(@Nullable DayContents before, MemorySegment file, List<Section> added) {
+        List<Section> sections = new ArrayList<>();
+        List<Stamp> stamps = new ArrayList<>();
+        if (before != null) {
+            sections.addAll(before.sections);
+            stamps.addAll(before.commit.stamps());
+        }
+        for (Section section : added) {
+            if (section.kind() == Kind.COMMIT) {
+                stamps.addAll(Commit.read(section).stamps());
+            } else {
+                if (section.kind() == Kind.RUN) {
+                    sections.removeIf(old -> old.kind() == Kind.RUN && old.first() >= section.first());
+                }
+                sections.add(section);
+            }
+        }
+        Section end = added.getLast();
+        Commit last = Commit.read(end);
+        return new DayContents(
+                file.asSlice(0, offsetIn(file, end) + end.content().byteSize()),
+                List.copyOf(sections),
+                new Commit(last.identity(), last.last(), last.keyCount(), List.copyOf(stamps), last.position()));
+    }
+
+    public List<Section> sections(Kind kind) {
+        return sections.stream().filter(section -> section.kind() == kind).toList();
+    }
+
+    /** Only an archive has one. */
+    public Optional<KeyDirectory> directory() {
+        return sections(Kind.KEY_DIRECTORY).stream().findFirst().map(KeyDirectory::new);
+    }
+
+    public void forEachKey(KeyHasher hasher, KeyVisitor visitor) {
+        int ordinal = 0;
+        for (Section section : sections(Kind.KEYS)) {
+            long start = offsetIn(file, section);
+            for (ByteReader keys = new ByteReader(section.bytes()); keys.hasRemaining(); ordinal++) {
+                int length = keys.readVarint();
+                int at = keys.skip(length);
+                visitor.key(ordinal, hasher.hash(keys.array(), at, length), start + at, length);
+            }
+        }
+    }
+
+    /** Where the keys of the newest checkpoint start. */
+    public long newestKeysOffset() {
+        return offsetIn(file, sections(Kind.KEYS).getLast());
+    }
+
+    private static long offsetIn(MemorySegment file, Section section) {
+        return section.content().address() - file.address();
+    }
+
+    private static void dropAfterLastCommit(List<Section> sections) {
+        while (!sections.isEmpty() && sections.getLast().kind() != Kind.COMMIT) {
+            sections.removeLast();
+        }
+    }
+
+    /** A checkpoint is synced once, so its commit can reach the disk without the sections before it. */
+    private static boolean lastCheckpointIsWhole(List<Section> sections) {
+        try {
+            for (int i = sections.size() - 1; i >= 0; i--) {
+                if (i < sections.size() - 1 && sections.get(i).kind() == Kind.COMMIT) {
+                    break;
+                }
+                sections.get(i).verify();
+            }
+            return true;
+        } catch (DamageException torn) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package hushcount.server.counter.file;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import hushcount.server.counter.file.Section.Kind;
+import hushcount.server.store.Directories;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open day's file. It holds published minutes only, and only grows, so any prefix of it is an older checkpoint. It
+ * is written with ordinary writes, read through a mapping, and keeps no file descriptor between checkpoints.
+ */
+public final class DayLog implements AutoCloseable {
+    /** Runs are merged into these spans, so that a key's whole history lies in at most 9 + 11 + 11 runs. */
+    private static final List<Integer> SPANS = List.of(144, 12);
+
+    private static final long FIRST_MAPPING_BYTES = 1L << 28;
+    private static final int MAPPING_GROWTH = 8;
+
+    private final Path path;
+    private final Arena arena = Arena.ofShared();
+    private MemorySegment mapping = MemorySegment.NULL;
+    private volatile @Nullable DayContents contents;
+
+    /** An empty log, whose first checkpoint replaces any file at the path. */
+    public DayLog(Path path) {
+        this.path = path;
+    }
+
+    /** Reads the file as far as its last whole checkpoint. */
+    public void recover() throws IOException {
+        try (FileChannel channel = FileChannel.open(path, READ, WRITE)) {
+            // A killed process may have written a checkpoint that it never synced.
+            channel.force(false);
+            Directories.syncParentOf(path);
+            contents = DayContents.scan(map(channel), true).orElse(null);
+        }
+    }
+
+    /** Null before the first checkpoint. */
+    public @Nullable DayContents contents() {
+        return contents;
+    }
+
+    /** Returns once the checkpoint would survive a power cut. After a failure it may be tried again. */
+    public DayContents append(Checkpoint checkpoint) throws IOException {
+        DayContents before = contents;
+        long start = before == null ? 0 : before.file().byteSize();
+        Directories.create(Objects.requireNonNull(path.getParent()));
+        try (FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE)) {
+            if (channel.size() < start) {
+                throw new DamageException(path + " was cut short or removed");
+            }
+            if (channel.size() > start) {
+                // What a failed attempt left must not show through a torn write.
+                channel.truncate(start).force(false);
+            }
+            SectionWriter writer = new SectionWriter(channel, start);
+            writer.write(checkpoint.keys());
+            writeRuns(writer, before == null ? List.of() : before.sections(Kind.RUN), checkpoint);
+            writer.join(ofKind(checkpoint, Kind.LISTINGS).toList());
+            writer.write(checkpoint.commit().toSection());
+            writer.sync();
+            if (before == null) {
+                Directories.syncParentOf(path);
+            }
+            MemorySegment file = map(channel);
+            DayContents after = DayContents.extend(before, file, SectionHeader.walk(file, start));
+            contents = after;
+            return after;
+        }
+    }
+
+    /** Readers of its sections fail from now on. */
+    @Override
+    public void close() {
+        arena.close();
+    }
+
+    /** Writes the new runs, merged with each other and with saved ones wherever a span is now complete. */
+    private static void writeRuns(SectionWriter writer, List<Section> saved, Checkpoint checkpoint) throws IOException {
+        List<Section> runs = new ArrayList<>(saved);
+        ofKind(checkpoint, Kind.RUN).forEach(runs::add);
+        for (int from = 0, to; from < runs.size(); from = to) {
+            int minute = runs.get(from).first();
+            int span = SPANS.stream()
+                    .filter(size -> minute / size * size + size - 1 <= checkpoint.commit().last())
+                    .findFirst()
+                    .orElse(1);
+            to = from + 1;
+            while (to < runs.size() && runs.get(to).first() / span == minute / span) {
+                to++;
+            }
+            List<Section> group = runs.subList(from, to);
+            int last = group.getLast().last();
+            if (group.size() > 1) {
+                writer.write(Kind.RUN, minute, last, sink -> Run.merge(group, minute, last, sink));
+            } else if (from >= saved.size()) {
+                writer.write(group.getFirst());
+            }
+        }
+    }
+
+    private static Stream<Section> ofKind(Checkpoint checkpoint, Kind kind) {
+        return checkpoint.sections().stream().filter(section -> section.kind() == kind);
+    }
+
+    /** Maps far past the end, so that the file can grow into the mapping. Older mappings stay valid for readers. */
+    private MemorySegment map(FileChannel channel) throws IOException {
+        long size = channel.size();
+        if (size >= mapping.byteSize()) {
+            long reach = Math.max(FIRST_MAPPING_BYTES, size * MAPPING_GROWTH);
+            mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, reach, arena);
+            // The JDK has extended the file to the mapping's size.
+            channel.truncate(size);
+        }
+        return mapping.asSlice(0, size);
+    }
+}

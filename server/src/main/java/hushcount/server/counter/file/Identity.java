@@ -1,0 +1,10 @@
+package hushcount.server.counter.file;
+
+/**
+ * Whose counts these are.
+ *
+ * @param day since the epoch
+ * @param origin the first minute, since the epoch, of the ledgers' history that they come from
+ * @param fingerprint of the day's plan
+ */
+public record Identity(int shard, int day, int origin, long fingerprint) {}

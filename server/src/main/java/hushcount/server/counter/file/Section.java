@@ -1,0 +1,71 @@
+package hushcount.server.counter.file;
+
+import hushcount.wire.ByteWriter;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.zip.CRC32C;
+
+/**
+ * An immutable piece of a day, in memory or mapped from its file.
+ *
+ * @param first the first minute that it speaks of
+ * @param last the last such minute
+ */
+public record Section(Kind kind, int first, int last, MemorySegment content, int checksum) {
+    private static final int STEP_BYTES = 1 << 16;
+
+    /** A kind is stored as its position here. */
+    public enum Kind {
+        /** In a log: keys in the order of their ordinals, each after its length. */
+        KEYS,
+        /** In an archive: see {@link KeyDirectory}. */
+        KEY_DIRECTORY,
+        /** See {@link Run}. */
+        RUN,
+        /** See {@link Listings}. */
+        LISTINGS,
+        /** See {@link Commit}. */
+        COMMIT
+    }
+
+    public static Section of(Kind kind, int first, int last, ByteWriter content) {
+        byte[] bytes = content.toByteArray();
+        return new Section(kind, first, last, MemorySegment.ofArray(bytes), checksum(bytes, 0, bytes.length));
+    }
+
+    /** The whole content, verified. */
+    public byte[] bytes() {
+        byte[] bytes = content.toArray(ValueLayout.JAVA_BYTE);
+        expect(checksum(bytes, 0, bytes.length));
+        return bytes;
+    }
+
+    public void verify() {
+        copyTo((bytes, length) -> {});
+    }
+
+    /** Throws, after the last byte, if the content is damaged. */
+    void copyTo(Sink sink) {
+        CRC32C crc = new CRC32C();
+        byte[] step = new byte[(int) Math.min(STEP_BYTES, content.byteSize())];
+        for (long at = 0; at < content.byteSize(); at += step.length) {
+            int length = (int) Math.min(step.length, content.byteSize() - at);
+            MemorySegment.copy(content, ValueLayout.JAVA_BYTE, at, step, 0, length);
+            crc.update(step, 0, length);
+            sink.write(step, length);
+        }
+        expect((int) crc.getValue());
+    }
+
+    static int checksum(byte[] bytes, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue();
+    }
+
+    private void expect(int found) {
+        if (found != checksum) {
+            throw new DamageException("the " + kind + " section of minutes " + first + " to " + last + " is damaged");
+        }
+    }
+}

@@ -1,0 +1,9 @@
+package hushcount.server.counter.file;
+
+/**
+ * What vouches for one closed minute.
+ *
+ * @param history a hash of the ledgers' chain heads
+ * @param digest covers the shard's day up to this minute
+ */
+public record Stamp(long history, long digest) {}
