@@ -95,7 +95,8 @@ public final class DayLog implements AutoCloseable {
         for (int from = 0, to; from < runs.size(); from = to) {
             int minute = runs.get(from).first();
             int span = SPANS.stream()
-                    .filter(size -> minute / size * size + size - 1 <= checkpoint.commit().last())
+                    .filter(size -> minute / size * size + size - 1
+                            <= checkpoint.commit().last())
                     .findFirst()
                     .orElse(1);
             to = from + 1;
