@@ -36,6 +36,7 @@ public final class Archive implements AutoCloseable {
     }
 
     /** Maps the file, and reads only its headers and stamps. */
+    @SuppressWarnings("MustBeClosedChecker") // The archive owns the arena.
     public static Archive open(Path path) throws IOException {
         Arena arena = Arena.ofShared();
         try (FileChannel channel = FileChannel.open(path)) {
