@@ -1,0 +1,134 @@
+package hushcount.cli.admin;
+
+import hushcount.cli.api.Connection;
+import hushcount.cli.api.Table;
+import hushcount.cli.setup.Hosts;
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.config.Role;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+        name = "admin",
+        header = "Change the cluster's nodes, tokens and settings.",
+        description = "Needs an operator token. Every change is recorded in the audit log.",
+        subcommands = {TokenCommand.class, ConfigCommand.class})
+public final class AdminCommand {
+    private static final String NEEDS_DIR = " Needs --dir, which holds the key that signs certificates.";
+    private static final String NEW_ID = "The new node's name (default: n and the next number).";
+
+    @Mixin
+    Connection connection = new Connection();
+
+    @Command(
+            name = "add-node",
+            header = "Add a node, and write its folder.",
+            description = "Once the node runs, shards move to it by themselves." + NEEDS_DIR)
+    void addNode(
+            @Parameters(paramLabel = Hosts.FORM, description = "The new machine.") String host,
+            @Option(names = "--id", paramLabel = "ID", description = NEW_ID) @Nullable String id)
+            throws IOException {
+        new Membership(connection).add(host, id);
+    }
+
+    @Command(
+            name = "drain",
+            header = "Move everything off a node, then remove it.",
+            description = "The node may be dead. If it runs, stop it once 'status' no longer lists it.")
+    void drain(@Parameters(paramLabel = "NODE", description = "The node, such as n2.") String node) throws IOException {
+        new Membership(connection).drain(node);
+    }
+
+    @Command(
+            name = "replace",
+            header = "Add a node and drain another.",
+            description = "The old node may be dead." + NEEDS_DIR)
+    void replace(
+            @Parameters(paramLabel = "NODE", description = "The node that goes, such as n2.") String old,
+            @Parameters(paramLabel = Hosts.FORM, description = "The new machine.") String host,
+            @Option(names = "--id", paramLabel = "ID", description = NEW_ID) @Nullable String id)
+            throws IOException {
+        new Membership(connection).replace(old, host, id);
+    }
+
+    @Command(
+            name = "renew-certificates",
+            header = "Write a fresh key and certificate for each node.",
+            description = "A running node uses the new files from its next connection on." + NEEDS_DIR)
+    void renewCertificates(
+            @Parameters(paramLabel = "NODE", arity = "0..*", description = "The nodes (default: all).") @Nullable
+                    List<String> nodes)
+            throws IOException {
+        new Membership(connection).renewCertificates(nodes == null ? List.of() : nodes);
+    }
+
+    @Command(
+            name = "declare-lost",
+            header = "Go on from the one surviving copy of a ledger shard.",
+            description = "A last resort when two copies are gone for good: acknowledged events that only they held"
+                    + " are lost. It is refused unless the survivor holds all that was published.")
+    void declareLost(
+            @Option(
+                            names = "--shard",
+                            required = true,
+                            paramLabel = "N",
+                            description = "The ledger shard that 'status' names.")
+                    int shard,
+            @Option(
+                            names = "--survivor",
+                            required = true,
+                            paramLabel = "NODE",
+                            description = "The node that still has a copy.")
+                    String survivor)
+            throws IOException {
+        request(new AdminRequest.DeclareLost(shard, survivor));
+        System.out.println("Ledger " + shard + " goes on from the copy on " + survivor + ".");
+    }
+
+    @Command(
+            name = "abandon-day",
+            header = "End a day whose releases are withheld, so that the next can start.",
+            description = "A last resort: the day gets no more releases and takes no more events. What it has"
+                    + " published stays as it is.")
+    void abandonDay(@Parameters(paramLabel = "DAY", description = "Today in UTC, such as 2026-03-05.") LocalDate day)
+            throws IOException {
+        JsonNode answer = request(new AdminRequest.AbandonDay(day));
+        System.out.println(day + " is abandoned. Counting resumes at "
+                + answer.required("resumes").asString() + ".");
+    }
+
+    @Command(name = "audit", header = "Show who changed what, oldest first.")
+    void audit(@Option(names = "--json", description = "Print one JSON object a line.") boolean json)
+            throws IOException {
+        JsonNode entries = request(new AdminRequest.AuditLog()).required("entries");
+        if (json) {
+            entries.forEach(System.out::println);
+        } else {
+            List<String> columns = List.of("time", "operator", "action");
+            Table table = new Table(columns);
+            entries.forEach(entry -> table.add(columns.stream()
+                    .map(name -> entry.required(name).asString())
+                    .toArray()));
+            System.out.println(table);
+        }
+    }
+
+    @Command(name = "clock", header = "Move a test cluster's clock forward.")
+    void clock(@Parameters(paramLabel = "TIME", description = "Such as 2026-03-05T23:01:00Z.") Instant now)
+            throws IOException {
+        request(new AdminRequest.SetClock(now));
+        System.out.println("The clock shows " + now + ".");
+    }
+
+    JsonNode request(AdminRequest request) throws IOException {
+        return connection.api(Role.OPERATOR).admin(request);
+    }
+}

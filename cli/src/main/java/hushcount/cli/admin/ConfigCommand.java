@@ -1,0 +1,38 @@
+package hushcount.cli.admin;
+
+import hushcount.cli.setup.CreationOptions;
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.config.Json;
+import hushcount.server.config.Settings;
+import hushcount.server.config.SettingsToml;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParentCommand;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "config", header = "Show or change the settings.")
+final class ConfigCommand {
+    @ParentCommand
+    AdminCommand admin = new AdminCommand();
+
+    @Command(name = "show", header = "Print the settings as TOML, which 'apply' takes back.")
+    void show() throws IOException {
+        print(admin.request(new AdminRequest.ShowConfig()));
+    }
+
+    @Command(
+            name = "apply",
+            header = "Replace the settings with a file's.",
+            description = "They hold from the first day whose plan is not frozen yet; a plan is frozen an hour before"
+                    + " its day. A setting that the file leaves out returns to its default.")
+    void apply(@Parameters(paramLabel = "FILE", description = "Settings in TOML.") Path file) throws IOException {
+        print(admin.request(new AdminRequest.ApplyConfig(CreationOptions.readSettings(file))));
+    }
+
+    private static void print(JsonNode answer) {
+        System.out.println("# The settings for " + answer.required("from_day").asString() + " and later days.");
+        System.out.print(SettingsToml.format(Json.MAPPER.treeToValue(answer.required("settings"), Settings.class)));
+    }
+}

@@ -1,0 +1,106 @@
+package hushcount.cli.admin;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Connection;
+import hushcount.cli.api.Failure;
+import hushcount.cli.setup.ClusterDirectory;
+import hushcount.cli.setup.Hosts;
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.cluster.Status;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.config.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Changes to the set of nodes, made both in the cluster and in its operator's folder. */
+final class Membership {
+    private final Connection connection;
+    private final Api api;
+    private final String clusterId;
+    private final List<NodeAddress> members = new ArrayList<>();
+
+    Membership(Connection connection) throws IOException {
+        this.connection = connection;
+        api = connection.api(Role.OPERATOR);
+        Status status = api.status();
+        clusterId = status.cluster();
+        status.nodes().forEach(node -> members.add(new NodeAddress(node.id(), node.host(), node.port(), node.zone())));
+    }
+
+    void add(String host, @Nullable String chosenId) throws IOException {
+        ClusterDirectory directory = directory();
+        String id = chosenId == null ? nextId(directory) : chosenId;
+        // Leaving out a member of this id lets a run that failed halfway be repeated.
+        members.removeIf(member -> member.id().equals(id));
+        NodeAddress node = Hosts.parse(id, host, members);
+        Path folder = directory.node(id).root();
+        if (Files.exists(directory.node(id).config())) {
+            throw new Failure(folder + " holds a node already. Give another --id.");
+        }
+        api.admin(new AdminRequest.AddNode(node));
+        members.add(node);
+        directory.addNode(node, members);
+        directory.recordMembers(members);
+        System.out.printf(
+                "Added %s. Move %s to %s and run 'hushcount node --dir FOLDER' there.%n", id, folder, node.host());
+    }
+
+    void drain(String id) throws IOException {
+        api.admin(new AdminRequest.Drain(id));
+        members.removeIf(member -> member.id().equals(id));
+        if (connection.dir() != null) {
+            directory().recordMembers(members);
+        }
+        System.out.printf(
+                "Draining %s. Once 'hushcount status --wait 1h' succeeds, stop it and delete its folder.%n", id);
+    }
+
+    void replace(String old, String host, @Nullable String chosenId) throws IOException {
+        member(old);
+        add(host, chosenId);
+        drain(old);
+    }
+
+    void renewCertificates(List<String> ids) throws IOException {
+        ClusterDirectory directory = directory();
+        for (NodeAddress node :
+                ids.isEmpty() ? members : ids.stream().map(this::member).toList()) {
+            System.out.printf("%s  ->  %s%n", directory.renewCertificate(node), node.host());
+        }
+        System.out.println("Copy each folder's files into that node's tls folder. No restart is needed.");
+    }
+
+    private NodeAddress member(String id) {
+        return members.stream()
+                .filter(member -> member.id().equals(id))
+                .findAny()
+                .orElseThrow(() -> new Failure("there is no node " + id + "; 'hushcount status' lists them"));
+    }
+
+    private String nextId(ClusterDirectory directory) throws IOException {
+        Stream<String> folders = directory.nodes().stream()
+                .map(node -> String.valueOf(node.root().getFileName()));
+        int highest = Stream.concat(members.stream().map(NodeAddress::id), folders)
+                .filter(id -> id.matches("n\\d{1,8}"))
+                .mapToInt(id -> Integer.parseInt(id.substring(1)))
+                .reduce(0, Math::max);
+        return "n" + (highest + 1);
+    }
+
+    private ClusterDirectory directory() {
+        Path dir = connection.dir();
+        if (dir == null) {
+            throw new Failure("give --dir, the folder that 'init' or 'up' wrote: its key must sign the certificate");
+        }
+        ClusterDirectory directory = new ClusterDirectory(dir);
+        if (!directory.template().genesis().clusterId().equals(clusterId)) {
+            throw new Failure(dir + " belongs to another cluster than " + clusterId + ", which answered");
+        }
+        return directory;
+    }
+}

@@ -1,0 +1,118 @@
+package hushcount.cli.admin;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Connection;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.cli.api.Table;
+import hushcount.server.cluster.Status;
+import hushcount.server.config.Durations;
+import hushcount.server.config.Json;
+import hushcount.server.config.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "status",
+        header = "Show the newest release, the nodes, and anything that is wrong.",
+        description = "If a release is withheld, it gives the reason and the remedy. Needs an operator token.",
+        sortOptions = false)
+public final class StatusCommand implements Callable<Integer> {
+    private static final Duration POLL_PAUSE = Duration.ofMillis(500);
+
+    @Option(
+            names = "--wait",
+            paramLabel = "TIME",
+            description = "First wait until every node is up and caught up, no shard is moving and no release is"
+                    + " withheld. Fails if that takes longer than TIME, such as 5m.")
+    @Nullable
+    Duration patience;
+
+    @Option(names = "--json", description = "Print JSON.")
+    boolean json;
+
+    @Mixin
+    Connection connection = new Connection();
+
+    @Override
+    public Integer call() throws IOException {
+        Api api = connection.api(Role.OPERATOR);
+        boolean inTime = patience == null || Deadline.after(patience).await(() -> settlesSoon(api));
+        Status status = api.status();
+        System.out.println(json ? Json.MAPPER.writeValueAsString(status) : describe(status));
+        if (patience != null && !inTime) {
+            throw new Failure("the cluster did not settle within " + Durations.format(patience));
+        }
+        return 0;
+    }
+
+    private static boolean settlesSoon(Api api) {
+        Api.Response answer;
+        try {
+            answer = api.get("/v1/status");
+        } catch (Failure unreachable) {
+            return false;
+        }
+        if (answer.status() != 503 && isSettled(Json.MAPPER.treeToValue(answer.require(), Status.class))) {
+            return true;
+        }
+        Deadline.sleep(POLL_PAUSE);
+        return false;
+    }
+
+    public static boolean isSettled(Status status) {
+        return status.withheld() == null
+                && status.movingShards() == 0
+                && status.nodes().stream().allMatch(node -> node.state().equals("up"));
+    }
+
+    static String describe(Status status) {
+        List<String> lines = new ArrayList<>();
+        lines.add("Cluster     " + status.cluster() + ", led by " + status.controller());
+        if (status.clock() != null) {
+            lines.add("Clock       " + status.clock().truncatedTo(ChronoUnit.SECONDS));
+        }
+        Double lag = status.lastReleaseLagSeconds();
+        lines.add("Published   " + (status.publishedMinute() == null ? "nothing yet" : status.publishedMinute())
+                + (lag == null ? "" : ", " + seconds(lag) + " after the minute ended"));
+        Status.Withheld withheld = status.withheld();
+        if (withheld != null) {
+            lines.add("WITHHELD    " + withheld.minute() + ", for " + seconds(status.lagSeconds()));
+            lines.add("  Reason    " + withheld.reason());
+            if (!withheld.shards().isEmpty()) {
+                lines.add("  Shards    " + String.join(", ", withheld.shards()));
+            }
+            lines.add("  Remedy    " + withheld.remedy());
+        }
+        if (status.movingShards() > 0) {
+            lines.add("Moving      " + status.movingShards() + " shards");
+        }
+        status.problems().forEach(problem -> lines.add("Problem     " + problem));
+
+        Table nodes = new Table(List.of("node", "address", "zone", "state", "ledgers", "leading", "counters"));
+        for (Status.NodeStatus node : status.nodes()) {
+            nodes.add(
+                    node.id(),
+                    node.host() + ":" + node.port(),
+                    node.zone().isEmpty() ? "-" : node.zone(),
+                    node.state(),
+                    node.ledgerCopies(),
+                    node.ledgersLed(),
+                    node.counterCopies());
+        }
+        return String.join("\n", lines) + "\n\n" + nodes;
+    }
+
+    private static String seconds(double seconds) {
+        return String.format(Locale.ROOT, "%.1f s", seconds);
+    }
+}

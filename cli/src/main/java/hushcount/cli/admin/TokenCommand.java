@@ -1,0 +1,55 @@
+package hushcount.cli.admin;
+
+import hushcount.cli.api.Table;
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.config.Role;
+import hushcount.server.config.Token;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParentCommand;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "token", header = "Create, list and revoke tokens.")
+final class TokenCommand {
+    @ParentCommand
+    AdminCommand admin = new AdminCommand();
+
+    @Command(
+            name = "create",
+            header = "Create a token and print it.",
+            description = "The cluster keeps only the token's hash, so it cannot be shown again.")
+    void create(
+            @Parameters(paramLabel = "NAME", description = "Whose it is. The audit log shows this name.") String name,
+            @Option(
+                            names = "--role",
+                            required = true,
+                            paramLabel = "ROLE",
+                            description = "ingest, analyst or operator.")
+                    Role role)
+            throws IOException {
+        String secret = Token.newSecret();
+        admin.request(new AdminRequest.CreateToken(Token.of(name, role, secret)));
+        System.out.println(secret);
+    }
+
+    @Command(name = "list", header = "List the tokens' names and roles.")
+    void list() throws IOException {
+        Table table = new Table(List.of("name", "role"));
+        for (JsonNode token : admin.request(new AdminRequest.ListTokens()).required("tokens")) {
+            table.add(
+                    token.required("name").asString(),
+                    token.required("role").asString().toLowerCase(Locale.ROOT));
+        }
+        System.out.println(table);
+    }
+
+    @Command(name = "revoke", header = "Revoke a token.")
+    void revoke(@Parameters(paramLabel = "NAME", description = "As 'list' shows it.") String name) throws IOException {
+        admin.request(new AdminRequest.RevokeToken(name));
+        System.out.println("Revoked " + name + ".");
+    }
+}

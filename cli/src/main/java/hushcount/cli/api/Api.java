@@ -1,0 +1,181 @@
+package hushcount.cli.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.cluster.Status;
+import hushcount.server.config.Json;
+import hushcount.wire.TrustedCertificates;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpHeaders;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A cluster's HTTP interface, as one token sees it. Paths start with a slash and may have a query. */
+public final class Api {
+    private static final String JSON = "application/json";
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration ANSWER_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration READ_PATIENCE = Duration.ofSeconds(15);
+    private static final Duration ADMIN_PATIENCE = Duration.ofSeconds(45);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+
+    private final HttpClient http;
+    private final List<URI> urls;
+    private final String token;
+    private volatile int current;
+
+    /** An answer of any status. */
+    public record Response(int status, HttpHeaders headers, String body) {
+        public JsonNode json() {
+            return Json.MAPPER.readTree(body);
+        }
+
+        /** The body, or a failure in the server's own words. */
+        public JsonNode require() {
+            if (status / 100 != 2) {
+                throw refusal();
+            }
+            return json();
+        }
+
+        Failure refusal() {
+            boolean problem = headers.firstValue("Content-Type").orElse("").contains("json");
+            String detail = problem ? json().path("detail").asString("refused") : "this is not a hushcount answer";
+            String hint = status == 401 || status == 403 ? "; check HUSHCOUNT_TOKEN" : "";
+            return new Failure(detail + " (HTTP " + status + hint + ")");
+        }
+    }
+
+    public Api(HttpClient http, List<URI> urls, String token) {
+        this.http = http;
+        this.urls = List.copyOf(urls);
+        this.token = token;
+    }
+
+    public static HttpClient httpClient(@Nullable Path authority) throws IOException {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
+        return (authority == null ? builder : builder.sslContext(TrustedCertificates.context(authority))).build();
+    }
+
+    public static String withQuery(String path, Map<String, String> query) {
+        return query.isEmpty()
+                ? path
+                : query.entrySet().stream()
+                        .map(pair -> encode(pair.getKey()) + "=" + encode(pair.getValue()))
+                        .collect(Collectors.joining("&", path + "?", ""));
+    }
+
+    public static String encode(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    }
+
+    /** One try, at the first node that takes the connection. */
+    public Response get(String path) {
+        return whole(exchange(path, HttpRequest.newBuilder()));
+    }
+
+    /** One try, at the first node that takes the connection. */
+    public Response post(String path, String contentType, byte[] body) {
+        return whole(exchange(path, posting(contentType, body)));
+    }
+
+    public Response post(String path, Object json) {
+        return post(path, JSON, Json.write(json));
+    }
+
+    /** Like {@link #get}, but goes round the nodes for a while as long as they ask to be asked again. */
+    public Response read(String path) {
+        return whole(patiently(path, HttpRequest.newBuilder(), READ_PATIENCE));
+    }
+
+    /** The body of a successful {@link #read}, as a stream that throws if the transfer breaks. */
+    public InputStream open(String path) {
+        HttpResponse<InputStream> response = patiently(path, HttpRequest.newBuilder(), READ_PATIENCE);
+        if (response.statusCode() != 200) {
+            throw whole(response).refusal();
+        }
+        return response.body();
+    }
+
+    /** Carries out an operator's request, waiting out a failover: the controller makes repeats harmless. */
+    public JsonNode admin(AdminRequest request) {
+        JsonNode body = Json.MAPPER.valueToTree(request);
+        String path = "/v1/admin/" + body.required("action").asString();
+        return whole(patiently(path, posting(JSON, Json.write(body)), ADMIN_PATIENCE))
+                .require();
+    }
+
+    public Status status() {
+        return Json.MAPPER.treeToValue(read("/v1/status").require(), Status.class);
+    }
+
+    private static HttpRequest.Builder posting(String contentType, byte[] body) {
+        return HttpRequest.newBuilder().header("Content-Type", contentType).POST(BodyPublishers.ofByteArray(body));
+    }
+
+    private HttpResponse<InputStream> patiently(String path, HttpRequest.Builder request, Duration patience) {
+        Deadline deadline = Deadline.after(patience);
+        while (true) {
+            HttpResponse<InputStream> response = exchange(path, request);
+            if ((response.statusCode() != 503 && response.statusCode() != 429) || deadline.passed()) {
+                return response;
+            }
+            whole(response);
+            current = (current + 1) % urls.size();
+            Deadline.sleep(RETRY_PAUSE);
+        }
+    }
+
+    private HttpResponse<InputStream> exchange(String path, HttpRequest.Builder request) {
+        request.setHeader("Authorization", "Bearer " + token).timeout(ANSWER_TIMEOUT);
+        int first = current;
+        for (int i = 0; i < urls.size(); i++) {
+            int index = (first + i) % urls.size();
+            URI url = urls.get(index);
+            try {
+                HttpResponse<InputStream> response =
+                        http.send(request.uri(url.resolve(path)).build(), BodyHandlers.ofInputStream());
+                current = index;
+                return response;
+            } catch (ConnectException | HttpConnectTimeoutException e) {
+                // Nothing was sent, so any request may go to the next node.
+            } catch (SSLHandshakeException e) {
+                throw new Failure("cannot trust " + url + " (give the cluster's ca.pem with --ca)", e);
+            } catch (IOException e) {
+                current = (index + 1) % urls.size();
+                throw new Failure("no answer from " + url, e);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new Failure("interrupted");
+            }
+        }
+        String tried = urls.stream().map(URI::toString).collect(Collectors.joining(", "));
+        throw new Failure("cannot connect to " + tried + ". Is the cluster running, and is --url right?");
+    }
+
+    private static Response whole(HttpResponse<InputStream> response) {
+        try (InputStream body = response.body()) {
+            return new Response(response.statusCode(), response.headers(), new String(body.readAllBytes(), UTF_8));
+        } catch (IOException e) {
+            throw new Failure("the answer from " + response.uri().getAuthority() + " broke off", e);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package hushcount.cli.api;
+
+import hushcount.server.config.Role;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The options by which a command finds its cluster. */
+public final class Connection {
+    private static final URI DEFAULT_URL = URI.create("http://127.0.0.1:7700");
+    private static final int LAST = 900;
+
+    @Option(
+            names = "--url",
+            scope = ScopeType.INHERIT,
+            order = LAST,
+            paramLabel = "URL",
+            split = ",",
+            hideParamSyntax = true,
+            description = "Any node, or several apart by commas (default: $HUSHCOUNT_URL, else http://127.0.0.1:7700)."
+                    + " The token comes from $HUSHCOUNT_TOKEN.")
+    @Nullable
+    List<String> urls;
+
+    @Option(
+            names = "--ca",
+            scope = ScopeType.INHERIT,
+            order = LAST + 1,
+            paramLabel = "FILE",
+            description = "The cluster's ca.pem, for HTTPS (default: $HUSHCOUNT_CA).")
+    @Nullable
+    Path ca;
+
+    @Option(
+            names = "--dir",
+            scope = ScopeType.INHERIT,
+            order = LAST + 2,
+            paramLabel = "DIR",
+            description = "The folder that 'up' or 'init' wrote. It supplies the URL, the CA and, unless"
+                    + " $HUSHCOUNT_TOKEN is set, the token.")
+    @Nullable
+    Path dir;
+
+    public Api api(Role role) throws IOException {
+        return new Api(Api.httpClient(ca()), urls(), token(role));
+    }
+
+    public List<URI> urls() {
+        if (urls == null && dir != null) {
+            return Access.read(dir).urls();
+        }
+        return Optional.ofNullable(urls)
+                .or(() -> environment("HUSHCOUNT_URL").map(list -> List.of(list.split(","))))
+                .map(texts -> texts.stream().map(Connection::url).toList())
+                .orElse(List.of(DEFAULT_URL));
+    }
+
+    public String token(Role role) {
+        String token = environment("HUSHCOUNT_TOKEN")
+                .or(() -> Optional.ofNullable(dir)
+                        .map(found -> Access.read(found).tokens().of(role)))
+                .orElseThrow(() -> new Failure("set HUSHCOUNT_TOKEN to an "
+                        + role.name().toLowerCase(Locale.ROOT) + " token, or give the cluster's folder with --dir"));
+        if (!token.matches("\\p{Graph}+")) {
+            throw new Failure("HUSHCOUNT_TOKEN holds characters that no token has");
+        }
+        return token;
+    }
+
+    public @Nullable Path ca() {
+        if (ca != null) {
+            return ca;
+        }
+        return dir != null
+                ? Access.caFile(dir)
+                : environment("HUSHCOUNT_CA").map(Path::of).orElse(null);
+    }
+
+    public @Nullable Path dir() {
+        return dir;
+    }
+
+    private static Optional<String> environment(String name) {
+        return Optional.ofNullable(System.getenv(name)).map(String::strip).filter(value -> !value.isEmpty());
+    }
+
+    static URI url(String text) {
+        try {
+            URI url = new URI(text.strip());
+            if (url.getHost() != null && ("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
+                if (url.getScheme().equals("http") && !isLoopback(url.getHost())) {
+                    throw new Failure(url + " would carry the token in clear text. Beyond loopback, use https://");
+                }
+                return url;
+            }
+        } catch (URISyntaxException e) {
+            // Reported below.
+        }
+        throw new Failure("'" + text + "' is not a node's URL, such as " + DEFAULT_URL);
+    }
+
+    /** Judged by the name alone, which need not resolve on this machine. */
+    public static boolean isLoopback(String host) {
+        return host.matches("localhost|127(\\.\\d+){3}|::1|\\[::1]");
+    }
+}

@@ -1,0 +1,44 @@
+package hushcount.cli.api;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Aligned columns for a terminal. Columns of numbers are set to the right. */
+public final class Table {
+    private final List<List<String>> rows = new ArrayList<>();
+
+    public Table(List<String> header) {
+        add(header.toArray());
+    }
+
+    public void add(Object... cells) {
+        rows.add(Arrays.stream(cells).map(cell -> printable(cell.toString())).toList());
+    }
+
+    /** Text from events must not steer the terminal. */
+    public static String printable(String text) {
+        return text.replaceAll("[\\p{Cc}\\u202A-\\u202E\\u2066-\\u2069]", "\uFFFD");
+    }
+
+    @Override
+    public String toString() {
+        List<String> formats = IntStream.range(0, rows.getFirst().size())
+                .mapToObj(this::format)
+                .toList();
+        String line = String.join("  ", formats);
+        return String.join(
+                "\n",
+                rows.stream()
+                        .map(row -> line.formatted(row.toArray()).stripTrailing())
+                        .toList());
+    }
+
+    private String format(int column) {
+        List<String> cells = rows.stream().map(row -> row.get(column)).toList();
+        int width = cells.stream().mapToInt(String::length).reduce(1, Math::max);
+        boolean numbers = cells.stream().skip(1).allMatch(cell -> cell.matches("-?[0-9,.]*"));
+        return "%" + (numbers ? "" : "-") + width + "s";
+    }
+}

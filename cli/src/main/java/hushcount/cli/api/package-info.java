@@ -1,0 +1,5 @@
+/** How commands reach a cluster, and how they fail. */
+@NullMarked
+package hushcount.cli.api;
+
+import org.jspecify.annotations.NullMarked;

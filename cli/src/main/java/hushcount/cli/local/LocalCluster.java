@@ -1,0 +1,290 @@
+package hushcount.cli.local;
+
+import hushcount.cli.api.Access;
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.cli.setup.ClusterDirectory;
+import hushcount.cli.setup.DirectoryLock;
+import hushcount.cli.setup.Hosts;
+import hushcount.cli.setup.PrivateFiles;
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.config.NodeDirectory;
+import hushcount.server.config.Role;
+import hushcount.server.config.Settings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.annotation.JsonNaming;
+
+/** A cluster of real node processes on loopback. Its nodes stop when it is closed or this JVM exits. */
+public final class LocalCluster implements AutoCloseable {
+    private static final int MOST_NODES = 100;
+    private static final Duration STOP_PATIENCE = Duration.ofSeconds(8);
+
+    private final Path dir;
+    private final Duration patience;
+    private final DirectoryLock lock;
+    private final Access access;
+    private final HttpClient http;
+    private final List<LocalNode> nodes;
+    private final Thread stopOnExit = new Thread(this::stopNodes, "stop-nodes");
+    private volatile boolean stopping;
+
+    /** The layout of {@code cluster.json}. */
+    record Listing(List<ListedNode> nodes, Access.Tokens tokens) {}
+
+    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+    record ListedNode(String id, URI url, long pid, String dataDir, List<String> command) {}
+
+    /** Nodes, port, settings and clock apply to a new cluster only. A directory that holds one is resumed. */
+    public static final class Builder {
+        private final Path dir;
+        private int nodes = 3;
+        private @Nullable Integer port;
+        private Settings settings = Settings.DEFAULT;
+        private @Nullable Instant testClock;
+        private boolean tls;
+        private List<String> javaOptions = List.of();
+        private Duration patience = Duration.ofMinutes(2);
+
+        private Builder(Path dir) {
+            this.dir = dir.toAbsolutePath().normalize();
+        }
+
+        public Builder nodes(int count) {
+            if (count < 1 || count > MOST_NODES) {
+                throw new Failure("--nodes must be from 1 to " + MOST_NODES);
+            }
+            nodes = count;
+            return this;
+        }
+
+        /** The first node's port. Without it, free ports are found. */
+        public Builder port(int first) {
+            port = first;
+            return this;
+        }
+
+        public Builder settings(Settings first) {
+            settings = first;
+            return this;
+        }
+
+        public Builder testClock(@Nullable Instant start) {
+            testClock = start;
+            return this;
+        }
+
+        /** Serves HTTPS, as a cluster of several machines does. */
+        public Builder tls() {
+            tls = true;
+            return this;
+        }
+
+        public Builder javaOptions(String... options) {
+            javaOptions = List.of(options);
+            return this;
+        }
+
+        /** How long each of the cluster's waits may last. */
+        public Builder patience(Duration limit) {
+            patience = limit;
+            return this;
+        }
+
+        /** Returns once every node is ready and {@code cluster.json} is written. */
+        public LocalCluster start() throws IOException {
+            DirectoryLock lock = DirectoryLock.acquire(PrivateFiles.createDirectories(dir));
+            LocalCluster cluster = null;
+            try {
+                Files.deleteIfExists(listingFile(dir));
+                ClusterDirectory directory = new ClusterDirectory(dir);
+                if (!directory.exists()) {
+                    directory.create(addresses(), settings, testClock, !tls);
+                }
+                cluster = new LocalCluster(this, directory, lock);
+                cluster.launch();
+                return cluster;
+            } catch (IOException | RuntimeException e) {
+                if (cluster != null) {
+                    cluster.close();
+                }
+                lock.close();
+                throw e;
+            }
+        }
+
+        private List<NodeAddress> addresses() {
+            int first = port == null ? FreePorts.find(nodes) : port;
+            List<NodeAddress> addresses = IntStream.range(0, nodes)
+                    .mapToObj(i -> new NodeAddress("n" + (i + 1), Hosts.LOOPBACK, first + i * Hosts.PORTS_APART, ""))
+                    .toList();
+            // The ports are the cluster's for good, so a clash must show before anything is written.
+            addresses.forEach(FreePorts::require);
+            return addresses;
+        }
+    }
+
+    public static Builder builder(Path dir) {
+        return new Builder(dir);
+    }
+
+    private LocalCluster(Builder builder, ClusterDirectory directory, DirectoryLock lock) throws IOException {
+        this.dir = builder.dir;
+        this.patience = builder.patience;
+        this.lock = lock;
+        this.access = Access.read(dir);
+        this.http = Api.httpClient(Access.caFile(dir));
+        List<NodeDirectory> directories = directory.nodes();
+        this.nodes = directories.stream()
+                .map(node -> new LocalNode(node, directories.size(), builder.javaOptions))
+                .toList();
+    }
+
+    private void launch() throws IOException {
+        Runtime.getRuntime().addShutdownHook(stopOnExit);
+        startNodes();
+        awaitReady();
+        List<ListedNode> listed = nodes.stream()
+                .map(node -> new ListedNode(
+                        node.id(),
+                        node.url(),
+                        node.pid(),
+                        node.directory().data().toString(),
+                        node.command()))
+                .toList();
+        PrivateFiles.writeJson(file(), new Listing(listed, access.tokens()));
+    }
+
+    private synchronized void startNodes() {
+        if (!stopping) {
+            nodes.forEach(LocalNode::start);
+        }
+    }
+
+    public Path directory() {
+        return dir;
+    }
+
+    public Path file() {
+        return listingFile(dir);
+    }
+
+    private static Path listingFile(Path dir) {
+        return dir.resolve("cluster.json");
+    }
+
+    public List<LocalNode> nodes() {
+        return nodes;
+    }
+
+    public List<URI> urls() {
+        return nodes.stream().map(LocalNode::url).toList();
+    }
+
+    public String token(Role role) {
+        return access.tokens().of(role);
+    }
+
+    /** Asks the first node that takes the connection. */
+    public Api api(Role role) {
+        return new Api(http, urls(), token(role));
+    }
+
+    public Api api(LocalNode node, Role role) {
+        return api(node, token(role));
+    }
+
+    public Api api(LocalNode node, String token) {
+        return new Api(http, List.of(node.url()), token);
+    }
+
+    public void awaitReady() {
+        nodes.forEach(this::awaitReady);
+    }
+
+    /** Fails at once if the node's process has ended. */
+    public void awaitReady(LocalNode node) {
+        Api api = api(node, Role.ANALYST);
+        boolean ready = Deadline.after(patience)
+                .await(() -> !node.isAlive() || holds(() -> api.get("/readyz").status() == 200));
+        if (!ready || !node.isAlive()) {
+            throw new Failure("node %s %s. The end of %s:%n%s"
+                    .formatted(node.id(), ready ? "exited" : "did not get ready", node.log(), node.logTail()));
+        }
+    }
+
+    /** Moves a test cluster's clock, and waits out a failover if need be. */
+    public void setClock(Instant now) {
+        api(Role.OPERATOR).admin(new AdminRequest.SetClock(now));
+    }
+
+    /** Waits until the minute that starts at this time can be read. */
+    public void awaitPublished(Instant minute) {
+        Api analyst = api(Role.ANALYST);
+        BooleanSupplier published = () -> !Instant.parse(analyst.get("/v1/releases/latest")
+                        .require()
+                        .required("minute")
+                        .asString())
+                .isBefore(minute);
+        if (!Deadline.after(patience).await(() -> holds(published))) {
+            throw new Failure(minute + " was not published: "
+                    + api(Role.OPERATOR).get("/v1/status").body());
+        }
+    }
+
+    /** Tells of each running node that ends before the cluster is stopped. */
+    public void reportExits(Consumer<String> report) {
+        for (LocalNode node : nodes) {
+            var _ = node.onExit().thenAccept(code -> {
+                // Ctrl-C reaches the nodes and this process together.
+                Deadline.sleep(Duration.ofMillis(200));
+                if (!stopping) {
+                    report.accept("Node %s exited with code %d. Its command in %s starts it again."
+                            .formatted(node.id(), code, file()));
+                }
+            });
+        }
+    }
+
+    private static boolean holds(BooleanSupplier question) {
+        try {
+            return question.getAsBoolean();
+        } catch (Failure notYet) {
+            return false;
+        }
+    }
+
+    private synchronized void stopNodes() {
+        stopping = true;
+        nodes.forEach(LocalNode::terminate);
+        Deadline deadline = Deadline.after(STOP_PATIENCE);
+        nodes.forEach(node -> node.awaitExit(deadline));
+    }
+
+    @Override
+    public void close() {
+        stopNodes();
+        http.shutdownNow();
+        try (lock) {
+            Runtime.getRuntime().removeShutdownHook(stopOnExit);
+        } catch (IllegalStateException exiting) {
+            // The hook is running already.
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** A cluster of processes on this machine. */
+@NullMarked
+package hushcount.cli.local;
+
+import org.jspecify.annotations.NullMarked;

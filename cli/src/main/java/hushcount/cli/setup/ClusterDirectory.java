@@ -1,0 +1,140 @@
+package hushcount.cli.setup;
+
+import hushcount.cli.api.Access;
+import hushcount.cli.api.Failure;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Json;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.config.NodeConfig;
+import hushcount.server.config.NodeDirectory;
+import hushcount.server.config.Role;
+import hushcount.server.config.Settings;
+import hushcount.server.config.Token;
+import hushcount.server.store.Directories;
+import hushcount.server.tls.Certificates;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * What {@code init} and {@code up} write: {@code nodes/ID} for each machine, and {@code admin}, which no node needs.
+ * That holds the tokens, the certificate authority and the pattern for further nodes.
+ */
+public record ClusterDirectory(Path root) {
+    public Path admin() {
+        return root.resolve("admin");
+    }
+
+    public NodeDirectory node(String id) {
+        return new NodeDirectory(nodesFolder().resolve(id));
+    }
+
+    public boolean exists() {
+        return Files.exists(admin()) || Files.exists(nodesFolder());
+    }
+
+    /** The node folders that are still here, n2 before n10. */
+    public List<NodeDirectory> nodes() throws IOException {
+        return Directories.list(nodesFolder()).stream()
+                .sorted(Comparator.comparingInt(path -> path.toString().length()))
+                .map(NodeDirectory::new)
+                .filter(node -> Files.exists(node.config()))
+                .toList();
+    }
+
+    /** The first node's configuration, from which a further node's differs only in its addresses. */
+    public NodeConfig template() {
+        return readConfig(templateFile());
+    }
+
+    public static NodeConfig readConfig(Path file) {
+        try {
+            return Json.read(Files.readAllBytes(file), NodeConfig.class);
+        } catch (JacksonException e) {
+            throw new Failure(file + " is damaged: " + e.getOriginalMessage());
+        } catch (IOException e) {
+            throw new Failure("cannot read the cluster's files", e);
+        }
+    }
+
+    public void create(List<NodeAddress> nodes, Settings settings, @Nullable Instant testClock, boolean plainHttp)
+            throws IOException {
+        if (exists()) {
+            throw new Failure(
+                    root + " holds a cluster already, and its keys are never overwritten. Give another --dir.");
+        }
+        if (testClock != null && !testClock.isAfter(Instant.EPOCH)) {
+            throw new Failure("--test-clock must be after 1970-01-01T00:00:00Z");
+        }
+        Access.Tokens secrets = new Access.Tokens(Token.newSecret(), Token.newSecret(), Token.newSecret());
+        List<Token> tokens = Arrays.stream(Role.values())
+                .map(role -> Token.of(role.name().toLowerCase(Locale.ROOT), role, secrets.of(role)))
+                .toList();
+        Genesis genesis = Genesis.create(nodes, settings, tokens, testClock == null ? null : testClock.toEpochMilli());
+
+        // Written aside, so that an interrupted run leaves no half of a cluster.
+        ClusterDirectory draft = new ClusterDirectory(root.resolve(".draft"));
+        Directories.deleteTree(draft.root());
+        Certificates authority = Certificates.create(genesis.clusterId());
+        authority.save(PrivateFiles.createDirectories(draft.admin()));
+        List<URI> urls = nodes.stream().map(node -> Hosts.url(node, plainHttp)).toList();
+        PrivateFiles.writeJson(Access.file(draft.root()), new Access(urls, secrets));
+        PrivateFiles.writeJson(draft.templateFile(), new NodeConfig(nodes.getFirst(), nodes, plainHttp, genesis));
+        for (NodeAddress node : nodes) {
+            draft.writeNode(new NodeConfig(node, nodes, plainHttp, genesis), authority);
+        }
+        Directories.syncTree(draft.root());
+        Directories.move(draft.admin(), admin());
+        Directories.move(draft.nodesFolder(), nodesFolder());
+        Files.delete(draft.root());
+    }
+
+    /** Writes the folder of a node that joins these members. */
+    public void addNode(NodeAddress node, List<NodeAddress> members) throws IOException {
+        NodeConfig template = template();
+        writeNode(new NodeConfig(node, members, template.plainHttp(), template.genesis()), Certificates.load(admin()));
+    }
+
+    /** Makes {@code --dir} reach these nodes from now on. */
+    public void recordMembers(List<NodeAddress> members) throws IOException {
+        boolean plainHttp = template().plainHttp();
+        List<URI> urls =
+                members.stream().map(node -> Hosts.url(node, plainHttp)).toList();
+        PrivateFiles.writeJson(
+                Access.file(root), new Access(urls, Access.read(root).tokens()));
+    }
+
+    /** Writes a fresh key and certificate, and returns their folder. */
+    public Path renewCertificate(NodeAddress node) throws IOException {
+        return issue(node, Certificates.load(admin()));
+    }
+
+    private void writeNode(NodeConfig config, Certificates authority) throws IOException {
+        NodeDirectory directory = node(config.self().id());
+        issue(config.self(), authority);
+        PrivateFiles.createDirectories(directory.data());
+        PrivateFiles.writeJson(directory.config(), config);
+    }
+
+    private Path issue(NodeAddress node, Certificates authority) throws IOException {
+        Path tls = PrivateFiles.createDirectories(node(node.id()).tls());
+        authority.issue(tls, node.id(), List.of(node.host()));
+        return tls;
+    }
+
+    private Path nodesFolder() {
+        return root.resolve("nodes");
+    }
+
+    private Path templateFile() {
+        return admin().resolve("node-template.json");
+    }
+}

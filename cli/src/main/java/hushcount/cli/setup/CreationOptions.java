@@ -1,0 +1,53 @@
+package hushcount.cli.setup;
+
+import hushcount.cli.api.Failure;
+import hushcount.server.config.Settings;
+import hushcount.server.config.SettingsToml;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What {@code init} and {@code up} are told about a new cluster. */
+public final class CreationOptions {
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description =
+                    "Key, budget, caps and time limits, in TOML (see docs/configuration.md). Every setting has a default.")
+    @Nullable
+    Path config;
+
+    @Option(
+            names = "--test-clock",
+            paramLabel = "TIME",
+            description = "Create a test cluster, whose clock starts at TIME (such as 2026-03-05T23:00:00Z) and moves"
+                    + " only by 'admin clock'. Only a test cluster accepts an epsilon above 20.")
+    @Nullable
+    Instant testClock;
+
+    public boolean hasConfig() {
+        return config != null;
+    }
+
+    public Settings settings() throws IOException {
+        return config == null ? Settings.DEFAULT : readSettings(config);
+    }
+
+    public @Nullable Instant testClock() {
+        return testClock;
+    }
+
+    public static Settings readSettings(Path file) throws IOException {
+        try {
+            return SettingsToml.parse(Files.readString(file));
+        } catch (CharacterCodingException e) {
+            throw new Failure(file + " is not UTF-8 text: save it as UTF-8");
+        } catch (IllegalArgumentException e) {
+            throw new Failure(file.toString(), e);
+        }
+    }
+}

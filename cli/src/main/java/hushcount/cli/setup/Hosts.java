@@ -1,0 +1,89 @@
+package hushcount.cli.setup;
+
+import hushcount.cli.api.Connection;
+import hushcount.cli.api.Failure;
+import hushcount.server.config.NodeAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
+/** Node addresses as operators write them: {@code HOST[:PORT][@ZONE]}. */
+public final class Hosts {
+    public static final String FORM = "HOST[:PORT][@ZONE]";
+    public static final int DEFAULT_PORT = 7700;
+    public static final int PORTS_APART = 10;
+    public static final String LOOPBACK = "127.0.0.1";
+
+    private static final int PORTS_USED = 3;
+
+    private Hosts() {}
+
+    /** Names the nodes n1, n2 and so on. */
+    public static List<NodeAddress> parseAll(List<String> hosts) {
+        List<NodeAddress> nodes = new ArrayList<>();
+        for (String host : hosts) {
+            if (!host.isBlank()) {
+                nodes.add(parse("n" + (nodes.size() + 1), host, nodes));
+            }
+        }
+        if (nodes.isEmpty()) {
+            throw new Failure("--hosts names no machine");
+        }
+        return nodes;
+    }
+
+    /** A host without a port gets the default one, or the next block after the other nodes on that host. */
+    public static NodeAddress parse(String id, String text, Collection<NodeAddress> others) {
+        String[] addressAndZone = text.strip().split("@", 2);
+        URI address = authority(addressAndZone[0], text);
+        String host = address.getHost().replaceAll("[\\[\\]]", "").toLowerCase(Locale.ROOT);
+        List<NodeAddress> neighbours =
+                others.stream().filter(other -> other.host().equals(host)).toList();
+        int port = address.getPort() >= 0
+                ? address.getPort()
+                : neighbours.stream()
+                        .max(Comparator.comparingInt(NodeAddress::port))
+                        .map(last -> last.port() + PORTS_APART)
+                        .orElse(DEFAULT_PORT);
+        for (NodeAddress other : neighbours) {
+            if (Math.abs(other.port() - port) < PORTS_USED) {
+                throw new Failure("%s and %s overlap on %s: a node keeps %d ports, from the one given"
+                        .formatted(other.id(), id, host, PORTS_USED));
+            }
+        }
+        NodeAddress node = new NodeAddress(id, host, port, addressAndZone.length > 1 ? addressAndZone[1] : "");
+        if (others.stream().anyMatch(other -> isLoopback(other) != isLoopback(node))) {
+            throw new Failure(
+                    "other machines cannot reach a loopback address: give every node an address that all can reach");
+        }
+        return node;
+    }
+
+    private static URI authority(String address, String text) {
+        try {
+            URI uri = new URI("//" + address).parseServerAuthority();
+            if (uri.getHost() != null && address.equals(uri.getRawAuthority())) {
+                if (uri.getHost().equals("0.0.0.0") || uri.getHost().equals("[::]")) {
+                    throw new Failure("'" + text + "' is no machine's address: give the one by which others reach it");
+                }
+                return uri;
+            }
+        } catch (URISyntaxException e) {
+            // Reported below.
+        }
+        throw new Failure("'" + text + "' is not " + FORM + ", such as db1.example.com:7700@east or [fd00::1]");
+    }
+
+    public static boolean isLoopback(NodeAddress node) {
+        return Connection.isLoopback(node.host());
+    }
+
+    public static URI url(NodeAddress node, boolean plainHttp) {
+        String host = node.host().contains(":") ? "[" + node.host() + "]" : node.host();
+        return URI.create((plainHttp ? "http://" : "https://") + host + ":" + node.port());
+    }
+}

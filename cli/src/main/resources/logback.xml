@@ -1,0 +1,15 @@
+<!-- Logs go to standard error. -Dhushcount.log.level=DEBUG shows more. -->
+<configuration>
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <!-- Control characters are replaced, so that no user's text can forge a line. -->
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level %logger{0}: %replace(%msg){'\p{Cntrl}', ' '}%n</pattern>
+    </encoder>
+  </appender>
+  <logger name="hushcount" level="${hushcount.log.level:-WARN}"/>
+  <logger name="org.apache.ratis" level="${hushcount.log.raft:-ERROR}"/>
+  <root level="WARN">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>

@@ -1,0 +1,100 @@
+package hushcount.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.ArchConfiguration;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+    /** Each of the server's packages may import only those after it. */
+    private static final List<String> LAYERS = Stream.of(
+                    "node",
+                    "http",
+                    "ingest",
+                    "read",
+                    "controller",
+                    "counter",
+                    "ledger",
+                    "raft",
+                    "cluster",
+                    "store",
+                    "peer",
+                    "tls",
+                    "config")
+            .map(name -> "hushcount.server." + name + "..")
+            .toList();
+
+    private static JavaClasses program;
+
+    @BeforeAll
+    static void importProgram() {
+        ArchConfiguration.get().setResolveMissingDependenciesFromClassPath(false);
+        program = new ClassFileImporter()
+                .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+                .importPackages("hushcount");
+    }
+
+    @Test
+    void theServersImportsRunOneWay() {
+        classes()
+                .that()
+                .resideInAPackage("hushcount.server.*..")
+                .should()
+                .resideInAnyPackage(LAYERS.toArray(String[]::new))
+                .check(program);
+        for (int layer = 1; layer < LAYERS.size(); layer++) {
+            noClasses()
+                    .that()
+                    .resideInAnyPackage(LAYERS.subList(layer, LAYERS.size()).toArray(String[]::new))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAPackage(LAYERS.get(layer - 1))
+                    .check(program);
+        }
+    }
+
+    @Test
+    void theCommandsPackagesHaveNoCycle() {
+        slices().matching("hushcount.cli.(*)..").should().beFreeOfCycles().check(program);
+    }
+
+    @Test
+    void onlyTheRaftPackageKnowsRatis() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("hushcount.server.raft..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.apache.ratis..")
+                .check(program);
+    }
+
+    /** NullAway silently skips a package that is not marked. */
+    @Test
+    void everyPackageIsNullMarked() throws IOException {
+        List<Path> packages;
+        try (Stream<Path> files = Files.walk(Path.of(".."))) {
+            packages = files.filter(file -> file.toString().matches("\\.\\./[^/]+/src/main/java/.*\\.java"))
+                    .map(Path::getParent)
+                    .distinct()
+                    .toList();
+        }
+        assertThat(packages)
+                .isNotEmpty()
+                .allSatisfy(folder -> assertThat(folder.resolve("package-info.java"))
+                        .content()
+                        .contains("@NullMarked"));
+    }
+}

@@ -1,0 +1,101 @@
+package hushcount.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import hushcount.privacy.Caps;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Lookups;
+import hushcount.privacy.Parameters;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SettingsTomlTest {
+    private static final String EVERYTHING = """
+            key = ["song", "país"]   # a comment
+            [privacy]
+            epsilon = 1
+            delta = 1e-8
+            lookups = "listed"
+            [caps]
+            points = 100
+            per_key = 3
+            per_hour = 40
+            [time]
+            lateness = "1h30m"
+            earliness = "0s"
+            [[rollups]]
+            key = ["song"]
+            share = 0.2
+            [retention]
+            days = 400
+            """;
+
+    @Test
+    void anEmptyFileGivesTheDefaults() {
+        assertThat(SettingsToml.parse("")).isEqualTo(Settings.DEFAULT);
+    }
+
+    @Test
+    void readsEverySetting() {
+        List<KeySpec> keys = List.of(new KeySpec(List.of("song", "país"), 0.8), new KeySpec(List.of("song"), 0.2));
+        Parameters privacy = new Parameters(1, 1e-8, Lookups.LISTED, new Caps(100, 3, 40), keys);
+        assertThat(SettingsToml.parse(EVERYTHING))
+                .isEqualTo(new Settings(privacy, Duration.ofMinutes(90), Duration.ZERO, 400));
+    }
+
+    @Test
+    void readsAFileSavedOnWindows() {
+        assertThat(SettingsToml.parse("\uFEFF" + EVERYTHING.replace("\n", "\r\n")))
+                .isEqualTo(SettingsToml.parse(EVERYTHING));
+    }
+
+    @Test
+    void readsBackWhatItWrites() {
+        for (Settings settings : List.of(Settings.DEFAULT, SettingsToml.parse(EVERYTHING))) {
+            assertThat(SettingsToml.parse(SettingsToml.format(settings))).isEqualTo(settings);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            privacy.epsilom = 2                      => unknown setting privacy.epsilom; did you mean privacy.epsilon?
+            epsilon = 2                              => did you mean privacy.epsilon, under [privacy]?
+            [caps]|key = ["a"]                       => did you mean key, above the first table?
+            [cap]|points = 3                         => unknown setting cap; did you mean caps?
+            caps.per-key = 3                         => did you mean caps.per_key?
+            colour = 3                               => unknown setting colour; the settings are key, privacy.epsilon
+            privacy = 2                              => privacy must be a table
+            privacy.epsilon = "2"                    => privacy.epsilon must be a number
+            privacy.epsilon = 0                      => privacy.epsilon
+            privacy.epsilon = nan                    => privacy.epsilon
+            privacy.epsilon = inf                    => privacy.epsilon
+            privacy.epsilon = 1e999                  => privacy.epsilon
+            privacy.delta = 1                        => privacy.delta
+            privacy.lookups = "all"                  => privacy.lookups must be "any" or "listed"
+            caps.points = 2.5                        => caps.points must be a whole number
+            caps.points = 99999999999                => caps.points must be a whole number
+            caps.per_hour = 0                        => caps.per_hour must be a whole number
+            time.lateness = 60                       => time.lateness must be a length of time
+            time.lateness = "-1h"                    => time.lateness must be a length of time
+            time.lateness = "9d"                     => time.lateness
+            retention.days = 0                       => retention.days
+            key = "track"                            => key must be a list
+            key = []                                 => key
+            key = ["count"]                          => key cannot use a field named "count"
+            [rollups]|share = 0.2                    => each headed [[rollups]]
+            [[rollups]]|key = ["track"]              => rollups.share is missing
+            [[rollups]]|key = ["track"]|share = 1.0  => rollups.share
+            [[rollups]]|key = ["track"]|share = 0    => rollups: the share
+            [privacy]|epsilon = 2,5                  => line 2 (epsilon = 2,5)
+            [time]|lateness = 1h                     => line 2 (lateness = 1h)
+            """)
+    void namesTheSettingAtFault(String lines, String message) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> SettingsToml.parse(lines.replace('|', '\n')))
+                .withMessageContaining(message);
+    }
+}
