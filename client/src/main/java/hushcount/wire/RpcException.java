@@ -39,6 +39,10 @@ public final class RpcException extends RuntimeException {
         return wrapper ? Objects.requireNonNullElse(failure.getCause(), failure) : failure;
     }
 
+    public static boolean isUnauthorized(Throwable failure) {
+        return unwrap(failure) instanceof RpcException refusal && refusal.kind == Kind.UNAUTHORIZED;
+    }
+
     /** The message of a failure, or its type if it has none. */
     public static String describe(Throwable failure) {
         Throwable cause = unwrap(failure);

@@ -1,0 +1,88 @@
+package hushcount.client;
+
+import hushcount.wire.RouteTable;
+import hushcount.wire.RpcException;
+import hushcount.wire.RpcException.Kind;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches the route from a node's HTTP address, and puts what went wrong in plain words. */
+final class HttpRoutes implements AutoCloseable {
+    private static final int MAX_ROUTE_BYTES = 16 << 20;
+
+    private final HttpClient http;
+    private final String token;
+
+    HttpRoutes(@Nullable SSLContext tls, String token) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+        http = (tls == null ? builder : builder.sslContext(tls)).build();
+        this.token = token;
+    }
+
+    /** Refuses a URL that is not HTTP, or that would carry the token over a network in the clear. */
+    static void check(URI url) throws IOException {
+        if (url.getHost() == null || !(isSecure(url) || "http".equalsIgnoreCase(url.getScheme()))) {
+            throw new IOException(url + " is not a URL like https://host:7700");
+        }
+        if (!isSecure(url) && !InetAddress.getByName(url.getHost()).isLoopbackAddress()) {
+            throw new IOException(url + " would send the token unencrypted; use https");
+        }
+    }
+
+    static boolean isSecure(URI url) {
+        return "https".equalsIgnoreCase(url.getScheme());
+    }
+
+    /** Fails with an {@link RpcException}. */
+    CompletableFuture<RouteTable> fetch(URI url, Duration timeout) {
+        HttpRequest request = HttpRequest.newBuilder(url.resolve(RouteTable.HTTP_PATH))
+                .header("Authorization", "Bearer " + token)
+                .build();
+        var response = http.sendAsync(request, BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_ROUTE_BYTES));
+        return response.thenApply(HttpRoutes::decode)
+                .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(failure -> {
+                    response.cancel(true);
+                    Kind kind = RpcException.isUnauthorized(failure) ? Kind.UNAUTHORIZED : Kind.UNREACHABLE;
+                    throw new RpcException(kind, url + ": " + explain(RpcException.unwrap(failure)));
+                });
+    }
+
+    private static RouteTable decode(HttpResponse<byte[]> response) {
+        return switch (response.statusCode()) {
+            case 200 -> RouteTable.decode(response.body());
+            case 401 -> throw new RpcException(Kind.UNAUTHORIZED, "the token is not valid");
+            case 403 -> throw new RpcException(Kind.UNAUTHORIZED, "the token does not have the ingest role");
+            case 503 -> throw new RpcException(Kind.REMOTE, "the node is not ready");
+            default -> throw new RpcException(Kind.REMOTE, "HTTP status " + response.statusCode());
+        };
+    }
+
+    private static String explain(Throwable failure) {
+        return switch (failure) {
+            case ConnectException _ -> "cannot connect";
+            case TimeoutException _ -> "no answer in time";
+            case SSLHandshakeException _ -> "TLS failed; is the cluster's ca.pem trusted? " + failure.getMessage();
+            default -> RpcException.describe(failure);
+        };
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+}

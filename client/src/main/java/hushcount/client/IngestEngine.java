@@ -1,0 +1,182 @@
+package hushcount.client;
+
+import hushcount.wire.RouteTable;
+import hushcount.wire.Verdicts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes, batches and retries events over any {@link Transport}, in bounded memory. Safe for many threads. Programs
+ * outside the cluster use {@link HushcountClient}, which adds the network.
+ */
+public final class IngestEngine implements AutoCloseable {
+    /** A verdict, a place in a queue, and a place in a batch in flight. */
+    private static final int TRACKING_BYTES_PER_EVENT = 21;
+
+    private static final int TRACKING_BYTES_PER_BUFFER = 1024;
+    /** A step looks at every shard, so steps are spaced out where there are thousands. */
+    private static final int SHARDS_PER_STEP_MILLI = 400;
+
+    private final long startNanos = System.nanoTime();
+    // Bounded by the memory limit, and by the one batch and few probes that each shard has in flight.
+    private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
+    private final Set<CountDownLatch> deliveries = ConcurrentHashMap.newKeySet();
+    private final Dispatcher dispatcher;
+    private final int memoryBytes;
+    private final Semaphore memory;
+    private final Thread thread;
+    private boolean stopped;
+    private @Nullable IngestException failure;
+
+    public IngestEngine(Transport transport, RouteTable route, Limits limits) {
+        dispatcher = new Dispatcher(transport, route, limits, inbox::add, this::nowMillis);
+        memoryBytes = limits.memoryBytes();
+        memory = new Semaphore(memoryBytes, true);
+        thread = Thread.ofPlatform().name("hushcount-client").daemon().start(this::run);
+    }
+
+    /** The fields that the cluster needs of every event, as far as the engine knows. */
+    public List<String> fields() {
+        return dispatcher.route().fields();
+    }
+
+    /** A buffer for {@link #fields}. If the cluster needs another before they are judged, its events get retry. */
+    public EventBuffer newBuffer(int expectedEvents) {
+        RouteTable route = dispatcher.route();
+        return new EventBuffer(route.hasher(), route.fields(), true, expectedEvents);
+    }
+
+    /** A buffer for all the fields that the caller has. Only those that the cluster needs are sent. */
+    public EventBuffer newBuffer(List<String> fields, int expectedEvents) {
+        RouteTable route = dispatcher.route();
+        List<String> all = Stream.concat(fields.stream(), route.fields().stream())
+                .distinct()
+                .toList();
+        return new EventBuffer(route.hasher(), all, false, expectedEvents);
+    }
+
+    /**
+     * Waits until there is memory for the events, and returns their future verdicts.
+     *
+     * @throws IngestException if the engine has failed for good
+     */
+    public CompletableFuture<Verdicts> send(EventBuffer events) throws InterruptedException {
+        int charge = charge(events);
+        memory.acquire(charge);
+        return submit(events, charge);
+    }
+
+    /** Like {@link #send}, but returns nothing at once if memory is full. */
+    public Optional<CompletableFuture<Verdicts>> trySend(EventBuffer events) {
+        int charge = charge(events);
+        return memory.tryAcquire(charge) ? Optional.of(submit(events, charge)) : Optional.empty();
+    }
+
+    /** Waits until all that was sent before has its verdicts, and the callbacks on them have returned. */
+    public void flush() throws InterruptedException {
+        for (CountDownLatch delivery : List.copyOf(deliveries)) {
+            delivery.await();
+        }
+    }
+
+    /** Stops at once. Events without a verdict get {@code retry}. */
+    @Override
+    public synchronized void close() {
+        stopped = true;
+        thread.interrupt();
+    }
+
+    /** A buffer larger than the limit goes alone. */
+    private int charge(EventBuffer events) {
+        long tracking = TRACKING_BYTES_PER_BUFFER + (long) TRACKING_BYTES_PER_EVENT * events.size();
+        return (int) Math.min(memoryBytes, events.memoryBytes() + tracking);
+    }
+
+    private synchronized CompletableFuture<Verdicts> submit(EventBuffer events, int charge) {
+        try {
+            if (failure != null) {
+                throw new IngestException(String.valueOf(failure.getMessage()), failure);
+            }
+            if (stopped) {
+                throw new IllegalStateException("the client is closed");
+            }
+            events.markSent();
+        } catch (RuntimeException e) {
+            memory.release(charge);
+            throw e;
+        }
+        Submission submission = new Submission(events, nowMillis());
+        CompletableFuture<Verdicts> verdicts = deliver(submission.result, charge);
+        inbox.add(() -> dispatcher.accept(submission));
+        return verdicts;
+    }
+
+    /** Callbacks run on a thread of their own, where they may block, and may send more. */
+    private CompletableFuture<Verdicts> deliver(CompletableFuture<Verdicts> result, int charge) {
+        CompletableFuture<Verdicts> verdicts = new CompletableFuture<>();
+        CountDownLatch delivered = new CountDownLatch(1);
+        deliveries.add(delivered);
+        var _ = result.whenComplete((judged, error) -> Thread.startVirtualThread(() -> {
+            memory.release(charge);
+            if (error == null) {
+                verdicts.complete(judged);
+            } else {
+                verdicts.completeExceptionally(error);
+            }
+            deliveries.remove(delivered);
+            delivered.countDown();
+        }));
+        return verdicts;
+    }
+
+    private void run() {
+        try {
+            while (true) {
+                Runnable first = inbox.poll(
+                        dispatcher.isIdle() ? Long.MAX_VALUE : Pacer.MILLIS_PER_REQUEST, TimeUnit.MILLISECONDS);
+                if (first != null) {
+                    first.run();
+                }
+                runInbox();
+                dispatcher.step();
+                TimeUnit.MILLISECONDS.sleep(dispatcher.route().shards().size() / SHARDS_PER_STEP_MILLI);
+            }
+        } catch (InterruptedException closed) {
+            stop(null);
+        } catch (IngestException e) {
+            stop(e);
+        } catch (RuntimeException | Error e) {
+            stop(new IngestException("the client failed: " + e, e));
+        }
+    }
+
+    private void runInbox() {
+        List<Runnable> tasks = new ArrayList<>();
+        inbox.drainTo(tasks);
+        tasks.forEach(Runnable::run);
+    }
+
+    private void stop(@Nullable IngestException cause) {
+        synchronized (this) {
+            stopped = true;
+            failure = cause;
+        }
+        runInbox();
+        dispatcher.stop(cause);
+    }
+
+    private long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+}

@@ -1,0 +1,113 @@
+package hushcount.client;
+
+import hushcount.wire.Ingest;
+import hushcount.wire.RouteTable;
+import hushcount.wire.RouteTable.Node;
+import hushcount.wire.RpcConnection;
+import hushcount.wire.RpcException;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** Reaches the nodes' binary ingest ports, with one connection for each node. */
+final class NetworkTransport implements Transport, AutoCloseable {
+    private static final Duration FIRST_ROUTE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration ROUTE_TIMEOUT = Duration.ofSeconds(2);
+    /** The given URLs are asked now and then, in case every node that the route names has been replaced. */
+    private static final int FETCHES_PER_URL_FETCH = 3;
+
+    private final List<URI> urls;
+    private final @Nullable SSLContext tls;
+    private final String token;
+    private final HttpRoutes http;
+    private final Map<Node, RpcConnection> connections = new HashMap<>();
+    private List<Node> nodes = List.of();
+    private long nodesVersion = Long.MIN_VALUE;
+    private int turn = ThreadLocalRandom.current().nextInt(1 << 20);
+    private boolean closed;
+
+    NetworkTransport(List<URI> urls, @Nullable SSLContext tls, String token) {
+        this.urls = urls;
+        this.tls = tls;
+        this.token = token;
+        http = new HttpRoutes(tls, token);
+    }
+
+    /** Asks every URL at once, so that a paused node costs no time. */
+    RouteTable bootstrap() throws IOException, InterruptedException {
+        CompletableFuture<RouteTable> first = new CompletableFuture<>();
+        List<CompletableFuture<Boolean>> tries = urls.stream()
+                .map(url -> http.fetch(url, FIRST_ROUTE_TIMEOUT).thenApply(first::complete))
+                .toList();
+        var _ = CompletableFuture.allOf(tries.toArray(CompletableFuture<?>[]::new))
+                .exceptionally(failure -> {
+                    first.completeExceptionally(failure);
+                    return null;
+                });
+        try {
+            return remember(first.get());
+        } catch (ExecutionException e) {
+            throw new IOException(
+                    tries.stream()
+                            .map(attempt -> RpcException.describe(attempt.exceptionNow()))
+                            .collect(Collectors.joining("; ")),
+                    e.getCause());
+        }
+    }
+
+    @Override
+    public CompletableFuture<byte[]> ingest(Node node, byte[] request, Duration timeout) {
+        return connection(node).call(Ingest.METHOD, request, timeout);
+    }
+
+    @Override
+    public synchronized CompletableFuture<RouteTable> fetchRoute() {
+        int round = ++turn / FETCHES_PER_URL_FETCH;
+        CompletableFuture<RouteTable> route = turn % FETCHES_PER_URL_FETCH == 0
+                ? http.fetch(urls.get(round % urls.size()), ROUTE_TIMEOUT)
+                : connection(nodes.get((turn - round) % nodes.size()))
+                        .call(Ingest.ROUTE_METHOD, new byte[0], ROUTE_TIMEOUT)
+                        .thenApply(RouteTable::decode);
+        return route.thenApply(this::remember);
+    }
+
+    private synchronized RpcConnection connection(Node node) {
+        RpcConnection connection =
+                connections.computeIfAbsent(node, _ -> new RpcConnection(node.address(), tls, token));
+        if (closed) {
+            connection.close();
+        }
+        return connection;
+    }
+
+    private synchronized RouteTable remember(RouteTable route) {
+        if (route.version() > nodesVersion) {
+            nodesVersion = route.version();
+            nodes = route.nodes();
+            Set<Node> gone = new HashSet<>(connections.keySet());
+            nodes.forEach(gone::remove);
+            gone.forEach(
+                    node -> Objects.requireNonNull(connections.remove(node)).close());
+        }
+        return route;
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        connections.values().forEach(RpcConnection::close);
+        http.close();
+    }
+}

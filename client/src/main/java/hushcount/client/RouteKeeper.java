@@ -1,0 +1,71 @@
+package hushcount.client;
+
+import hushcount.wire.RouteTable;
+import hushcount.wire.RpcException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the newest route: fetches one soon after it is doubted, and now and then while events flow. */
+final class RouteKeeper {
+    private static final long SHORTEST_GAP_MILLIS = 400;
+    private static final long LONGEST_GAP_MILLIS = 60_000;
+    /** One node alone may not have heard of a new token yet. */
+    private static final int REFUSALS_TO_BELIEVE = 3;
+
+    private final Transport transport;
+    private final Executor inbox;
+    private volatile RouteTable route;
+    private long askedMillis;
+    private boolean fetching;
+    private boolean doubted;
+    private int refusals;
+    private @Nullable String fatalProblem;
+
+    RouteKeeper(Transport transport, Executor inbox, RouteTable route) {
+        this.transport = transport;
+        this.inbox = inbox;
+        this.route = route;
+        askedMillis = -SHORTEST_GAP_MILLIS;
+    }
+
+    /** Any thread may ask. */
+    RouteTable route() {
+        return route;
+    }
+
+    /** Why the client must stop, if it must. */
+    @Nullable
+    String fatalProblem() {
+        return fatalProblem;
+    }
+
+    void doubt() {
+        doubted = true;
+    }
+
+    void refreshIfDue(long now) {
+        if (!fetching && now - askedMillis >= (doubted ? SHORTEST_GAP_MILLIS : LONGEST_GAP_MILLIS)) {
+            fetching = true;
+            doubted = false;
+            askedMillis = now;
+            var _ = transport.fetchRoute().whenCompleteAsync(this::receive, inbox);
+        }
+    }
+
+    private void receive(RouteTable fetched, @Nullable Throwable failure) {
+        fetching = false;
+        if (failure != null) {
+            doubted = true;
+            if (RpcException.isUnauthorized(failure) && ++refusals >= REFUSALS_TO_BELIEVE) {
+                fatalProblem = "the cluster no longer accepts the token: " + RpcException.describe(failure);
+            }
+        } else if (!fetched.hasher().equals(route.hasher())) {
+            fatalProblem = "another cluster now answers at the same address; connect again";
+        } else {
+            refusals = 0;
+            if (fetched.version() >= route.version()) {
+                route = fetched;
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package hushcount.client;
+
+import hushcount.wire.EventBatch;
+import hushcount.wire.Verdicts;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A buffer that was sent, and its verdicts so far. */
+final class Submission {
+    final EventBuffer events;
+    final long sentMillis;
+    /** Completes on the dispatcher's thread, after which nothing changes the verdicts. */
+    final CompletableFuture<Verdicts> result = new CompletableFuture<>();
+
+    private final Verdicts verdicts;
+    private int unjudged;
+    private EventBuffer.@Nullable Projection projection;
+
+    Submission(EventBuffer events, long sentMillis) {
+        this.events = events;
+        this.sentMillis = sentMillis;
+        verdicts = new Verdicts(events.size());
+        events.invalid().forEach(verdicts::setInvalid);
+        unjudged = events.size();
+        settle(events.invalid().size());
+    }
+
+    boolean isDone() {
+        return unjudged == 0;
+    }
+
+    /** Appends an event to the batch, unless it turns out to need no sending. */
+    boolean append(int index, List<String> fields, EventBatch.Writer batch) {
+        if (isDone()) {
+            return false;
+        }
+        if (projection == null || !projection.needed.equals(fields)) {
+            projection = events.projectOnto(fields);
+        }
+        if (!projection.isOutdated()) {
+            String reason = projection.append(index, batch);
+            if (reason == null) {
+                return true;
+            }
+            verdicts.setInvalid(index, reason);
+        }
+        settle(1);
+        return false;
+    }
+
+    void judge(int index, Verdicts answer, int answerIndex) {
+        if (!isDone()) {
+            verdicts.copy(index, answer, answerIndex);
+            settle(1);
+        }
+    }
+
+    /** Ends with the failure, or else leaves the events without a verdict as {@code retry}. */
+    void abandon(@Nullable IngestException failure) {
+        if (failure != null) {
+            result.completeExceptionally(failure);
+        }
+        settle(unjudged);
+    }
+
+    private void settle(int count) {
+        unjudged -= count;
+        if (isDone()) {
+            result.complete(verdicts);
+        }
+    }
+}
