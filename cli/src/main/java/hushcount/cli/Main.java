@@ -14,7 +14,6 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
@@ -30,7 +29,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
             InitCommand.class,
             StatusCommand.class,
             AdminCommand.class,
-            HelpCommand.class,
         })
 public final class Main {
     @CommandLine.Option(
