@@ -41,7 +41,12 @@ public final class EventRules {
         if (length > MAX_TEXT_BYTES) {
             return TextFault.TOO_LONG;
         }
-        return isAscii(bytes, offset, length) || isUtf8(bytes, offset, offset + length) ? null : TextFault.ILL_FORMED;
+        return isWellFormed(bytes, offset, length) ? null : TextFault.ILL_FORMED;
+    }
+
+    /** Whether the bytes are UTF-8. */
+    public static boolean isWellFormed(byte[] bytes, int offset, int length) {
+        return isAscii(bytes, offset, length) || isUtf8(bytes, offset, offset + length);
     }
 
     /** Returns why no event can have this time, or null if one can. */

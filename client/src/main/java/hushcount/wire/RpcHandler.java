@@ -10,4 +10,10 @@ public interface RpcHandler {
      * A failure reaches the caller as an {@link RpcException} with the same message.
      */
     CompletableFuture<byte[]> handle(byte[] request);
+
+    /** A handler that is also told the caller's bearer token. */
+    @FunctionalInterface
+    interface WithToken {
+        CompletableFuture<byte[]> handle(String token, byte[] request);
+    }
 }

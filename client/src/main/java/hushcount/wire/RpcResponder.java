@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The server's end of one authenticated connection: reads requests, and queues their answers. */
@@ -17,24 +17,30 @@ final class RpcResponder {
     private static final int BYTES_PER_CALL = 512;
 
     private final Link link;
-    private final Map<Integer, RpcHandler> handlers;
+    private final Map<Integer, RpcHandler.WithToken> handlers;
     private final Semaphore requestBytes;
-    private final BooleanSupplier stillAuthorized;
+    private final String token;
+    private final Predicate<String> acceptsToken;
 
     /** All connections of a server share {@code requestBytes}, its budget for unanswered requests. */
     RpcResponder(
-            Link link, Map<Integer, RpcHandler> handlers, Semaphore requestBytes, BooleanSupplier stillAuthorized) {
+            Link link,
+            Map<Integer, RpcHandler.WithToken> handlers,
+            Semaphore requestBytes,
+            String token,
+            Predicate<String> acceptsToken) {
         this.link = link;
         this.handlers = handlers;
         this.requestBytes = requestBytes;
-        this.stillAuthorized = stillAuthorized;
+        this.token = token;
+        this.acceptsToken = acceptsToken;
     }
 
     void run() throws IOException, InterruptedException {
         while (true) {
             link.awaitQueuedAtMost(MAX_UNREAD_BYTES, MAX_UNREAD_FRAMES);
             Frame.Header header = link.readHeader(RpcConnection.MAX_MESSAGE_BYTES);
-            if (!stillAuthorized.getAsBoolean()) {
+            if (!acceptsToken.test(token)) {
                 link.sendLast(BAD_TOKEN);
                 return;
             }
@@ -70,13 +76,13 @@ final class RpcResponder {
     }
 
     private CompletableFuture<byte[]> handle(Frame request) {
-        RpcHandler handler = handlers.get(request.method);
+        RpcHandler.WithToken handler = handlers.get(request.method);
         if (handler == null) {
             return CompletableFuture.failedFuture(
                     new IllegalStateException("method " + request.method + " is not served here"));
         }
         try {
-            return handler.handle(request.payload);
+            return handler.handle(token, request.payload);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

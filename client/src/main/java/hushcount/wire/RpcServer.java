@@ -31,7 +31,7 @@ public final class RpcServer implements AutoCloseable {
     private final @Nullable SSLContext tls;
     private final boolean needClientCertificate;
     private final Predicate<String> acceptsToken;
-    private final Map<Integer, RpcHandler> handlers = new ConcurrentHashMap<>();
+    private final Map<Integer, RpcHandler.WithToken> handlers = new ConcurrentHashMap<>();
     private final Set<Link> links = ConcurrentHashMap.newKeySet();
     private final ArrayDeque<Link> strangers = new ArrayDeque<>();
     private final Semaphore requestBytes = new Semaphore(
@@ -75,6 +75,10 @@ public final class RpcServer implements AutoCloseable {
     }
 
     public void register(int method, RpcHandler handler) {
+        registerWithToken(method, (_, request) -> handler.handle(request));
+    }
+
+    public void registerWithToken(int method, RpcHandler.WithToken handler) {
         if (handlers.putIfAbsent(method, handler) != null) {
             throw new IllegalStateException("method " + method + " already has a handler");
         }
@@ -122,7 +126,7 @@ public final class RpcServer implements AutoCloseable {
         try (link) {
             String token = greet(link);
             if (token != null) {
-                new RpcResponder(link, handlers, requestBytes, () -> acceptsToken.test(token)).run();
+                new RpcResponder(link, handlers, requestBytes, token, acceptsToken).run();
             }
         } catch (IOException | InterruptedException | RuntimeException e) {
             LOG.log(Level.DEBUG, () -> "A connection on port " + port() + " ended: " + e);
