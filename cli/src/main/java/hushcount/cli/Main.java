@@ -5,6 +5,7 @@ import hushcount.cli.admin.StatusCommand;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.Times;
 import hushcount.cli.local.UpCommand;
+import hushcount.cli.send.SendCommand;
 import hushcount.cli.setup.InitCommand;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         subcommands = {
             UpCommand.class,
             InitCommand.class,
+            SendCommand.class,
             StatusCommand.class,
             AdminCommand.class,
         })

@@ -1,5 +1,6 @@
 package hushcount.cli.api;
 
+import hushcount.client.HushcountClient;
 import hushcount.server.config.Role;
 import java.io.IOException;
 import java.net.URI;
@@ -50,6 +51,10 @@ public final class Connection {
 
     public Api api(Role role) throws IOException {
         return new Api(Api.httpClient(ca()), urls(), token(role));
+    }
+
+    public HushcountClient.Builder client() {
+        return HushcountClient.builder().urls(urls()).token(token(Role.INGEST)).trust(ca());
     }
 
     public List<URI> urls() {

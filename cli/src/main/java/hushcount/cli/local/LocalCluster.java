@@ -8,11 +8,13 @@ import hushcount.cli.setup.ClusterDirectory;
 import hushcount.cli.setup.DirectoryLock;
 import hushcount.cli.setup.Hosts;
 import hushcount.cli.setup.PrivateFiles;
+import hushcount.client.HushcountClient;
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.config.NodeAddress;
 import hushcount.server.config.NodeDirectory;
 import hushcount.server.config.Role;
 import hushcount.server.config.Settings;
+import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -35,6 +37,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(8);
 
     private final Path dir;
+    private final boolean temporary;
     private final Duration patience;
     private final DirectoryLock lock;
     private final Access access;
@@ -52,6 +55,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Nodes, port, settings and clock apply to a new cluster only. A directory that holds one is resumed. */
     public static final class Builder {
         private final Path dir;
+        private final boolean temporary;
         private int nodes = 3;
         private @Nullable Integer port;
         private Settings settings = Settings.DEFAULT;
@@ -60,7 +64,8 @@ public final class LocalCluster implements AutoCloseable {
         private List<String> javaOptions = List.of();
         private Duration patience = Duration.ofMinutes(2);
 
-        private Builder(Path dir) {
+        private Builder(Path dir, boolean temporary) {
+            this.temporary = temporary;
             this.dir = dir.toAbsolutePath().normalize();
         }
 
@@ -123,6 +128,9 @@ public final class LocalCluster implements AutoCloseable {
                     cluster.close();
                 }
                 lock.close();
+                if (temporary) {
+                    Directories.deleteTree(dir);
+                }
                 throw e;
             }
         }
@@ -139,11 +147,17 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public static Builder builder(Path dir) {
-        return new Builder(dir);
+        return new Builder(dir, false);
+    }
+
+    /** A cluster in a new temporary folder, which is deleted when the cluster stops. */
+    public static Builder temporary() throws IOException {
+        return new Builder(Files.createTempDirectory("hushcount-"), true);
     }
 
     private LocalCluster(Builder builder, ClusterDirectory directory, DirectoryLock lock) throws IOException {
         this.dir = builder.dir;
+        this.temporary = builder.temporary;
         this.patience = builder.patience;
         this.lock = lock;
         this.access = Access.read(dir);
@@ -173,6 +187,10 @@ public final class LocalCluster implements AutoCloseable {
         if (!stopping) {
             nodes.forEach(LocalNode::start);
         }
+    }
+
+    public boolean isStopping() {
+        return stopping;
     }
 
     public Path directory() {
@@ -210,6 +228,10 @@ public final class LocalCluster implements AutoCloseable {
 
     public Api api(LocalNode node, String token) {
         return new Api(http, List.of(node.url()), token);
+    }
+
+    public HushcountClient.Builder client() {
+        return HushcountClient.builder().urls(urls()).token(token(Role.INGEST)).trust(Access.caFile(dir));
     }
 
     public void awaitReady() {
@@ -273,6 +295,13 @@ public final class LocalCluster implements AutoCloseable {
         nodes.forEach(LocalNode::terminate);
         Deadline deadline = Deadline.after(STOP_PATIENCE);
         nodes.forEach(node -> node.awaitExit(deadline));
+        if (temporary) {
+            try {
+                Directories.deleteTree(dir);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
     }
 
     @Override

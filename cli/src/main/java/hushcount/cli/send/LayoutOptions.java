@@ -1,0 +1,58 @@
+package hushcount.cli.send;
+
+import hushcount.cli.api.Failure;
+import hushcount.server.ingest.EventLayout;
+import hushcount.server.ingest.TimeFormat;
+import java.time.ZoneId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How the input names its fields and writes its times. */
+public final class LayoutOptions {
+    @Option(
+            names = "--field",
+            paramLabel = "FIELD=NAME",
+            description = "The input's name for a field, such as user=listener_id. In JSON a dot reaches into an"
+                    + " object: region=context.country. May be repeated.")
+    Map<String, String> renamed = new LinkedHashMap<>();
+
+    @Option(
+            names = "--time-unit",
+            paramLabel = "UNIT",
+            description = "For times that are numbers since 1970: s, ms, us or ns.")
+    TimeFormat.@Nullable Unit unit;
+
+    @Option(
+            names = "--time-zone",
+            paramLabel = "ZONE",
+            description = "For times that name no zone, such as UTC or Europe/Oslo.")
+    @Nullable
+    ZoneId zone;
+
+    @Option(
+            names = "--time-format",
+            paramLabel = "PATTERN",
+            description = "For times that are not RFC 3339, such as 'dd/MM/yyyy HH:mm:ss' (Java's pattern letters).")
+    @Nullable
+    String pattern;
+
+    public EventLayout layout(List<String> keyFields) {
+        List<String> needed = Stream.concat(Stream.of("event_id", "user", "time"), keyFields.stream())
+                .toList();
+        for (String field : renamed.keySet()) {
+            if (!needed.contains(field)) {
+                throw new Failure("--field " + field + "=...: the cluster needs no such field, only "
+                        + String.join(", ", needed));
+            }
+        }
+        try {
+            return new EventLayout(keyFields, renamed, TimeFormat.fromOptions(unit, zone, pattern), true);
+        } catch (IllegalArgumentException e) {
+            throw new Failure("--time-format", e);
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package hushcount.cli.send;
+
+import java.io.Closeable;
+import java.io.IOException;
+
+/** Where refused events are reported, in the order of the input. One thread calls it at a time. */
+interface Refusals extends Closeable {
+    /** @param record as the input had it; empty unless {@link #needsRecords} */
+    record Refused(String source, long line, String status, String reason, String record) {}
+
+    /** Keeping each record's text until its verdict costs time, so it is done only on request. */
+    boolean needsRecords();
+
+    void add(Refused refused) throws IOException;
+
+    /** Returns once all that was added is stored. */
+    void flush() throws IOException;
+}

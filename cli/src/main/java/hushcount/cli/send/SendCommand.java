@@ -1,0 +1,116 @@
+package hushcount.cli.send;
+
+import hushcount.cli.api.Connection;
+import hushcount.cli.api.Failure;
+import hushcount.client.HushcountClient;
+import hushcount.server.config.Json;
+import hushcount.server.ingest.EventLayout;
+import hushcount.server.ingest.EventReader;
+import hushcount.wire.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "send",
+        header = "Send events, and retry until each has a verdict.",
+        description = "Reads NDJSON, a JSON array or CSV with a header, plain or gzipped. An event has event_id, user,"
+                + " time and the key's fields. Sending a file again is safe: what was counted comes back as a"
+                + " duplicate. Needs an ingest token.",
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {
+            "0:Every event has a verdict. Some may be late, early or capped.",
+            "1:Some of the input was not read or got no verdict.",
+            "3:Every event has a verdict, but some are invalid."
+        },
+        footer = {"", "Example:", "  hushcount send --dir local --refused refused.ndjson plays.csv.gz"},
+        sortOptions = false)
+public final class SendCommand implements Callable<Integer> {
+    private static final int SOME_INVALID = 3;
+
+    @Parameters(paramLabel = "FILE", arity = "1..*", description = "The files, or - for standard input.")
+    List<Path> files = List.of();
+
+    @Option(
+            names = "--refused",
+            paramLabel = "FILE",
+            description = "Append each refused event here as a line of JSON, with its place and the reason.")
+    @Nullable
+    Path refused;
+
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "ndjson, json or csv (default: told from the content).")
+    EventReader.@Nullable Format format;
+
+    @Mixin
+    LayoutOptions layoutOptions = new LayoutOptions();
+
+    @Option(
+            names = "--give-up-after",
+            paramLabel = "TIME",
+            description = "Stop retrying an event after this long, such as 5m (default: never).")
+    @Nullable
+    Duration deadline;
+
+    @Option(names = "--json", description = "Print the totals as JSON.")
+    boolean json;
+
+    @Mixin
+    Connection connection = new Connection();
+
+    private final Totals totals = new Totals();
+    private final AtomicBoolean printed = new AtomicBoolean();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        List<FileSource> sources = files.stream().map(FileSource::new).toList();
+        for (FileSource source : sources) {
+            source.requireReadable();
+            if (refused != null
+                    && Files.exists(refused)
+                    && !source.isStandardInput()
+                    && Files.isSameFile(refused, source.file())) {
+                throw new Failure("--refused names an input file");
+            }
+        }
+        try (HushcountClient client = connection.client().deadline(deadline).connect();
+                Refusals refusals = refused == null ? new RefusalSamples() : new RefusalFile(refused)) {
+            Uploader uploader = new Uploader(client, totals, refusals);
+            EventLayout layout = layoutOptions.layout(uploader.fields());
+            // An endless input ends with Ctrl-C, and deserves its totals too.
+            Runtime.getRuntime().addShutdownHook(new Thread(this::printTotals));
+            try (Progress _ = new Progress(totals)) {
+                try {
+                    sources.forEach(source -> source.sendTo(uploader, format, layout));
+                } catch (Failure unreadable) {
+                    uploader.flush().join();
+                    throw unreadable;
+                }
+                uploader.flush().join();
+            } finally {
+                printTotals();
+            }
+        }
+        if (totals.unanswered() > 0) {
+            throw new Failure(Totals.grouped(totals.unanswered()) + " events got no verdict. Send the input again.");
+        }
+        return totals.of(Verdict.INVALID) > 0 ? SOME_INVALID : 0;
+    }
+
+    private void printTotals() {
+        if (!printed.getAndSet(true)) {
+            System.out.println(json ? Json.MAPPER.writeValueAsString(totals.byStatus()) : totals.table());
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package hushcount.cli.send;
+
+import hushcount.cli.api.Table;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** What became of the records read. The statuses, with {@code unanswered}, always add up to {@code read}. */
+final class Totals {
+    private static final List<Verdict> VERDICTS = List.of(Verdict.values());
+
+    private final long[] byVerdict = new long[VERDICTS.size()];
+    private long read;
+
+    synchronized void addRead(int records) {
+        read += records;
+    }
+
+    synchronized void add(Verdicts verdicts) {
+        for (int i = 0; i < verdicts.size(); i++) {
+            byVerdict[verdicts.verdict(i).code()]++;
+        }
+    }
+
+    synchronized long of(Verdict verdict) {
+        return byVerdict[verdict.code()];
+    }
+
+    synchronized long read() {
+        return read;
+    }
+
+    synchronized long acknowledged() {
+        return VERDICTS.stream()
+                .filter(Verdict::acknowledged)
+                .mapToLong(this::of)
+                .sum();
+    }
+
+    synchronized long refused() {
+        return VERDICTS.stream().filter(Verdict::refused).mapToLong(this::of).sum();
+    }
+
+    synchronized long unanswered() {
+        return read - acknowledged() - refused();
+    }
+
+    synchronized Map<String, Long> byStatus() {
+        Map<String, Long> statuses = new LinkedHashMap<>();
+        statuses.put("read", read);
+        for (Verdict verdict : VERDICTS) {
+            if (verdict != Verdict.RETRY) {
+                statuses.merge(verdict.status(), of(verdict), Long::sum);
+            }
+        }
+        statuses.put("unanswered", unanswered());
+        return statuses;
+    }
+
+    synchronized Table table() {
+        Table table = new Table(List.of("status", "events", ""));
+        for (Verdict verdict : VERDICTS) {
+            if (verdict != Verdict.RETRY && (verdict.acknowledged() || of(verdict) > 0)) {
+                table.add(
+                        verdict.status(),
+                        grouped(of(verdict)),
+                        verdict.refused() ? String.valueOf(verdict.reason()) : "");
+            }
+        }
+        if (unanswered() > 0) {
+            table.add("unanswered", grouped(unanswered()), "sending them again is safe");
+        }
+        table.add("total", grouped(read), "");
+        return table;
+    }
+
+    static String grouped(long number) {
+        return String.format(Locale.ROOT, "%,d", number);
+    }
+}
