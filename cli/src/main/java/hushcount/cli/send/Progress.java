@@ -2,13 +2,15 @@ package hushcount.cli.send;
 
 import java.io.Console;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** Shows the totals so far on standard error: in one line on a terminal, and now and then in a log. */
 final class Progress implements AutoCloseable {
-    private static final boolean ON_TERMINAL = System.console() instanceof Console console && console.isTerminal();
+    private static final boolean ON_TERMINAL =
+            Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
     private static final String ERASE_LINE = ON_TERMINAL ? "\r\033[K" : "";
     private static final Duration PERIOD = Duration.ofMillis(ON_TERMINAL ? 500 : 10_000);
 

@@ -5,7 +5,7 @@ import java.io.IOException;
 
 /** Where refused events are reported, in the order of the input. One thread calls it at a time. */
 interface Refusals extends Closeable {
-    /** @param record as the input had it; empty unless {@link #needsRecords} */
+    /** The record is as the input had it, or empty unless {@link #needsRecords}. */
     record Refused(String source, long line, String status, String reason, String record) {}
 
     /** Keeping each record's text until its verdict costs time, so it is done only on request. */

@@ -10,7 +10,6 @@ import hushcount.privacy.Repeats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.databind.JsonNode;
@@ -32,9 +31,6 @@ public final class SettingsToml {
             "rollups.key",
             "rollups.share",
             "retention.days");
-
-    /** A key's fields stand beside these in a row. */
-    private static final Set<String> ROW_COLUMNS = Set.of("minute", "count", "stddev", "low", "high", "listed");
 
     private SettingsToml() {}
 
@@ -105,8 +101,8 @@ public final class SettingsToml {
                         caps.positiveInteger("per_key"),
                         caps.positiveInteger("per_hour"),
                         caps.choice("repeats", Repeats.class)),
-                keyFields(requireNonNullElse(
-                        root.strings("key"), defaults.keys().getFirst().fields())),
+                requireNonNullElse(
+                        root.strings("key"), defaults.keys().getFirst().fields()),
                 root.tables("rollups").stream().map(SettingsToml::rollup).toList());
     }
 
@@ -118,20 +114,10 @@ public final class SettingsToml {
                     + " is missing: each [[rollups]] needs a key and a share");
         }
         try {
-            return new KeySpec(keyFields(fields), share);
+            return new KeySpec(fields, share);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("rollups: " + e.getMessage(), e);
         }
-    }
-
-    private static List<String> keyFields(List<String> fields) {
-        for (String field : fields) {
-            if (ROW_COLUMNS.contains(field)) {
-                throw new IllegalArgumentException("key cannot use a field named \"" + field
-                        + "\": every published row has a column of that name");
-            }
-        }
-        return fields;
     }
 
     private static String keyLine(KeySpec key) {

@@ -85,7 +85,6 @@ class SettingsTomlTest {
             retention.days = 0                       => retention.days
             key = "track"                            => key must be a list
             key = []                                 => key
-            key = ["count"]                          => key cannot use a field named "count"
             [rollups]|share = 0.2                    => each headed [[rollups]]
             [[rollups]]|key = ["track"]              => rollups.share is missing
             [[rollups]]|key = ["track"]|share = 1.0  => rollups.share
