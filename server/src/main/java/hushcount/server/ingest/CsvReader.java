@@ -1,6 +1,7 @@
 package hushcount.server.ingest;
 
 import hushcount.server.ingest.ParsedEvent.Value;
+import hushcount.wire.EventRules;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,7 +110,8 @@ final class CsvReader implements EventReader {
             for (int source = 0; source < columnOfSource.length; source++) {
                 Value value = event.open(source);
                 row.copy(columnOfSource[source], value);
-                if (value.length <= ParsedEvent.MOST_VALUE_BYTES && !Utf8.isWellFormed(value.bytes, 0, value.length)) {
+                if (value.length <= ParsedEvent.MOST_VALUE_BYTES
+                        && !EventRules.isWellFormed(value.bytes, 0, value.length)) {
                     event.refuse(source, "is not valid UTF-8; save the file as CSV UTF-8");
                 }
             }

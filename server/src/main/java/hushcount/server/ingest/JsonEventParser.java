@@ -1,6 +1,7 @@
 package hushcount.server.ingest;
 
 import hushcount.server.ingest.ParsedEvent.Value;
+import hushcount.wire.EventRules;
 import java.util.HashMap;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
@@ -72,7 +73,7 @@ public final class JsonEventParser {
         event.begin(line);
         event.setRaw(bytes, from, to);
         // Jackson lets overlong encodings through, and they would give one id two spellings.
-        if (!Utf8.isWellFormed(bytes, from, to)) {
+        if (!EventRules.isWellFormed(bytes, from, to - from)) {
             event.refuse("the text is not valid UTF-8");
             return event;
         }

@@ -2,13 +2,14 @@ package hushcount.server.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hushcount.wire.EventRules;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The record just read: an event, or the reason why it is none. It is overwritten by the next record. */
 public final class ParsedEvent {
-    public static final int MOST_VALUE_BYTES = 1024;
+    public static final int MOST_VALUE_BYTES = EventRules.MAX_TEXT_BYTES;
     private static final int MISSING = -1;
 
     /** One value, as well-formed UTF-8 at the start of an array. */

@@ -1,0 +1,53 @@
+package hushcount.server.http;
+
+import hushcount.server.cluster.Refusal;
+import hushcount.server.config.Token;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+import java.util.zip.GZIPInputStream;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an endpoint works with.
+ *
+ * @param segment the path's variable part
+ * @param caller null on a route that needs no token
+ */
+record Exchange(
+        Request request,
+        String segment,
+        Reply reply,
+        @Nullable Caller caller) {
+    record Caller(Token token, Admission.Ticket ticket) {}
+
+    Token token() {
+        return Objects.requireNonNull(caller).token();
+    }
+
+    /** Claims heap until the answer is written, or refuses with 429. */
+    void reserve(long bytes) throws InterruptedException {
+        Objects.requireNonNull(caller).ticket().reserve(bytes);
+    }
+
+    /** Gives back all that was reserved. */
+    void release() {
+        Objects.requireNonNull(caller).ticket().release();
+    }
+
+    /** Reserves {@code heapPerByte} for each byte of the body. */
+    InputStream body(int mostMebibytes, int heapPerByte) throws IOException, InterruptedException {
+        InputStream in = Content.Source.asInputStream(request);
+        String encoding = request.getHeaders().get(HttpHeader.CONTENT_ENCODING);
+        if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+            if (!encoding.equalsIgnoreCase("gzip")) {
+                throw new Refusal(415, "The only Content-Encoding taken is gzip.");
+            }
+            in = new GZIPInputStream(new LimitedBody(this, in, mostMebibytes, 0), 16 << 10);
+        }
+        return new LimitedBody(this, in, mostMebibytes, heapPerByte);
+    }
+}

@@ -1,0 +1,121 @@
+package hushcount.server.http;
+
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.ControllerClient;
+import hushcount.server.config.NodeConfig;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.ingest.IngestService;
+import hushcount.server.read.Releases;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+
+/**
+ * A node's HTTP server. Each request runs on a platform thread of its own, so that even on one core the system's
+ * scheduler keeps a large read from holding up ingest. The {@link Lane}s together never take all of those threads.
+ */
+public final class HttpApi implements AutoCloseable {
+    private static final int MOST_CONNECTIONS = 4096;
+    private static final int MOST_THREADS = 800;
+    /** The longest key, percent-encoded, fits in a request line. */
+    private static final int MOST_HEADER_BYTES = 32 << 10;
+
+    private static final Duration IDLE = Duration.ofSeconds(30);
+    private static final Duration IDLE_WHEN_FULL = Duration.ofSeconds(1);
+
+    private final Server server;
+    private final List<Route> routes;
+
+    /**
+     * Serves from the moment it is made.
+     *
+     * @param awaitTime completes once every ledger judges by the given test clock time
+     */
+    public HttpApi(
+            NodeConfig config,
+            SSLContext tls,
+            ClusterView views,
+            ControllerClient controller,
+            CounterReader counters,
+            IngestService ingest,
+            LongFunction<CompletableFuture<Void>> awaitTime,
+            PrometheusRegistry registry)
+            throws IOException {
+        Releases releases = new Releases(views, controller);
+        routes = Stream.of(
+                        new IngestEndpoints(ingest).routes(),
+                        new ReadEndpoints(releases, counters).routes(),
+                        new ReleaseStream(releases, counters).routes(),
+                        new OperatorEndpoints(releases, controller, ingest, awaitTime, registry).routes(),
+                        new FileEndpoints().routes())
+                .flatMap(List::stream)
+                .toList();
+        Router router = new Router(
+                routes, new Tokens(releases, controller), config.genesis().onTestClock(), registry);
+        QueuedThreadPool threads = new QueuedThreadPool(MOST_THREADS, 4);
+        threads.setName("http");
+        threads.setDaemon(true);
+        threads.setStopTimeout(IDLE_WHEN_FULL.toMillis());
+        server = new Server(threads);
+        server.addConnector(connector(server, config, tls));
+        NetworkConnectionLimit limit = new NetworkConnectionLimit(MOST_CONNECTIONS, server);
+        limit.setEndPointIdleTimeout(IDLE_WHEN_FULL.toMillis());
+        server.addBean(limit);
+        server.setHandler(router);
+        server.setErrorHandler(router::handleJettyError);
+        try {
+            server.start();
+        } catch (Exception e) {
+            close();
+            throw new IOException("cannot serve HTTP on port " + config.self().port() + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static ServerConnector connector(Server server, NodeConfig config, SSLContext tls) throws IOException {
+        HttpConfiguration http = new HttpConfiguration();
+        http.setSendServerVersion(false);
+        http.setRequestHeaderSize(MOST_HEADER_BYTES);
+        http.setInputBufferSize(MOST_HEADER_BYTES);
+        InetAddress address = InetAddress.getByName(config.self().host());
+        SslContextFactory.Server ssl = null;
+        if (!config.plainHttp()) {
+            ssl = new SslContextFactory.Server();
+            ssl.setSslContext(tls);
+            // Callers check the certificate's names; a load balancer may pass on a Host that is not among them.
+            http.addCustomizer(new SecureRequestCustomizer(false));
+        } else if (!address.isLoopbackAddress()) {
+            throw new IOException("plain HTTP is served on loopback only, which "
+                    + config.self().host() + " is not");
+        }
+        ServerConnector connector = new ServerConnector(server, ssl, new HttpConnectionFactory(http));
+        connector.setHost(address.getHostAddress());
+        connector.setPort(config.self().port());
+        connector.setIdleTimeout(IDLE.toMillis());
+        connector.setAcceptQueueSize(1024);
+        return connector;
+    }
+
+    List<Route> routes() {
+        return routes;
+    }
+
+    @Override
+    public void close() {
+        LifeCycle.stop(server);
+    }
+}

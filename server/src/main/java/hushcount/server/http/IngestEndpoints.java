@@ -1,0 +1,100 @@
+package hushcount.server.http;
+
+import hushcount.client.EventBuffer;
+import hushcount.server.cluster.Refusal;
+import hushcount.server.ingest.EventLayout;
+import hushcount.server.ingest.EventReader;
+import hushcount.server.ingest.IngestService;
+import hushcount.server.ingest.ParsedEvent;
+import hushcount.wire.RouteTable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.eclipse.jetty.http.HttpField;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.MimeTypes;
+
+/** The producers' requests. A body is read to its end before any event is sent on, so a refused one counts nothing. */
+final class IngestEndpoints {
+    private static final int MOST_MEBIBYTES = 16;
+    private static final int MOST_EVENTS = 100_000;
+    /** The worst case is one huge string, which is held as bytes and as characters. */
+    private static final int HEAP_PER_BYTE = 3;
+
+    private static final int HEAP_PER_REASON = 320;
+    private static final int USUAL_EVENT_BYTES = 150;
+    private static final int FIRST_FIELD = EventBuffer.USER + 1;
+
+    private final IngestService ingest;
+
+    IngestEndpoints(IngestService ingest) {
+        this.ingest = ingest;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.post("/v1/events", Lane.INGEST, this::events),
+                Route.get(
+                        RouteTable.HTTP_PATH,
+                        Lane.INGEST,
+                        exchange -> exchange.reply()
+                                .whole(
+                                        200,
+                                        "application/octet-stream",
+                                        ingest.route().encode())));
+    }
+
+    private void events(Exchange exchange) throws IOException, InterruptedException {
+        EventReader.Format format = format(exchange);
+        InputStream body = exchange.body(MOST_MEBIBYTES, HEAP_PER_BYTE);
+        EventBuffer events =
+                ingest.newBuffer(Math.clamp(exchange.request().getLength() / USUAL_EVENT_BYTES, 16, MOST_EVENTS));
+        List<String> fields =
+                events.columns().subList(FIRST_FIELD, events.columns().size());
+        EventReader reader = EventReader.open(body, format, EventLayout.standard(fields));
+        for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
+            if (events.size() == MOST_EVENTS) {
+                throw new Refusal(413, "The body has more than 100,000 events, and none was taken. Send it in parts.");
+            }
+            String problem = event.problem();
+            if (problem != null) {
+                exchange.reserve(HEAP_PER_REASON);
+                events.addInvalid(problem);
+                continue;
+            }
+            events.set(
+                    EventBuffer.EVENT_ID,
+                    event.eventId().bytes(),
+                    0,
+                    event.eventId().length());
+            events.set(EventBuffer.USER, event.user().bytes(), 0, event.user().length());
+            for (int field = 0; field < fields.size(); field++) {
+                events.set(
+                        FIRST_FIELD + field,
+                        event.field(field).bytes(),
+                        0,
+                        event.field(field).length());
+            }
+            events.add(event.timeMillis());
+        }
+        Results.write(ingest.judge(exchange.token().name(), events), exchange.reply());
+    }
+
+    private static EventReader.Format format(Exchange exchange) {
+        String type = Objects.requireNonNullElse(exchange.request().getHeaders().get(HttpHeader.CONTENT_TYPE), "")
+                .toLowerCase(Locale.ROOT);
+        String charset = MimeTypes.getCharsetFromContentType(type);
+        if (charset != null && !List.of("utf-8", "utf8", "utf-16", "us-ascii").contains(charset)) {
+            throw new Refusal(415, "The body must be UTF-8.");
+        }
+        return switch (HttpField.stripParameters(type).strip()) {
+            case "application/x-ndjson", "application/ndjson", "application/jsonl" -> EventReader.Format.NDJSON;
+            case "application/json" -> EventReader.Format.JSON;
+            case "text/csv" -> EventReader.Format.CSV;
+            default ->
+                throw new Refusal(415, "The Content-Type must be application/x-ndjson, application/json or text/csv.");
+        };
+    }
+}

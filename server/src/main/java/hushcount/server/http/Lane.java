@@ -1,0 +1,33 @@
+package hushcount.server.http;
+
+import hushcount.server.config.Role;
+
+/** Requests that share threads and memory. No lane can use up another's, so readers cannot crowd out ingest. */
+enum Lane {
+    INGEST(Role.INGEST, 512, 6),
+    READ(Role.ANALYST, 128, 6),
+    STREAM(Role.ANALYST, 64, 16),
+    OPERATE(Role.OPERATOR, 32, 32);
+
+    private final Role role;
+    private final int mostRequests;
+    private final int partOfHeap;
+
+    Lane(Role role, int mostRequests, int partOfHeap) {
+        this.role = role;
+        this.mostRequests = mostRequests;
+        this.partOfHeap = partOfHeap;
+    }
+
+    Role role() {
+        return role;
+    }
+
+    boolean admits(Role caller) {
+        return caller == role || (caller == Role.OPERATOR && role == Role.ANALYST);
+    }
+
+    Admission newAdmission() {
+        return new Admission(mostRequests, Runtime.getRuntime().maxMemory() / partOfHeap);
+    }
+}

@@ -1,0 +1,62 @@
+package hushcount.server.http;
+
+import hushcount.server.cluster.Refusal;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+
+/** A request's body, held to its size limit, to the lane's memory and to a time for the upload. */
+final class LimitedBody extends InputStream {
+    private static final Duration FOR_UPLOAD = Duration.ofMinutes(2);
+    private static final long STEP_BYTES = 256 << 10;
+
+    private final Exchange exchange;
+    private final InputStream in;
+    private final int mostMebibytes;
+    private final int heapPerByte;
+    private long readBytes;
+    private long reservedBytes;
+
+    LimitedBody(Exchange exchange, InputStream in, int mostMebibytes, int heapPerByte) throws InterruptedException {
+        this.exchange = exchange;
+        this.in = in;
+        this.mostMebibytes = mostMebibytes;
+        this.heapPerByte = heapPerByte;
+        reserveThrough(exchange.request().getLength(), 0);
+    }
+
+    private void reserveThrough(long bytes, long spare) throws InterruptedException {
+        if (bytes > (long) mostMebibytes << 20) {
+            throw new Refusal(
+                    413,
+                    "The body is larger than " + mostMebibytes + " MiB, and none of it was taken. Send it in parts.");
+        }
+        if (bytes > reservedBytes) {
+            exchange.reserve((bytes + spare - reservedBytes) * heapPerByte);
+            reservedBytes = bytes + spare;
+        }
+    }
+
+    @Override
+    public int read(byte[] into, int from, int most) throws IOException {
+        if (System.nanoTime() - exchange.request().getHeadersNanoTime() > FOR_UPLOAD.toNanos()) {
+            throw new Refusal(408, "The body took more than 2 minutes to arrive, and none of it was taken.");
+        }
+        int count = in.read(into, from, most);
+        readBytes += Math.max(count, 0);
+        try {
+            reserveThrough(readBytes, STEP_BYTES);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+        return count;
+    }
+
+    @Override
+    public int read() throws IOException {
+        byte[] one = new byte[1];
+        return readNBytes(one, 0, 1) == 1 ? one[0] & 0xFF : -1;
+    }
+}

@@ -1,0 +1,153 @@
+package hushcount.server.http;
+
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.cluster.ControllerClient;
+import hushcount.server.cluster.Publication;
+import hushcount.server.cluster.Refusal;
+import hushcount.server.config.Json;
+import hushcount.server.config.Minutes;
+import hushcount.server.ingest.IngestService;
+import hushcount.server.read.Releases;
+import hushcount.server.read.Waiting;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.exc.InvalidTypeIdException;
+import tools.jackson.databind.exc.ValueInstantiationException;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The operators' requests, and the health checks. */
+final class OperatorEndpoints {
+    private static final Duration FOR_CONTROLLER = Duration.ofSeconds(30);
+    /** A jump of days makes every ledger seal them, perhaps just after a restart. */
+    private static final Duration FOR_CLOCK = Duration.ofMinutes(2);
+
+    private static final int HEAP_PER_BYTE = 32;
+
+    private final Releases releases;
+    private final ControllerClient controller;
+    private final IngestService ingest;
+    private final LongFunction<CompletableFuture<Void>> awaitTime;
+    private final PrometheusRegistry registry;
+
+    OperatorEndpoints(
+            Releases releases,
+            ControllerClient controller,
+            IngestService ingest,
+            LongFunction<CompletableFuture<Void>> awaitTime,
+            PrometheusRegistry registry) {
+        this.releases = releases;
+        this.controller = controller;
+        this.ingest = ingest;
+        this.awaitTime = awaitTime;
+        this.registry = registry;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.get("/v1/status", Lane.OPERATE, this::status),
+                Route.get("/v1/verdicts", Lane.OPERATE, this::verdicts),
+                Route.post("/v1/admin/{action}", Lane.OPERATE, this::admin),
+                Route.get("/metrics", Lane.OPERATE, this::metrics),
+                Route.get("/healthz", null, exchange -> exchange.reply().json(Map.of("status", "ok"))),
+                Route.get("/readyz", null, this::ready));
+    }
+
+    /** A node that knows the cluster can pass on events and serve published minutes, whatever its own copies do. */
+    private void ready(Exchange exchange) {
+        releases.view();
+        exchange.reply().json(Map.of("status", "ready"));
+    }
+
+    private void status(Exchange exchange) {
+        Publication seen = releases.view().progress().published();
+        String silence = "This node cannot reach a leader of the controller, and without one nothing is published. "
+                + "Bring back a majority of the controller's nodes: "
+                + String.join(
+                        ", ", releases.view().topology().roster().controller().members())
+                + (seen == null ? "." : ". The last release seen here is " + Minutes.format(seen.minute()) + ".");
+        exchange.reply().json(Waiting.await(controller.status(), FOR_CONTROLLER, silence));
+    }
+
+    private void metrics(Exchange exchange) throws IOException {
+        PrometheusTextFormatWriter.create()
+                .write(exchange.reply().start(200, PrometheusTextFormatWriter.CONTENT_TYPE), registry.scrape());
+    }
+
+    private void verdicts(Exchange exchange) {
+        Query query = new Query(exchange, Set.of());
+        int day = Objects.requireNonNullElseGet(query.day("day"), ingest::today);
+        query.requireNoMore();
+        IngestService.Totals totals = ingest.totals(day);
+        List<Map<String, Object>> rows = new ArrayList<>();
+        totals.tally().sources().forEach((source, statuses) -> {
+            rows.add(new LinkedHashMap<>(Map.of("source", source)));
+            rows.getLast().putAll(statuses);
+        });
+        Map<String, Object> answer = new LinkedHashMap<>();
+        answer.put("day", Minutes.formatDay(day));
+        answer.put("rows", rows);
+        answer.put("missing_nodes", totals.missingNodes());
+        exchange.reply().json(answer);
+    }
+
+    private void admin(Exchange exchange) throws IOException, InterruptedException {
+        AdminRequest request =
+                parse(exchange.segment(), exchange.body(1, HEAP_PER_BYTE).readAllBytes());
+        JsonNode answer = Waiting.await(
+                controller.admin(exchange.token().name(), request),
+                FOR_CONTROLLER,
+                "The controller did not answer. The request may or may not have been carried out.");
+        if (request instanceof AdminRequest.SetClock
+                || request instanceof AdminRequest.CreateToken
+                || request instanceof AdminRequest.RevokeToken) {
+            releases.freshView();
+        }
+        if (request instanceof AdminRequest.SetClock(Instant now)) {
+            Waiting.await(
+                    awaitTime.apply(now.toEpochMilli()),
+                    FOR_CLOCK,
+                    "The clock was moved, but not every ledger has followed yet. Ask again.");
+        }
+        exchange.reply().json(answer);
+    }
+
+    private static AdminRequest parse(String action, byte[] body) {
+        try {
+            if (!((body.length == 0 ? Json.MAPPER.createObjectNode() : Json.MAPPER.readTree(body))
+                    instanceof ObjectNode members)) {
+                throw new Refusal(400, "The body must be a JSON object.");
+            }
+            if (members.has("now")) {
+                members.put(
+                        "now",
+                        Instant.ofEpochMilli(
+                                        Query.millis("now", members.path("now").asString("")))
+                                .toString());
+            }
+            return Json.MAPPER
+                    .readerFor(AdminRequest.class)
+                    .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+                    .readValue(members.put("action", action));
+        } catch (InvalidTypeIdException e) {
+            throw new Refusal(404, "There is no such action. /v1/openapi.json lists the actions.");
+        } catch (JacksonException e) {
+            Throwable cause = e instanceof ValueInstantiationException ? e.getCause() : null;
+            throw new Refusal(
+                    400, "The body is not valid: " + (cause != null ? cause.getMessage() : e.getOriginalMessage()));
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package hushcount.server.http;
+
+import hushcount.server.cluster.Refusal;
+import hushcount.server.config.Minutes;
+import hushcount.server.ingest.Rfc3339;
+import hushcount.server.read.Releases;
+import hushcount.server.read.Selection;
+import hushcount.server.read.format.RowFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.eclipse.jetty.util.UrlEncoded;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request's parameters. Options are taken out one by one, and what remains are key fields. Where a key field has an
+ * option's name, the name means the field, and the option is written with an underscore in front.
+ */
+final class Query {
+    static final String LATEST = "latest";
+    private static final Pattern STEP = Pattern.compile("([1-9][0-9]{0,5})([mhd]?)");
+    private static final Pattern DAY = Pattern.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}");
+    private static final Pattern LOST_PLUS = Pattern.compile("(?<=.{16}) (?=[0-9]{2}:[0-9]{2}$)");
+    /** Keeps minutes, and their differences, within an int. It is in the year 3871. */
+    private static final int FARTHEST_MINUTE = 1_000_000_000;
+
+    private final Map<String, String> left = new LinkedHashMap<>();
+    private final Set<String> keyFields;
+
+    Query(Exchange exchange, Set<String> keyFields) {
+        this.keyFields = keyFields;
+        String text = Objects.requireNonNullElse(exchange.request().getHttpURI().getQuery(), "");
+        try {
+            UrlEncoded.decodeUtf8To(text, 0, text.length(), this::put, false, false, false);
+        } catch (IllegalArgumentException e) {
+            throw new Refusal(400, "The query is not percent-encoded UTF-8.");
+        }
+    }
+
+    private void put(String name, String value) {
+        if (left.put(name, value) != null) {
+            throw new Refusal(400, "The query gives \"" + name + "\" twice.");
+        }
+    }
+
+    @Nullable
+    String option(String name) {
+        return left.containsKey("_" + name) || keyFields.contains(name) ? left.remove("_" + name) : left.remove(name);
+    }
+
+    /** The parameters that no option has taken. */
+    Map<String, String> fields() {
+        return left;
+    }
+
+    void requireNoMore() {
+        if (!left.isEmpty()) {
+            throw new Refusal(
+                    400,
+                    "This request takes no parameter \""
+                            + left.keySet().iterator().next() + "\".");
+        }
+    }
+
+    /** Takes all that remains, so it comes last. */
+    Selection selection() {
+        String key = option("key");
+        String search = Objects.requireNonNullElse(option("search"), "");
+        return new Selection(key == null ? null : Set.copyOf(List.of(key.split(",", -1))), left, search);
+    }
+
+    RowFormat format(RowFormat usual) {
+        String name = option("format");
+        for (RowFormat format : RowFormat.values()) {
+            if (name == null ? format == usual : format.extension().equalsIgnoreCase(name)) {
+                return format;
+            }
+        }
+        throw new Refusal(400, "format must be json, ndjson, csv or parquet.");
+    }
+
+    int integer(String name, int usual, int most) {
+        String text = option(name);
+        if (text != null && !(text.matches("[1-9][0-9]{0,8}") && Integer.parseInt(text) <= most)) {
+            throw new Refusal(400, name + " must be a whole number from 1 to " + most + ".");
+        }
+        return text == null ? usual : Integer.parseInt(text);
+    }
+
+    boolean flag(String name) {
+        String text = Objects.requireNonNullElse(option(name), "false");
+        if (!text.equals("true") && !text.equals("false")) {
+            throw new Refusal(400, name + " must be true or false.");
+        }
+        return text.equals("true");
+    }
+
+    int stepMinutes() {
+        Matcher step = STEP.matcher(Objects.requireNonNullElse(option("step"), "1"));
+        if (!step.matches()) {
+            throw new Refusal(400, "step must be whole minutes, hours or days, such as 15m, 1h or 1d.");
+        }
+        return Integer.parseInt(step.group(1))
+                * switch (step.group(2)) {
+                    case "d" -> Minutes.PER_DAY;
+                    case "h" -> 60;
+                    default -> 1;
+                };
+    }
+
+    @Nullable
+    Integer day(String name) {
+        String text = option(name);
+        if (text == null) {
+            return null;
+        }
+        long millis = DAY.matcher(text).matches() ? Rfc3339.parseMillis(text + "T00:00Z") : Rfc3339.MALFORMED;
+        if (millis == Rfc3339.MALFORMED) {
+            throw new Refusal(400, name + " must be a date, such as 2026-03-06.");
+        }
+        return Minutes.day(minuteOf(millis));
+    }
+
+    /** The minute that a time falls in. */
+    @Nullable
+    Integer time(String name, Releases releases) {
+        String text = option(name);
+        if (text == null) {
+            return null;
+        }
+        return text.equals(LATEST) ? releases.latest().minute() : minuteOf(millis(name, text));
+    }
+
+    /** A minute, named by its start. */
+    static @Nullable Integer minute(String name, @Nullable String text) {
+        if (text == null) {
+            return null;
+        }
+        long millis = millis(name, text);
+        int minute = minuteOf(millis);
+        if (millis % Minutes.MILLIS != 0) {
+            throw new Refusal(400, name + " must be the start of a minute, such as " + Minutes.format(minute) + ".");
+        }
+        return minute;
+    }
+
+    static long millis(String name, String text) {
+        // An offset's plus sign that was not percent-encoded arrives as a space.
+        long millis = Rfc3339.parseMillis(LOST_PLUS.matcher(text).replaceFirst("+"));
+        if (millis == Rfc3339.MALFORMED) {
+            throw new Refusal(400, name + " must be an RFC 3339 time with an offset, such as 2026-03-06T05:00:00Z.");
+        }
+        return millis;
+    }
+
+    private static int minuteOf(long millis) {
+        return Math.clamp(Math.floorDiv(millis, Minutes.MILLIS), -FARTHEST_MINUTE, FARTHEST_MINUTE);
+    }
+}

@@ -1,0 +1,173 @@
+package hushcount.server.http;
+
+import hushcount.server.cluster.Refusal;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.read.Catalogue;
+import hushcount.server.read.Listings;
+import hushcount.server.read.LookUps;
+import hushcount.server.read.PrivacyReport;
+import hushcount.server.read.Release;
+import hushcount.server.read.Releases;
+import hushcount.server.read.Series;
+import hushcount.server.read.Table;
+import hushcount.server.read.format.RowFormat;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The analysts' requests. */
+final class ReadEndpoints {
+    /** Two pages of rows, and a Parquet row group. */
+    static final long DOWNLOAD_HEAP_BYTES = 12 << 20;
+
+    private static final int MOST_CATALOGUE_MEBIBYTES = 32;
+    private static final int HEAP_PER_CATALOGUE_BYTE = 8;
+    private static final int HEAP_PER_POINT = 160;
+    /** Smaller reads never queue behind large ones. */
+    private static final int BULK_ROWS = 2000;
+
+    private static final int USUAL_TOP_ROWS = 10;
+
+    private final Releases releases;
+    private final LookUps lookUps;
+    private final Series series;
+    private final Listings listings;
+    private final PrivacyReport privacy;
+
+    ReadEndpoints(Releases releases, CounterReader counters) {
+        this.releases = releases;
+        lookUps = new LookUps(counters);
+        series = new Series(counters);
+        listings = new Listings(counters);
+        privacy = new PrivacyReport(releases);
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.get("/v1/releases/latest", Lane.READ, this::latest),
+                Route.get("/v1/releases/{minute}/counts", Lane.READ, this::download),
+                Route.get("/v1/counts", Lane.READ, this::lookUpOne),
+                Route.post("/v1/counts", Lane.READ, this::lookUpMany),
+                Route.get("/v1/series", Lane.READ, this::series),
+                Route.get("/v1/top", Lane.READ, this::top),
+                Route.get("/v1/risers", Lane.READ, this::risers),
+                Route.get("/v1/privacy", Lane.READ, this::privacy),
+                Route.get("/v1/privacy/budget", Lane.READ, this::budget));
+    }
+
+    private void latest(Exchange exchange) {
+        exchange.reply().json(Map.of("minute", Minutes.format(releases.latest().minute())));
+    }
+
+    private void download(Exchange exchange) throws IOException, InterruptedException {
+        Query query = new Query(exchange, releases.keyFields());
+        RowFormat format = query.format(RowFormat.NDJSON);
+        Release release = release(exchange, exchange.segment());
+        exchange.reply().requireChunks();
+        exchange.reserve(DOWNLOAD_HEAP_BYTES);
+        exchange.reply().takeTurn();
+        send(exchange, listings.all(release, query.selection(), false), format);
+    }
+
+    private void lookUpOne(Exchange exchange) throws IOException {
+        Query query = new Query(exchange, releases.keyFields());
+        RowFormat format = query.format(RowFormat.JSON);
+        Integer since = Query.minute("since", query.option("since"));
+        Release release = release(exchange, query.option("minute"));
+        // In JSON the one row stands by itself, which is one line of NDJSON.
+        lookUps.one(release, since, query.fields())
+                .writeTo(
+                        exchange.reply().start(200, format.mediaType()),
+                        format == RowFormat.JSON ? RowFormat.NDJSON : format);
+    }
+
+    private void lookUpMany(Exchange exchange) throws IOException, InterruptedException {
+        Query query = new Query(exchange, Set.of());
+        RowFormat format = query.format(RowFormat.JSON);
+        query.requireNoMore();
+        Catalogue catalogue = Catalogue.parse(
+                exchange.body(MOST_CATALOGUE_MEBIBYTES, HEAP_PER_CATALOGUE_BYTE).readAllBytes());
+        Integer since = Query.minute("since", catalogue.since());
+        Release release = release(exchange, catalogue.minute());
+        if (catalogue.size() > BULK_ROWS) {
+            exchange.reply().takeTurn();
+        }
+        send(exchange, lookUps.many(release, since, catalogue), format);
+    }
+
+    private void series(Exchange exchange) throws IOException, InterruptedException {
+        Query query = new Query(exchange, releases.keyFields());
+        RowFormat format = query.format(RowFormat.JSON);
+        int step = query.stepMinutes();
+        Integer day = query.day("day");
+        Integer from = query.time("from", releases);
+        Integer to = query.time("to", releases);
+        if (day != null) {
+            from = from == null ? Minutes.firstOf(day) : Math.max(from, Minutes.firstOf(day));
+            to = to == null ? Minutes.lastOf(day) : Math.min(to, Minutes.lastOf(day));
+        }
+        int last = to != null ? to : Math.max(releases.latest().minute(), Objects.requireNonNullElse(from, 0));
+        int first = from != null ? from : Minutes.firstOf(Minutes.day(last));
+        View view = releases.viewFor(last);
+        int points = Math.clamp((last - first) / step, 0, Series.MOST_POINTS);
+        if (points > BULK_ROWS) {
+            exchange.reserve((long) points * HEAP_PER_POINT);
+            exchange.reply().takeTurn();
+        }
+        send(exchange, series.read(view, first, last, step, query.fields()), format);
+    }
+
+    private void top(Exchange exchange) throws IOException, InterruptedException {
+        Query query = new Query(exchange, releases.keyFields());
+        RowFormat format = query.format(RowFormat.JSON);
+        int n = query.integer("n", USUAL_TOP_ROWS, CounterReader.MOST_TOP_ROWS);
+        Release release = release(exchange, query.option("minute"));
+        exchange.reply().takeTurn();
+        send(exchange, listings.top(release, query.selection(), n), format);
+    }
+
+    private void risers(Exchange exchange) throws IOException, InterruptedException {
+        Query query = new Query(exchange, releases.keyFields());
+        RowFormat format = query.format(RowFormat.JSON);
+        int n = query.integer("n", USUAL_TOP_ROWS, CounterReader.MOST_TOP_ROWS);
+        Integer since = Query.minute("since", query.option("since"));
+        if (since == null) {
+            throw new Refusal(400, "Risers need since, the earlier minute.");
+        }
+        Release release = release(exchange, query.option("minute"));
+        exchange.reply().takeTurn();
+        send(exchange, listings.risers(release, since, query.selection(), n), format);
+    }
+
+    private void privacy(Exchange exchange) {
+        Query query = new Query(exchange, Set.of());
+        int day = Objects.requireNonNullElseGet(query.day("day"), privacy::today);
+        query.requireNoMore();
+        exchange.reply().json(privacy.ofDay(day));
+    }
+
+    private void budget(Exchange exchange) {
+        Query query = new Query(exchange, Set.of());
+        int to = Objects.requireNonNullElseGet(query.day("to"), privacy::today);
+        int from = Objects.requireNonNullElse(
+                query.day("from"), Math.min(to, releases.view().schedule().firstRetainedDay()));
+        query.requireNoMore();
+        exchange.reply().json(privacy.ofDays(from, to));
+    }
+
+    private Release release(Exchange exchange, @Nullable String text) {
+        Integer minute = Query.LATEST.equals(text) ? null : Query.minute("minute", text);
+        Release release = minute == null ? releases.latest() : releases.at(minute);
+        exchange.reply().header("Hushcount-Minute", Minutes.format(release.minute()));
+        return release;
+    }
+
+    private static void send(Exchange exchange, Table table, RowFormat format) throws IOException {
+        table.writeTo(exchange.reply().start(200, format.mediaType()), format);
+    }
+}

@@ -1,0 +1,99 @@
+package hushcount.server.http;
+
+import hushcount.server.cluster.Refusal;
+import hushcount.server.cluster.View;
+import hushcount.server.cluster.View.Unreadable;
+import hushcount.server.config.Json;
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.read.Listings;
+import hushcount.server.read.Release;
+import hushcount.server.read.Releases;
+import hushcount.server.read.Selection;
+import hushcount.server.read.format.RowFormat;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Releases as they are published, in NDJSON. Every minute ends with a marker, so a reader that was cut off asks again
+ * from the minute after its last marker and misses nothing.
+ */
+final class ReleaseStream {
+    /** Blank lines keep idle connections open, and show when the reader has gone. */
+    private static final Duration HEARTBEAT = Duration.ofSeconds(10);
+
+    private final Releases releases;
+    private final Listings listings;
+
+    ReleaseStream(Releases releases, CounterReader counters) {
+        this.releases = releases;
+        listings = new Listings(counters);
+    }
+
+    List<Route> routes() {
+        return List.of(Route.get("/v1/releases/stream", Lane.STREAM, this::stream));
+    }
+
+    private void stream(Exchange exchange) throws IOException, InterruptedException {
+        Query query = new Query(exchange, releases.keyFields());
+        int from = Objects.requireNonNullElseGet(
+                query.time("from", releases),
+                () -> releases.freshView().progress().nextMinute());
+        int to = Objects.requireNonNullElse(query.time("to", releases), Integer.MAX_VALUE);
+        Selection selection = query.flag("rows") ? query.selection() : null;
+        if (selection == null) {
+            query.requireNoMore();
+        } else {
+            selection.checkIn(releases.view(), from);
+        }
+        Reply reply = exchange.reply();
+        reply.requireChunks();
+        reply.start(200, RowFormat.NDJSON.mediaType());
+        Duration patience = Duration.ZERO;
+        for (int minute = Math.max(from, releases.view().schedule().firstMinute());
+                minute <= to;
+                patience = HEARTBEAT) {
+            View view = releases.awaitPast(minute, patience);
+            if (!view.topology().tokens().contains(exchange.token())) {
+                throw new Refusal(401, "The token was revoked.");
+            }
+            if (minute < view.progress().nextMinute()) {
+                write(exchange, view, minute++, selection);
+            } else {
+                reply.write('\n');
+            }
+            reply.push();
+        }
+    }
+
+    private void write(Exchange exchange, View view, int minute, @Nullable Selection selection)
+            throws IOException, InterruptedException {
+        Map<String, Object> marker = new LinkedHashMap<>();
+        marker.put("release", Minutes.format(minute));
+        boolean published = view.standing(minute) != Unreadable.ABANDONED;
+        marker.put("published", published);
+        if (published) {
+            Release release = Releases.in(view, minute);
+            if (selection != null) {
+                marker.put("rows", writeRows(exchange, release, selection));
+            }
+        }
+        exchange.reply().write(Json.write(marker));
+        exchange.reply().write('\n');
+    }
+
+    private long writeRows(Exchange exchange, Release release, Selection selection)
+            throws IOException, InterruptedException {
+        exchange.reserve(ReadEndpoints.DOWNLOAD_HEAP_BYTES);
+        exchange.reply().takeTurn();
+        long rows = listings.all(release, selection, true).writeTo(exchange.reply(), RowFormat.NDJSON);
+        exchange.reply().endTurn();
+        exchange.release();
+        return rows;
+    }
+}

@@ -1,0 +1,175 @@
+package hushcount.server.http;
+
+import hushcount.server.cluster.Refusal;
+import hushcount.server.config.Json;
+import hushcount.wire.ByteWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.http.HttpVersion;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.QuietException;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.thread.Scheduler;
+
+/**
+ * An answer on its way out. A small one is held back whole, so a failure can still replace it. A large one is sent in
+ * chunks, and a failure cuts the connection before the last chunk, which every HTTP client reports.
+ */
+final class Reply extends OutputStream {
+    private static final int CHUNK_BYTES = 64 << 10;
+    private static final Duration FOR_UNREAD_BODY = Duration.ofSeconds(10);
+
+    /** RFC 9457. */
+    private record Problem(String type, String title, int status, String detail) {}
+
+    private final Request request;
+    private final Response response;
+    private final Semaphore turns;
+    private final ByteWriter held = new ByteWriter(512);
+    private boolean hasTurn;
+    private boolean broken;
+
+    /** All bulk reads share the turns, and so leave some cores to ingest and releases */
+    Reply(Request request, Response response, boolean testCluster, Semaphore turns) {
+        this.request = request;
+        this.response = response;
+        this.turns = turns;
+        header("Cache-Control", "no-store");
+        header("X-Content-Type-Options", "nosniff");
+        if (testCluster) {
+            header("Hushcount-Test", "true");
+        }
+    }
+
+    void header(String name, String value) {
+        response.getHeaders().put(name, value);
+    }
+
+    Reply start(int status, String mediaType) {
+        response.setStatus(status);
+        header("Content-Type", mediaType);
+        if (status == 429 || status == 503) {
+            header("Retry-After", "1");
+        } else if (status == 401) {
+            header("WWW-Authenticate", "Bearer");
+        }
+        return this;
+    }
+
+    void whole(int status, String mediaType, byte[] body) {
+        start(status, mediaType);
+        held.writeRaw(body);
+    }
+
+    void json(Object body) {
+        whole(200, "application/json", Json.write(body));
+        held.writeByte('\n');
+    }
+
+    void problem(int status, String detail) {
+        broken = response.isCommitted();
+        if (!broken) {
+            held.clear();
+            whole(
+                    status,
+                    "application/problem+json",
+                    Json.write(new Problem("about:blank", HttpStatus.getMessage(status), status, detail)));
+            held.writeByte('\n');
+        }
+    }
+
+    /** For answers that do not show their own end. HTTP/1.0 has no chunks, so a broken one would pass for whole. */
+    void requireChunks() {
+        if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_0) {
+            throw new Refusal(
+                    505, "This answer needs HTTP/1.1, in which a broken transfer can be told from a whole one.");
+        }
+    }
+
+    /** Waits for a turn at bulk work. It is given up whenever the reader's connection is waited for. */
+    void takeTurn() throws InterruptedException {
+        turns.acquire();
+        hasTurn = true;
+    }
+
+    void endTurn() {
+        if (hasTurn) {
+            hasTurn = false;
+            turns.release();
+        }
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+        held.writeByte(value);
+        pushIfFull();
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+        held.writeRaw(bytes, offset, length);
+        pushIfFull();
+    }
+
+    private void pushIfFull() throws IOException {
+        if (held.size() >= CHUNK_BYTES) {
+            push();
+        }
+    }
+
+    /** Sends what was written so far. */
+    void push() throws IOException {
+        if (!response.isCommitted() && request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1) {
+            // Without this, Jetty ends the answer to a "Connection: close" by closing, as a crash would.
+            response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
+        }
+        boolean hadTurn = hasTurn;
+        endTurn();
+        Content.Sink.write(response, false, ByteBuffer.wrap(held.array(), 0, held.size()));
+        held.clear();
+        if (hadTurn) {
+            turns.acquireUninterruptibly();
+            hasTurn = true;
+        }
+    }
+
+    @Override
+    public void close() {
+        endTurn();
+    }
+
+    void send(Callback callback) {
+        response.write(true, ByteBuffer.wrap(held.array(), 0, held.size()), callback);
+    }
+
+    /** Ends the answer without holding a thread. */
+    void finish(Callback callback) {
+        if (broken) {
+            callback.failed(new QuietException.Exception("the answer cannot be completed"));
+        } else if (response.getStatus() < 400 || request.getHeaders().contains(HttpHeader.EXPECT)) {
+            send(callback);
+        } else {
+            send(Callback.from(() -> discardBody(callback), callback::failed));
+        }
+    }
+
+    /** Many clients read no answer until they have sent everything, and closing on them would hide the refusal. */
+    private void discardBody(Callback callback) {
+        Scheduler.Task limit = request.getComponents()
+                .getScheduler()
+                .schedule(() -> request.fail(new TimeoutException("the refused body goes on")), FOR_UNREAD_BODY);
+        Content.Source.consumeAll(request, Callback.from(() -> {
+            limit.cancel();
+            callback.succeeded();
+        }));
+    }
+}

@@ -1,0 +1,61 @@
+package hushcount.server.http;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import hushcount.server.config.Json;
+import hushcount.server.config.Minutes;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the answer to {@code POST /v1/events}. A request has few different results, and each is spelled once. */
+final class Results {
+    private static final String RETRY_PROBLEM = """
+            "type":"about:blank","title":"Service Unavailable","status":503,\
+            "detail":"Some events have no verdict yet. Send them again; that is always safe.",""";
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private record Result(
+            String status,
+            @Nullable String minute,
+            @Nullable String reason) {}
+
+    private Results() {}
+
+    static void write(Verdicts verdicts, Reply reply) throws IOException {
+        boolean retry = verdicts.count(Verdict.RETRY) > 0;
+        int acknowledged = verdicts.count(Verdict.COUNTED) + verdicts.count(Verdict.DUPLICATE);
+        reply.start(
+                retry ? 503 : acknowledged < verdicts.size() ? 207 : 200,
+                retry ? "application/problem+json" : "application/json");
+        reply.write(("{" + (retry ? RETRY_PROBLEM : "") + "\"results\":[").getBytes(StandardCharsets.UTF_8));
+        Map<Long, byte[]> spelled = new HashMap<>();
+        long lastKind = -1;
+        byte[] text = {};
+        for (int i = 0; i < verdicts.size(); i++) {
+            int index = i;
+            long kind =
+                    (long) verdicts.minute(i) << Byte.SIZE | verdicts.verdict(i).code();
+            if (verdicts.verdict(i) == Verdict.INVALID) {
+                text = spell(verdicts, i);
+            } else if (kind != lastKind) {
+                text = spelled.computeIfAbsent(kind, _ -> spell(verdicts, index));
+            }
+            lastKind = kind;
+            if (i > 0) {
+                reply.write(',');
+            }
+            reply.write(text);
+        }
+        reply.write("]}\n".getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static byte[] spell(Verdicts verdicts, int index) {
+        Verdict verdict = verdicts.verdict(index);
+        String minute = verdict.acknowledged() ? Minutes.format(verdicts.minute(index)) : null;
+        return Json.write(new Result(verdict.status(), minute, verdicts.reason(index)));
+    }
+}

@@ -1,0 +1,123 @@
+package hushcount.server.http;
+
+import hushcount.server.cluster.Refusal;
+import hushcount.server.config.Token;
+import hushcount.server.ingest.BadInputException;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.exc.JacksonIOException;
+
+/** Finds a request's route, checks its token, admits it to its lane, and turns every failure into a problem. */
+final class Router extends Handler.Abstract {
+    private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+
+    private final List<Route> routes;
+    private final Tokens tokens;
+    private final boolean testCluster;
+    private final Map<Lane, Admission> admissions = new EnumMap<>(Lane.class);
+    private final Semaphore turns =
+            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
+    private final Histogram seconds;
+
+    Router(List<Route> routes, Tokens tokens, boolean testCluster, PrometheusRegistry registry) {
+        this.routes = routes;
+        this.tokens = tokens;
+        this.testCluster = testCluster;
+        for (Lane lane : Lane.values()) {
+            admissions.put(lane, lane.newAdmission());
+        }
+        seconds = Histogram.builder()
+                .name("hushcount_http_request_seconds")
+                .help("Time to answer HTTP requests")
+                .labelNames("route", "status")
+                .classicOnly()
+                .withoutExemplars()
+                .register(registry);
+    }
+
+    @Override
+    public boolean handle(Request request, Response response, Callback callback) {
+        long startNanos = System.nanoTime();
+        Reply reply = new Reply(request, response, testCluster, turns);
+        String name = "other";
+        try (reply) {
+            String path = Objects.requireNonNullElse(request.getHttpURI().getDecodedPath(), "");
+            Route route = find(request.getMethod(), path, reply);
+            name = route.method() + " " + route.path();
+            answer(route, Objects.requireNonNull(route.match(path)), request, reply);
+        } catch (Refusal refusal) {
+            reply.problem(refusal.status(), String.valueOf(refusal.getMessage()));
+        } catch (BadInputException e) {
+            reply.problem(400, "No event was taken: " + e.getMessage() + ".");
+        } catch (IOException | JacksonIOException e) {
+            reply.problem(400, "The request broke off or is damaged: " + e.getMessage());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            reply.problem(503, "This node is stopping. Ask another node.");
+        } catch (RuntimeException e) {
+            LOG.error("{} failed", name, e);
+            reply.problem(500, "The node failed to answer. Its log has the cause.");
+        }
+        seconds.labelValues(name, Integer.toString(response.getStatus()))
+                .observe((System.nanoTime() - startNanos) / 1e9);
+        reply.finish(callback);
+        return true;
+    }
+
+    private Route find(String method, String path, Reply reply) {
+        List<Route> atPath =
+                routes.stream().filter(route -> route.match(path) != null).toList();
+        if (atPath.isEmpty()) {
+            throw new Refusal(404, "There is nothing at this path. /v1/openapi.json lists the paths.");
+        }
+        for (Route route : atPath) {
+            if (route.method().equals(method) || (route.lane() == null && method.equals("HEAD"))) {
+                return route;
+            }
+        }
+        String allowed = atPath.stream().map(Route::method).collect(Collectors.joining(", "));
+        reply.header("Allow", allowed);
+        throw new Refusal(405, "This path takes only " + allowed + ".");
+    }
+
+    private void answer(Route route, String segment, Request request, Reply reply)
+            throws IOException, InterruptedException {
+        Lane lane = route.lane();
+        if (lane == null) {
+            route.endpoint().answer(new Exchange(request, segment, reply, null));
+            return;
+        }
+        String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
+        Token token = tokens.check(authorization, lane);
+        try (Admission.Ticket ticket =
+                Objects.requireNonNull(admissions.get(lane)).enter()) {
+            route.endpoint().answer(new Exchange(request, segment, reply, new Exchange.Caller(token, ticket)));
+        }
+    }
+
+    /** For requests that Jetty refuses before they reach a handler. */
+    boolean handleJettyError(Request request, Response response, Callback callback) {
+        int status = response.getStatus();
+        Object message = HttpStatus.isClientError(status) ? request.getAttribute(ErrorHandler.ERROR_MESSAGE) : null;
+        Reply reply = new Reply(request, response, testCluster, turns);
+        reply.problem(status, Objects.toString(message, HttpStatus.getMessage(status)));
+        reply.send(callback);
+        return true;
+    }
+}

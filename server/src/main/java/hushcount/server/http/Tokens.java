@@ -1,0 +1,65 @@
+package hushcount.server.http;
+
+import hushcount.server.cluster.ControllerClient;
+import hushcount.server.cluster.Refusal;
+import hushcount.server.config.Token;
+import hushcount.server.read.Releases;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Checks bearer tokens. */
+final class Tokens {
+    private static final String SCHEME = "Bearer ";
+    private static final long FOR_FRESH_VIEW_MILLIS = 500;
+
+    private final Releases releases;
+    private final ControllerClient controller;
+    // Strangers can tie up no more threads than this.
+    private final Semaphore secondLooks = new Semaphore(8);
+
+    Tokens(Releases releases, ControllerClient controller) {
+        this.releases = releases;
+        this.controller = controller;
+    }
+
+    Token check(@Nullable String authorization, Lane lane) {
+        if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            throw new Refusal(401, "This needs the header \"Authorization: Bearer TOKEN\".");
+        }
+        String secret = authorization.substring(SCHEME.length()).strip();
+        Token token = releases.view()
+                .topology()
+                .authenticate(secret)
+                .or(() -> justCreated(secret))
+                .orElseThrow(() -> new Refusal(401, "The token is not one of this cluster's, or it was revoked."));
+        if (!lane.admits(token.role())) {
+            throw new Refusal(
+                    403,
+                    "This needs the role %s, and the token has the role %s."
+                            .formatted(
+                                    lane.role().name().toLowerCase(Locale.ROOT),
+                                    token.role().name().toLowerCase(Locale.ROOT)));
+        }
+        return token;
+    }
+
+    /** A token made through another node a moment ago may not be in this node's view yet. */
+    private Optional<Token> justCreated(String secret) {
+        if (!secondLooks.tryAcquire()) {
+            return Optional.empty();
+        }
+        try {
+            return controller
+                    .freshView()
+                    .handle((view, failure) ->
+                            failure == null ? view.topology().authenticate(secret) : Optional.<Token>empty())
+                    .completeOnTimeout(Optional.empty(), FOR_FRESH_VIEW_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+        } finally {
+            secondLooks.release();
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package hushcount.server.ingest;
+
+import hushcount.client.EventBuffer;
+import hushcount.client.IngestEngine;
+import hushcount.client.Limits;
+import hushcount.client.Transport;
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.Refusal;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Json;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.config.NodeConfig;
+import hushcount.server.config.Role;
+import hushcount.server.config.Token;
+import hushcount.server.peer.Peers;
+import hushcount.wire.Ingest;
+import hushcount.wire.RouteTable;
+import hushcount.wire.RpcHandler;
+import hushcount.wire.RpcServer;
+import hushcount.wire.Verdicts;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Both ways in. The binary port hands producers' batches to this node's ledger, and events that came over HTTP go
+ * through the Java client's own engine to whichever nodes lead their shards.
+ */
+public final class IngestService implements AutoCloseable {
+    private static final int TOTALS_METHOD = 5;
+    /** Long enough to ride out an election. Events still without a verdict then get {@code retry}. */
+    private static final Duration DEADLINE = Duration.ofSeconds(8);
+
+    private static final Duration FOR_TOTALS = Duration.ofSeconds(3);
+
+    /** A day's verdicts on all nodes but the missing ones, which did not answer. */
+    public record Totals(Tally tally, List<String> missingNodes) {}
+
+    private final Genesis genesis;
+    private final ClusterView views;
+    private final Peers peers;
+    private final RpcHandler ledger;
+    private final VerdictTotals totals;
+    private final Counter events;
+    private final RpcServer port;
+    private @Nullable IngestEngine engine;
+    private @Nullable RouteTable route;
+
+    /** Serves from the moment it is made. */
+    public IngestService(
+            NodeConfig config,
+            SSLContext tls,
+            Path directory,
+            ClusterView views,
+            Peers peers,
+            RpcHandler ledger,
+            PrometheusRegistry registry)
+            throws IOException {
+        genesis = config.genesis();
+        this.views = views;
+        this.peers = peers;
+        this.ledger = ledger;
+        totals = new VerdictTotals(directory);
+        events = Counter.builder()
+                .name("hushcount_ingest_events_total")
+                .help("Verdicts that this node gave to producers")
+                .labelNames("protocol", "status")
+                .register(registry);
+        peers.register(
+                TOTALS_METHOD, day -> totals.of(Json.read(day, Integer.class)).thenApply(Json::write));
+        InetSocketAddress address =
+                new InetSocketAddress(config.self().host(), config.self().ingestPort());
+        port = new RpcServer(
+                address,
+                config.plainHttp() ? null : tls,
+                secret -> producer(secret).isPresent());
+        port.registerWithToken(Ingest.METHOD, this::ingestBatches);
+        port.register(Ingest.ROUTE_METHOD, _ -> CompletableFuture.completedFuture(route().encode()));
+    }
+
+    private View view() {
+        View view = views.current();
+        if (view == null) {
+            throw new Refusal(503, "This node has not reached the cluster yet.");
+        }
+        return view;
+    }
+
+    private Optional<Token> producer(String secret) {
+        return view().topology().authenticate(secret).filter(token -> token.role() == Role.INGEST);
+    }
+
+    public synchronized RouteTable route() {
+        View view = view();
+        if (route == null || route.version() != view.version()) {
+            route = Routes.of(genesis, view);
+        }
+        return route;
+    }
+
+    private CompletableFuture<byte[]> ingestBatches(String secret, byte[] request) {
+        String source = producer(secret).orElseThrow().name();
+        return ledger.handle(request).thenApply(answer -> {
+            List<Verdicts> judged = new ArrayList<>();
+            for (Ingest.Outcome outcome : Ingest.decodeAnswer(answer)) {
+                if (outcome instanceof Ingest.Judged(Verdicts verdicts) && verdicts.size() > 0) {
+                    judged.add(verdicts);
+                }
+            }
+            count("binary", source, judged);
+            return answer;
+        });
+    }
+
+    /** A buffer with a column for each field that events need now. */
+    public EventBuffer newBuffer(int expectedEvents) {
+        return engine().newBuffer(route().fields(), expectedEvents);
+    }
+
+    /** Waits for the verdicts. The caller bounds the memory that such calls hold together. */
+    public Verdicts judge(String source, EventBuffer buffer) throws InterruptedException {
+        Verdicts verdicts = engine().send(buffer).join();
+        count("http", source, List.of(verdicts));
+        return verdicts;
+    }
+
+    private synchronized IngestEngine engine() {
+        if (engine == null) {
+            engine = new IngestEngine(new PeerTransport(), route(), new Limits(Integer.MAX_VALUE, DEADLINE));
+        }
+        return engine;
+    }
+
+    private void count(String protocol, String source, List<Verdicts> batches) {
+        if (!batches.isEmpty()) {
+            Tally tally = Tally.of(source, batches);
+            tally.sources()
+                    .values()
+                    .forEach(statuses -> statuses.forEach((status, count) ->
+                            events.labelValues(protocol, status).inc(count)));
+            totals.add(today(), tally);
+        }
+    }
+
+    /** The day that verdicts are filed under now. */
+    public int today() {
+        return Minutes.day(
+                Minutes.of(genesis.onTestClock() ? view().progress().testClockMillis() : System.currentTimeMillis()));
+    }
+
+    /** Asks every node, and waits a few seconds at most. */
+    public Totals totals(int day) {
+        Map<String, CompletableFuture<@Nullable Tally>> answers = new TreeMap<>();
+        for (NodeAddress node : view().topology().roster().nodes()) {
+            answers.put(
+                    node.id(),
+                    peers.call(Peers.Lane.REQUESTS, node.id(), TOTALS_METHOD, Json.write(day), FOR_TOTALS)
+                            .<@Nullable Tally>handle(
+                                    (answer, failure) -> failure == null ? Json.read(answer, Tally.class) : null));
+        }
+        Tally sum = Tally.EMPTY;
+        List<String> missing = new ArrayList<>();
+        for (var answer : answers.entrySet()) {
+            Tally tally = answer.getValue().join();
+            if (tally == null) {
+                missing.add(answer.getKey());
+            } else {
+                sum = sum.plus(tally);
+            }
+        }
+        return new Totals(sum, missing);
+    }
+
+    @Override
+    public void close() {
+        port.close();
+        synchronized (this) {
+            if (engine != null) {
+                engine.close();
+            }
+        }
+        totals.close();
+    }
+
+    private final class PeerTransport implements Transport {
+        @Override
+        public CompletableFuture<byte[]> ingest(RouteTable.Node node, byte[] request, Duration timeout) {
+            return peers.call(Peers.Lane.REQUESTS, node.id(), Ingest.METHOD, request, timeout);
+        }
+
+        @Override
+        public CompletableFuture<RouteTable> fetchRoute() {
+            return CompletableFuture.completedFuture(route());
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package hushcount.server.read;
+
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.KeySpec;
+import hushcount.server.cluster.Day;
+import hushcount.server.cluster.Refusal;
+import hushcount.server.config.Minutes;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Matches the fields that an analyst names to a day's key and rollups. */
+record DayKeys(Day day) {
+    List<KeySpec> specs() {
+        return day.plan().calibration().parameters().keys();
+    }
+
+    /** The key or rollup that has exactly these fields. */
+    int keyIndex(Set<String> fields) {
+        int index = day.plan().calibration().parameters().indexOfKey(fields);
+        if (index < 0) {
+            throw noKeyWith(fields);
+        }
+        return index;
+    }
+
+    Refusal noKeyWith(Collection<String> fields) {
+        String keys =
+                specs().stream().map(KeySpec::fields).map(Object::toString).collect(Collectors.joining(", "));
+        return new Refusal(
+                400,
+                "The fields %s match no key. The keys of %s are %s."
+                        .formatted(fields, Minutes.formatDay(day.number()), keys));
+    }
+
+    byte[] encode(Map<String, String> values) {
+        return encode(keyIndex(values.keySet()), values);
+    }
+
+    byte[] encode(int keyIndex, Map<String, String> values) {
+        try {
+            return KeyCodec.encode(
+                    keyIndex,
+                    specs().get(keyIndex).fields().stream()
+                            .map(field -> Objects.requireNonNull(values.get(field)))
+                            .toList());
+        } catch (IllegalArgumentException e) {
+            throw new Refusal(400, "The key is not valid: " + e.getMessage() + ".");
+        }
+    }
+}

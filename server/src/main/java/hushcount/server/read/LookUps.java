@@ -1,0 +1,134 @@
+package hushcount.server.read;
+
+import hushcount.privacy.Interval;
+import hushcount.privacy.KeyCodec;
+import hushcount.server.cluster.Refusal;
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.counter.query.KeyCounts;
+import hushcount.server.read.RowLayout.Extra;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Counts of keys that the analyst names, with their changes, sums and groups. */
+public final class LookUps {
+    /** Keys times the published counts that each needs. */
+    private static final int MOST_VALUES = 1_000_000;
+
+    private final CounterReader counters;
+
+    public LookUps(CounterReader counters) {
+        this.counters = counters;
+    }
+
+    /** With an earlier minute as {@code since}, the row has the change since then too. */
+    public Table one(Release release, @Nullable Integer since, Map<String, String> key) {
+        Found found = new Found(release, since, List.of(release.keys().encode(key)));
+        return found.layout().table(Map.of(), found.readings());
+    }
+
+    /** A row for each key or, if the catalogue names groups, for each group in the order of its first key. */
+    public Table many(Release release, @Nullable Integer since, Catalogue catalogue) {
+        Catalogue.Keys keys = catalogue.keysOf(release);
+        Found found = new Found(release, since, keys.encoded());
+        Sum sum = new Sum(found.roundingsOfChange);
+        found.readings().forEach(sum::add);
+        Map<String, Object> summary = new LinkedHashMap<>();
+        summary.put("minute", Minutes.format(release.minute()));
+        summary.put("sum", sum.members());
+        List<String> groupBy = catalogue.groupBy();
+        if (groupBy == null) {
+            return found.layout().table(summary, found.readings());
+        }
+        Map<List<String>, Sum> groups = new LinkedHashMap<>();
+        for (int i = 0; i < keys.encoded().size(); i++) {
+            groups.computeIfAbsent(keys.groups().get(i), _ -> new Sum(found.roundingsOfChange))
+                    .add(found.reading(i));
+        }
+        return new Table(
+                summary,
+                sum.columns(groupBy),
+                groups.entrySet().stream().map(group -> group.getValue().cells(group.getKey())));
+    }
+
+    /** The counters' answers, made into readings one at a time so that a large catalogue stays small. */
+    private final class Found {
+        private final Release release;
+        private final List<byte[]> keys;
+        private final List<Span> spans;
+        private final int roundingsOfChange;
+        private final List<List<KeyCounts>> bySpan;
+        private final double[] stddevs;
+        private final double[] changeVariances;
+
+        Found(Release release, @Nullable Integer since, List<byte[]> keys) {
+            this.release = release;
+            this.keys = keys;
+            spans = since == null ? List.of(new Span(null, release)) : Span.between(since, release);
+            int values = spans.stream().mapToInt(span -> span.minutes().length).sum();
+            if ((long) values * keys.size() > MOST_VALUES) {
+                throw new Refusal(413, "The request needs more than 1,000,000 counts. Ask for fewer keys or days.");
+            }
+            roundingsOfChange = since == null ? 0 : values;
+            stddevs = forEachKey(release::stddev);
+            changeVariances = forEachKey(index ->
+                    spans.stream().mapToDouble(span -> span.variance(index)).sum());
+            SteadyLookUp lookUp = new SteadyLookUp(counters);
+            if (!keys.isEmpty()) {
+                spans.forEach(span -> lookUp.ask(span.end(), keys, span.minutes()));
+            }
+            bySpan = lookUp.await();
+        }
+
+        private double[] forEachKey(IntToDoubleFunction figure) {
+            return IntStream.range(0, release.parameters().keys().size())
+                    .mapToDouble(figure)
+                    .toArray();
+        }
+
+        RowLayout layout() {
+            Set<Integer> keyIndexes =
+                    keys.stream().map(key -> KeyCodec.keyIndex(key, 0)).collect(Collectors.toSet());
+            Set<Extra> extras =
+                    roundingsOfChange > 0 ? EnumSet.allOf(Extra.class) : EnumSet.of(Extra.MINUTE, Extra.LISTED);
+            return new RowLayout(release.parameters(), keys.isEmpty() ? Set.of(0) : keyIndexes, extras);
+        }
+
+        Stream<Reading> readings() {
+            return IntStream.range(0, keys.size()).mapToObj(this::reading);
+        }
+
+        Reading reading(int i) {
+            int keyIndex = KeyCodec.keyIndex(keys.get(i), 0);
+            KeyCounts counts = bySpan.getLast().get(i);
+            int last = spans.getLast().since() == null ? 0 : 1;
+            Interval count = counts.hasCount(last) ? Interval.ofRow(counts.count(last), stddevs[keyIndex]) : null;
+            return new Reading(
+                    keys.get(i),
+                    release.minute(),
+                    counts.listed(last),
+                    count,
+                    roundingsOfChange > 0 ? change(i, keyIndex) : null);
+        }
+
+        private @Nullable Interval change(int i, int keyIndex) {
+            long change = 0;
+            for (int span = 0; span < spans.size(); span++) {
+                KeyCounts counts = bySpan.get(span).get(i);
+                if (!counts.hasCount(0)) {
+                    return null;
+                }
+                change += spans.get(span).since() == null ? counts.count(0) : counts.count(1) - counts.count(0);
+            }
+            return Interval.ofSum(change, changeVariances[keyIndex], roundingsOfChange);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package hushcount.server.read;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
+import hushcount.server.cluster.Day;
+import hushcount.server.cluster.Refusal;
+import hushcount.server.cluster.View;
+import hushcount.server.cluster.View.Unreadable;
+import hushcount.server.config.Minutes;
+import java.util.DoubleSummaryStatistics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The public parameters of days. Each member is named here, so that a day's secret cannot slip in. */
+public final class PrivacyReport {
+    private final Releases releases;
+
+    public PrivacyReport(Releases releases) {
+        this.releases = releases;
+    }
+
+    /** The day of the next release, or of the latest if the next has no plan yet. */
+    public int today() {
+        View view = releases.view();
+        int next = view.progress().nextMinute();
+        return Minutes.day(view.schedule().day(Minutes.day(next)).isPresent() ? next : next - 1);
+    }
+
+    public Map<String, Object> ofDay(int number) {
+        Day day = day(number);
+        Calibration calibration = day.plan().calibration();
+        Parameters parameters = calibration.parameters();
+        Map<String, Object> report = new LinkedHashMap<>();
+        report.put("day", Minutes.formatDay(number));
+        report.put("epsilon", parameters.epsilon());
+        report.put("delta", parameters.delta());
+        report.put("lookups", parameters.lookups().name().toLowerCase(Locale.ROOT));
+        report.put("caps", describe(parameters.caps()));
+        report.putAll(describe(calibration, 0));
+        report.put(
+                "rollups",
+                IntStream.range(1, parameters.keys().size())
+                        .mapToObj(index -> describe(calibration, index))
+                        .toList());
+        report.put("lateness_seconds", day.lateness().toSeconds());
+        report.put("earliness_seconds", day.earliness().toSeconds());
+        return report;
+    }
+
+    /** What the days from one to another add up to, for a listener who was active on each. */
+    public Map<String, Object> ofDays(int from, int to) {
+        if (to < from) {
+            throw new Refusal(400, "from must not be after to.");
+        }
+        int first = Math.max(from, Minutes.day(releases.view().schedule().firstMinute()));
+        List<Parameters> days = IntStream.rangeClosed(Math.min(first, to), to)
+                .mapToObj(number -> day(number).plan().calibration().parameters())
+                .toList();
+        Map<String, Object> report = new LinkedHashMap<>();
+        report.put("from", Minutes.formatDay(first));
+        report.put("to", Minutes.formatDay(to));
+        report.put("days", days.size());
+        report.put("epsilon", days.stream().mapToDouble(Parameters::epsilon).sum());
+        report.put("delta", days.stream().mapToDouble(Parameters::delta).sum());
+        return report;
+    }
+
+    private Day day(int number) {
+        View view = releases.view();
+        String subject = "The day " + Minutes.formatDay(number);
+        if (number < Minutes.day(view.schedule().firstMinute())) {
+            throw Releases.refusal(Unreadable.NEVER, subject);
+        }
+        if (number < view.schedule().firstRetainedDay()) {
+            throw Releases.refusal(Unreadable.PAST_RETENTION, subject);
+        }
+        Optional<Day> known = view.schedule().day(number);
+        return known.or(() -> releases.freshView().schedule().day(number))
+                .orElseThrow(() ->
+                        new Refusal(404, subject + " has no plan. A day's plan is fixed an hour before it starts."));
+    }
+
+    private static Map<String, @Nullable Object> describe(Caps caps) {
+        Map<String, @Nullable Object> report = new LinkedHashMap<>();
+        report.put("points", caps.points());
+        report.put("per_key", caps.perKey());
+        report.put("per_hour", caps.perHour() == 0 ? null : caps.perHour());
+        report.put("repeats", caps.repeats().name().toLowerCase(Locale.ROOT));
+        return report;
+    }
+
+    private static Map<String, Object> describe(Calibration calibration, int keyIndex) {
+        KeySpec key = calibration.parameters().keys().get(keyIndex);
+        DoubleSummaryStatistics stddev = IntStream.range(0, Minutes.PER_DAY)
+                .mapToDouble(minute -> calibration.stddev(keyIndex, minute))
+                .summaryStatistics();
+        var threshold = IntStream.range(0, Minutes.PER_DAY)
+                .mapToLong(minute -> calibration.threshold(keyIndex, minute))
+                .summaryStatistics();
+        Map<String, Object> report = new LinkedHashMap<>();
+        report.put("key", key.fields());
+        report.put("share", key.share());
+        report.put("floor", calibration.floor(keyIndex));
+        report.put("min_stddev", stddev.getMin());
+        report.put("max_stddev", stddev.getMax());
+        report.put("min_threshold", threshold.getMin());
+        report.put("max_threshold", threshold.getMax());
+        return report;
+    }
+}

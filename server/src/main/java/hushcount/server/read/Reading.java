@@ -1,0 +1,18 @@
+package hushcount.server.read;
+
+import hushcount.privacy.Interval;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that an analyst learns of one key at one minute.
+ *
+ * @param count null only for an unlisted key under {@code lookups = "listed"}
+ * @param change null if none was asked for, or if a count that it needs is null
+ */
+@SuppressWarnings("ArrayRecordComponent") // Readings are written out, never compared.
+record Reading(
+        byte[] key,
+        int minute,
+        boolean listed,
+        @Nullable Interval count,
+        @Nullable Interval change) {}

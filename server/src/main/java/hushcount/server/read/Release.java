@@ -1,0 +1,34 @@
+package hushcount.server.read;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Parameters;
+import hushcount.server.cluster.Topology;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Minutes;
+
+/** A published minute, with what it takes to read it. */
+public record Release(View view, View.Published day, int minute) {
+    Topology topology() {
+        return view.topology();
+    }
+
+    Calibration calibration() {
+        return day.day().plan().calibration();
+    }
+
+    Parameters parameters() {
+        return calibration().parameters();
+    }
+
+    double stddev(int keyIndex) {
+        return calibration().stddev(keyIndex, Minutes.ofDay(minute));
+    }
+
+    double stddevSince(int keyIndex, int earlier) {
+        return calibration().stddevOfChange(keyIndex, Minutes.ofDay(earlier), Minutes.ofDay(minute));
+    }
+
+    DayKeys keys() {
+        return new DayKeys(day.day());
+    }
+}

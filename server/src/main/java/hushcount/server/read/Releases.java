@@ -1,0 +1,115 @@
+package hushcount.server.read;
+
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.ControllerClient;
+import hushcount.server.cluster.Publication;
+import hushcount.server.cluster.Refusal;
+import hushcount.server.cluster.View;
+import hushcount.server.cluster.View.Unreadable;
+import hushcount.server.config.Minutes;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+
+/**
+ * Says which minutes are published. An old view is enough to know that one is; only the controller can say that one is
+ * not yet, or which is the latest.
+ */
+public final class Releases {
+    private static final Duration FOR_CONTROLLER = Duration.ofSeconds(5);
+    // Why releases are held up is for operators only, so all causes read the same.
+    private static final String UNSURE =
+            "This node cannot tell what is published just now. Try again, or ask another node.";
+
+    private final ClusterView views;
+    private final ControllerClient controller;
+    private final AtomicReference<CompletableFuture<Boolean>> nextChange =
+            new AtomicReference<>(new CompletableFuture<>());
+
+    public Releases(ClusterView views, ControllerClient controller) {
+        this.views = views;
+        this.controller = controller;
+        views.onChange(() -> nextChange.getAndSet(new CompletableFuture<>()).complete(true));
+    }
+
+    public View view() {
+        View view = views.current();
+        if (view == null) {
+            throw new Refusal(503, "This node has not reached the cluster yet. Try again, or ask another node.");
+        }
+        return view;
+    }
+
+    /** The fields of every retained day's keys. */
+    public Set<String> keyFields() {
+        return view().schedule().days().stream()
+                .flatMap(day -> day.plan().calibration().parameters().keys().stream())
+                .flatMap(key -> key.fields().stream())
+                .collect(Collectors.toSet());
+    }
+
+    public View freshView() {
+        return Waiting.await(controller.freshView(), FOR_CONTROLLER, UNSURE);
+    }
+
+    /** A view whose answer for this minute, and so for all earlier ones, is true now. */
+    public View viewFor(int minute) {
+        View view = view();
+        return minute < view.progress().nextMinute() ? view : freshView();
+    }
+
+    public Release latest() {
+        View view = freshView();
+        Publication newest = view.progress().published();
+        if (!view.progress().latestKnown()) {
+            throw new Refusal(503, UNSURE);
+        }
+        if (newest == null) {
+            throw new Refusal(
+                    404, "Nothing is published yet. The first release comes once the cluster's first minute is over.");
+        }
+        return in(view, newest.minute());
+    }
+
+    public Release at(int minute) {
+        return in(viewFor(minute), minute);
+    }
+
+    public static Release in(View view, int minute) {
+        return switch (view.standing(minute)) {
+            case View.Published day -> new Release(view, day, minute);
+            case Unreadable why -> throw refusal(why, "The minute " + Minutes.format(minute));
+        };
+    }
+
+    static Refusal refusal(Unreadable why, String subject) {
+        return switch (why) {
+            case NOT_YET -> new Refusal(404, subject + " is not published yet.");
+            case NEVER -> new Refusal(404, subject + " is before the cluster was created.");
+            case ABANDONED -> new Refusal(404, subject + " has no release, and never will.");
+            case PAST_RETENTION -> new Refusal(410, subject + " is past the retention.");
+            case UNKNOWN -> new Refusal(503, UNSURE);
+        };
+    }
+
+    /** The view, once it is past the minute or the time is up. */
+    public View awaitPast(int minute, Duration most) {
+        long deadline = System.nanoTime() + most.toNanos();
+        while (true) {
+            CompletableFuture<Boolean> change = Objects.requireNonNull(nextChange.get());
+            View view = view();
+            long left = deadline - System.nanoTime();
+            if (view.progress().nextMinute() > minute || left <= 0) {
+                return view;
+            }
+            Waiting.await(
+                    change.copy().completeOnTimeout(false, left, TimeUnit.NANOSECONDS),
+                    most.plus(FOR_CONTROLLER),
+                    UNSURE);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package hushcount.server.read;
+
+import hushcount.server.read.format.Column;
+import hushcount.server.read.format.RowFormat;
+import hushcount.server.read.format.RowWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An answer in flat rows, which may be fetched only as they are written. It can be written once.
+ *
+ * @param summary what JSON gives beside the rows
+ */
+public record Table(Map<String, ?> summary, List<Column> columns, Stream<@Nullable Object[]> rows) {
+    /** Returns the number of rows. */
+    public long writeTo(OutputStream out, RowFormat format) throws IOException {
+        RowWriter writer = format.open(out, columns, summary);
+        long count = 0;
+        for (var row = rows.iterator(); row.hasNext(); count++) {
+            writer.write(row.next());
+        }
+        writer.finish();
+        return count;
+    }
+}
