@@ -2,6 +2,7 @@ package hushcount.server.ledger.outbox;
 
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.Varint;
 
 /**
  * Steps once through one chunk's rows for one counter shard. A row is a key, as its length and then its {@code
@@ -20,7 +21,19 @@ public final class Slice {
     }
 
     public static void writeRow(ByteWriter out, byte[] key, int offset, int length, long delta) {
-        out.writeBytes(key, offset, length).writeVarint(delta);
+        int at = out.reserve(rowBytes(length, delta));
+        putRow(out.array(), at, key, offset, length, delta);
+    }
+
+    static int rowBytes(int keyLength, long delta) {
+        return Varint.size(keyLength) + keyLength + Varint.size(delta);
+    }
+
+    /** Returns the offset just past the row. */
+    static int putRow(byte[] target, int at, byte[] key, int offset, int length, long delta) {
+        int keyAt = Varint.write(target, at, length);
+        System.arraycopy(key, offset, target, keyAt, length);
+        return Varint.write(target, keyAt + length, delta);
     }
 
     public int counterShard() {

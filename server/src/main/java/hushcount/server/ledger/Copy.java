@@ -1,0 +1,102 @@
+package hushcount.server.ledger;
+
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.NodeReport;
+import hushcount.server.config.Minutes;
+import hushcount.server.ledger.feed.FeedServer;
+import hushcount.server.ledger.leader.Proposer;
+import hushcount.server.ledger.leader.Steward;
+import hushcount.server.ledger.outbox.Outbox;
+import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Standing;
+import hushcount.server.raft.Replica;
+import hushcount.server.raft.ReplicaStatus;
+import hushcount.wire.EventBatch;
+import hushcount.wire.Ingest;
+import hushcount.wire.Verdicts;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** This node's copy of one ledger shard. */
+final class Copy implements FeedServer.Source {
+    final LedgerMachine machine;
+    final Replica replica;
+    final Proposer proposer;
+    final Steward steward;
+
+    /** As the newest view has it. */
+    volatile LedgerShard shard;
+
+    private volatile @Nullable String conflict;
+
+    Copy(LedgerShard shard, LedgerMachine machine, Replica replica, String self, Runnable wakeLeader) {
+        this.shard = shard;
+        this.machine = machine;
+        this.replica = replica;
+        this.proposer = new Proposer(replica, wakeLeader);
+        this.steward = new Steward(replica, self);
+    }
+
+    @Override
+    public Outbox outbox() {
+        return machine.outbox();
+    }
+
+    @Override
+    public Optional<String> leader() {
+        return replica.leaderHint();
+    }
+
+    /**
+     * Takes an untrusted batch. One without events only asks who leads.
+     *
+     * @throws hushcount.wire.MalformedException if the batch must never be logged
+     */
+    CompletableFuture<Ingest.Outcome> ingest(EventBatch batch, boolean diskHasRoom) {
+        Standing standing = machine.standing();
+        Ingest.Outcome atOnce;
+        if (standing == null || !replica.isLeader()) {
+            atOnce = proposer.notLeader();
+        } else if (batch.count() == 0) {
+            atOnce = new Ingest.Judged(new Verdicts(0));
+        } else if (!batch.validate(standing.range()) || standing.lacksField(batch)) {
+            atOnce = new Ingest.StaleRoute();
+        } else if (!diskHasRoom) {
+            atOnce = new Ingest.Busy();
+        } else {
+            return proposer.submit(batch);
+        }
+        return CompletableFuture.completedFuture(atOnce);
+    }
+
+    /** Caps that were charged under one plan say nothing about the noise of another, so such a shard must stop. */
+    void compareRules(List<DayRules> planned) {
+        Standing standing = machine.standing();
+        conflict = planned.stream()
+                .filter(rules -> standing != null
+                        && !standing.rulesOf(rules.day()).orElse(rules).equals(rules))
+                .map(rules -> "its plan for " + Minutes.formatDay(rules.day()) + " differs from the controller's")
+                .findFirst()
+                .orElse(null);
+    }
+
+    boolean hasConflict() {
+        return conflict != null;
+    }
+
+    NodeReport.LedgerCopy report() {
+        ReplicaStatus status = replica.status();
+        Standing standing = machine.standing();
+        boolean running = status.role() == ReplicaStatus.Role.FOLLOWER || status.role() == ReplicaStatus.Role.LEADER;
+        return new NodeReport.LedgerCopy(
+                shard.id(),
+                replica.isLeader(),
+                running && standing != null,
+                status.membersSettled() ? status.members() : List.of(),
+                standing == null ? 0 : standing.openMinute() - 1,
+                standing == null ? List.of() : standing.children(),
+                status.problem().isEmpty() ? conflict : status.problem());
+    }
+}

@@ -1,0 +1,153 @@
+package hushcount.server.ledger;
+
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.Topology;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Genesis;
+import hushcount.server.raft.RaftHost;
+import hushcount.server.raft.Replica;
+import hushcount.server.store.AtomicFile;
+import hushcount.server.store.Directories;
+import hushcount.server.store.FileFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens the copies that the topology gives this node, removes the others, and obeys rescue orders. */
+final class Keeper {
+    private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+    private static final FileFormat RESCUE_FORMAT = new FileFormat("HCLR", 1);
+
+    private final Genesis genesis;
+    private final String self;
+    private final Path directory;
+    private final RaftHost raft;
+    private final Map<Integer, Copy> copies;
+    private final LedgerMachine.Surroundings surroundings;
+    private final Runnable wakeLeader;
+    private boolean swept;
+
+    Keeper(
+            Genesis genesis,
+            String self,
+            Path directory,
+            RaftHost raft,
+            Map<Integer, Copy> copies,
+            LedgerMachine.Surroundings surroundings,
+            Runnable wakeLeader) {
+        this.genesis = genesis;
+        this.self = self;
+        this.directory = directory;
+        this.raft = raft;
+        this.copies = copies;
+        this.surroundings = surroundings;
+        this.wakeLeader = wakeLeader;
+    }
+
+    void follow(View view) throws IOException, InterruptedException {
+        if (!swept) {
+            Directories.deleteTree(scratch());
+            swept = true;
+        }
+        // A controller that was rolled back may have forgotten shards that hold the only record of a day.
+        if (!view.progress().halted()) {
+            removeStrays(view.topology());
+        }
+        for (LedgerShard shard : view.topology().ledgers()) {
+            if (shard.placement().heldBy(self)) {
+                keep(view, shard);
+            }
+        }
+    }
+
+    /** Whether the view gives this node a copy of that shard. */
+    boolean gives(View view, int shard) {
+        return view.topology()
+                .ledger(shard)
+                .filter(listed -> listed.placement().heldBy(self))
+                .isPresent();
+    }
+
+    private void keep(View view, LedgerShard shard) throws IOException, InterruptedException {
+        LedgerShard.Rescue order = shard.rescue();
+        if (order == null || Files.exists(receipt(shard, order))) {
+            open(view, shard);
+            return;
+        }
+        if (!order.survivor().equals(self)) {
+            // What this node held of the shard may go beyond the survivor's history, and must not rejoin it.
+            remove(shard.id());
+        } else if (shard.placement().members().size() == 1) {
+            LOG.warn("Ledger {} goes on from this node's copy alone, on the operator's order", shard.id());
+            try {
+                open(view, shard).continueAlone().get();
+            } catch (ExecutionException e) {
+                throw new IOException("cannot go on alone with ledger " + shard.id(), e);
+            }
+        }
+        Directories.create(directory);
+        AtomicFile.write(receipt(shard, order), RESCUE_FORMAT, new byte[0]);
+        open(view, shard);
+    }
+
+    private Replica open(View view, LedgerShard shard) {
+        Topology topology = view.topology();
+        Copy copy = copies.get(shard.id());
+        LedgerMachine machine = copy != null
+                ? copy.machine
+                : new LedgerMachine(
+                        genesis, topology.origin(), shard.id(), scratch().resolve("shard-" + shard.id()), surroundings);
+        boolean mayStartEmpty = shard.parent() == 0
+                && view.progress().nextMinute() <= topology.origin().firstMinute();
+        Replica replica = raft.open(shard.id(), shard.placement().members(), mayStartEmpty, machine);
+        if (copy == null) {
+            copies.put(shard.id(), new Copy(shard, machine, replica, self, wakeLeader));
+        } else {
+            copy.shard = shard;
+        }
+        return replica;
+    }
+
+    /** A child may be seeded here before this node's view lists it, or even shows the order to split. */
+    private void removeStrays(Topology topology) throws IOException {
+        Set<Long> groups = new HashSet<>(raft.storedGroups());
+        copies.keySet().forEach(id -> groups.add((long) id));
+        int newestListed = 0;
+        for (LedgerShard shard : topology.ledgers()) {
+            newestListed = Math.max(newestListed, shard.id());
+            groups.remove((long) shard.splitChild());
+            if (shard.placement().heldBy(self)) {
+                groups.remove((long) shard.id());
+            }
+        }
+        for (long group : groups) {
+            if (group > 0 && group <= newestListed) {
+                LOG.info("Removing this node's copy of ledger {}", group);
+                remove((int) group);
+            }
+        }
+    }
+
+    private void remove(int shard) throws IOException {
+        raft.remove(shard);
+        Copy copy = copies.remove(shard);
+        if (copy != null) {
+            copy.proposer.close();
+            copy.machine.close();
+        }
+    }
+
+    private Path scratch() {
+        return directory.resolve("scratch");
+    }
+
+    private Path receipt(LedgerShard shard, LedgerShard.Rescue order) {
+        return directory.resolve("rescued-" + shard.id() + "-" + order.serial());
+    }
+}

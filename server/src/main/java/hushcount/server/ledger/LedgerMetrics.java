@@ -1,0 +1,63 @@
+package hushcount.server.ledger;
+
+import hushcount.wire.Ingest;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Collection;
+import java.util.function.ToLongFunction;
+
+/** The ledgers' figures for operators. */
+final class LedgerMetrics {
+    private final Counter parts;
+
+    LedgerMetrics(PrometheusRegistry registry, Collection<Copy> copies) {
+        parts = Counter.builder()
+                .name("hushcount_ledger_batches_total")
+                .help("Producers' batches that reached this node, by outcome")
+                .labelNames("outcome")
+                .register(registry);
+        sum(
+                registry,
+                copies,
+                "listener_bytes",
+                "Memory that holds listeners' ids and caps",
+                copy -> copy.machine.listenerBytes());
+        sum(
+                registry,
+                copies,
+                "outbox_bytes",
+                "Rows on disk that wait for the counters' checkpoints",
+                copy -> copy.outbox().bytes());
+        sum(
+                registry,
+                copies,
+                "shards_led",
+                "Ledger shards that this node leads",
+                copy -> copy.replica.isLeader() ? 1 : 0);
+    }
+
+    void count(Ingest.Outcome outcome) {
+        String label = switch (outcome) {
+            case Ingest.Judged _ -> "judged";
+            case Ingest.NotLeader _ -> "not_leader";
+            case Ingest.StaleRoute _ -> "stale_route";
+            case Ingest.Busy _ -> "busy";
+        };
+        parts.labelValues(label).inc();
+    }
+
+    private static void sum(
+            PrometheusRegistry registry,
+            Collection<Copy> copies,
+            String name,
+            String help,
+            ToLongFunction<Copy> figure) {
+        GaugeWithCallback.builder()
+                .name("hushcount_ledger_" + name)
+                .help(help)
+                .callback(gauge ->
+                        gauge.call((double) copies.stream().mapToLong(figure).sum()))
+                .register(registry);
+    }
+}

@@ -1,0 +1,221 @@
+package hushcount.server.ledger;
+
+import hushcount.server.cluster.ClusterClock;
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.NodeReport;
+import hushcount.server.cluster.View;
+import hushcount.server.cluster.Worker;
+import hushcount.server.config.Genesis;
+import hushcount.server.ledger.feed.DeltaFeed;
+import hushcount.server.ledger.feed.FeedServer;
+import hushcount.server.ledger.feed.PeerFeed;
+import hushcount.server.ledger.leader.Proposer;
+import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.ledger.outbox.Outbox;
+import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Standing;
+import hushcount.server.peer.Peers;
+import hushcount.server.raft.RaftHost;
+import hushcount.server.store.DiskGuard;
+import hushcount.wire.Ingest;
+import hushcount.wire.MalformedException;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's ledgers. Two threads run them: one keeps the right copies and does all that may wait for the disk, and one
+ * writes the logs of the shards that this node leads, and never waits.
+ */
+public final class LedgerService implements AutoCloseable {
+    private static final Duration UPKEEP_GAP = Duration.ofMillis(500);
+    /** How soon a new leader seals a minute that is over. */
+    private static final Duration LEADER_GAP = Duration.ofMillis(25);
+
+    private final Genesis genesis;
+    private final ClusterView cluster;
+    private final ClusterClock clock;
+    private final DiskGuard disk;
+    private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
+    private final Worker upkeep = new Worker("ledger-upkeep", this::keepUp);
+    private final Worker leader = new Worker("ledger-leader", this::lead);
+    private final Keeper keeper;
+    private final FeedServer feedServer;
+    private final PeerFeed feed;
+    private final TimeBarrier barrier;
+    private final LedgerMetrics metrics;
+    private volatile List<DayRules> openDays = List.of();
+    private volatile boolean diskHasRoom = true;
+
+    /** Starts at once. The directory must be on the same file system as Raft's, which links to files in it. */
+    public LedgerService(
+            Genesis genesis,
+            Path directory,
+            RaftHost raft,
+            Peers peers,
+            ClusterView cluster,
+            ClusterClock clock,
+            DiskGuard disk,
+            PrometheusRegistry registry) {
+        this.genesis = genesis;
+        this.cluster = cluster;
+        this.clock = clock;
+        this.disk = disk;
+        feedServer = new FeedServer(peers, copies);
+        feed = new PeerFeed(peers, cluster);
+        barrier = new TimeBarrier(peers, cluster, copies);
+        metrics = new LedgerMetrics(registry, copies.values());
+        keeper = new Keeper(genesis, peers.self(), directory, raft, copies, new Surroundings(raft), leader::wake);
+        peers.register(Ingest.METHOD, this::ingest);
+        cluster.onChange(upkeep::wake);
+        upkeep.start();
+        leader.start();
+    }
+
+    /** Answers an untrusted {@link Ingest} request without blocking. Fails if any of it is malformed. */
+    public CompletableFuture<byte[]> ingest(byte[] request) {
+        List<CompletableFuture<Ingest.Outcome>> outcomes;
+        try {
+            outcomes = Ingest.decodeRequest(request).stream().map(this::ingest).toList();
+        } catch (MalformedException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> outcomes.stream().map(CompletableFuture::join).toList())
+                .thenApply(all -> {
+                    all.forEach(metrics::count);
+                    return Ingest.encodeAnswer(all);
+                });
+    }
+
+    public DeltaFeed feed() {
+        return feed;
+    }
+
+    public List<NodeReport.LedgerCopy> report() {
+        return copies.values().stream().map(Copy::report).toList();
+    }
+
+    /** Completes once every shard of the cluster judges events by that time or a later one. Fails after 30 s. */
+    public CompletableFuture<Void> awaitTime(long millis) {
+        return barrier.await(millis);
+    }
+
+    /**
+     * Where a cursor lies in the history that a node's copy has applied. The copy extends it if the answer is {@code
+     * BEHIND} or {@code AT_END}. A copy that restarted without a leader has applied only its snapshot, so after {@code
+     * AHEAD} its log may still reach the cursor.
+     */
+    public CompletableFuture<Outbox.Relation> locate(String node, Cursor cursor) {
+        return feed.locate(node, cursor);
+    }
+
+    /** Close the Raft host first. */
+    @Override
+    public void close() throws IOException {
+        upkeep.close();
+        leader.close();
+        feed.close();
+        feedServer.close();
+        for (Copy copy : copies.values()) {
+            copy.proposer.close();
+            copy.machine.close();
+        }
+    }
+
+    private CompletableFuture<Ingest.Outcome> ingest(Ingest.Part part) {
+        Copy copy = copies.get(part.shard());
+        if (copy != null) {
+            return copy.ingest(part.batch(), diskHasRoom);
+        }
+        View view = cluster.current();
+        boolean starting = view == null || keeper.gives(view, part.shard());
+        return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());
+    }
+
+    private Duration keepUp() throws IOException, InterruptedException {
+        diskHasRoom = disk.hasRoom();
+        View view = cluster.current();
+        if (view == null) {
+            return UPKEEP_GAP;
+        }
+        openDays = view.schedule().days().stream()
+                .filter(day -> !day.closed())
+                .map(DayRules::of)
+                .toList();
+        leader.wake();
+        for (Copy copy : copies.values()) {
+            copy.outbox().trimThrough(view.progress().durableMinute());
+        }
+        keeper.follow(view);
+        for (Copy copy : copies.values()) {
+            copy.compareRules(openDays);
+            Proposer.Orders orders = ordersFor(copy);
+            if (orders != null) {
+                copy.steward.tend(copy.shard.placement(), orders);
+            }
+        }
+        return UPKEEP_GAP;
+    }
+
+    private Duration lead() {
+        long restNanos = LEADER_GAP.toNanos();
+        for (Copy copy : copies.values()) {
+            Proposer.Orders orders = ordersFor(copy);
+            Standing standing = copy.machine.standing();
+            if (orders == null || standing == null || copy.hasConflict()) {
+                copy.proposer.standBy();
+            } else {
+                restNanos = Math.min(restNanos, copy.proposer.lead(standing, orders));
+            }
+        }
+        return Duration.ofNanos(restNanos);
+    }
+
+    /** Null unless the copy leads, the cluster is running, and enough clocks agree on a time. */
+    private Proposer.@Nullable Orders ordersFor(Copy copy) {
+        View view = cluster.current();
+        if (view == null || view.progress().halted()) {
+            return null;
+        }
+        // Followers ask too, so that the clocks are sampled already when one of them takes over.
+        OptionalLong time = clock.agreedMillis(copy.shard.placement().members());
+        return time.isPresent() && copy.replica.isLeader()
+                ? new Proposer.Orders(time.getAsLong(), genesis.onTestClock(), openDays, copy.shard.splitChild())
+                : null;
+    }
+
+    private final class Surroundings implements LedgerMachine.Surroundings {
+        private final RaftHost raft;
+
+        Surroundings(RaftHost raft) {
+            this.raft = raft;
+        }
+
+        @Override
+        public void chunkAdded() {
+            feedServer.wake();
+        }
+
+        @Override
+        public void dayForgotten(int shard) {
+            Copy copy = copies.get(shard);
+            if (copy != null) {
+                copy.replica.snapshotSoon();
+            }
+        }
+
+        @Override
+        public void childBorn(int child, Path snapshot) throws IOException {
+            raft.seed(child, snapshot);
+            cluster.reportSoon();
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package hushcount.server.ledger;
+
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.View;
+import hushcount.server.ledger.state.Standing;
+import hushcount.server.peer.Peers;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** Waits until every shard judges events by a given time. One replica that has applied it shows that it is committed. */
+final class TimeBarrier {
+    private static final int METHOD = 31;
+    private static final int VERSION = 1;
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    private static final long ASK_AGAIN_MILLIS = 5;
+
+    private final Peers peers;
+    private final ClusterView cluster;
+    private final Map<Integer, Copy> copies;
+
+    TimeBarrier(Peers peers, ClusterView cluster, Map<Integer, Copy> copies) {
+        this.peers = peers;
+        this.cluster = cluster;
+        this.copies = copies;
+        peers.register(METHOD, request -> CompletableFuture.completedFuture(shardsThatReached(request)));
+    }
+
+    CompletableFuture<Void> await(long millis) {
+        Wait wait = new Wait(millis);
+        wait.round();
+        return wait.done;
+    }
+
+    /** A child that the view does not list yet was born at its parent's time, so it needs no asking. */
+    private byte[] shardsThatReached(byte[] request) {
+        ByteReader in = new ByteReader(request);
+        in.expectVersion(VERSION, "a question about the ledgers' time");
+        long millis = in.readLong();
+        ByteWriter out = new ByteWriter().writeByte(VERSION);
+        copies.forEach((shard, copy) -> {
+            Standing standing = copy.machine.standing();
+            if (standing != null && standing.hasReached(millis)) {
+                out.writeVarint(shard);
+            }
+        });
+        return out.toByteArray();
+    }
+
+    private final class Wait {
+        final CompletableFuture<Void> done =
+                new CompletableFuture<Void>().orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+
+        private final byte[] request;
+        private final Set<Integer> reached = ConcurrentHashMap.newKeySet();
+        private final Set<String> asking = ConcurrentHashMap.newKeySet();
+
+        Wait(long millis) {
+            request = new ByteWriter().writeByte(VERSION).writeLong(millis).toByteArray();
+        }
+
+        void round() {
+            View view = cluster.current();
+            if (view != null) {
+                Set<String> nodes = new HashSet<>();
+                view.topology().ledgers().stream()
+                        .filter(shard -> !reached.contains(shard.id()))
+                        .forEach(shard -> nodes.addAll(shard.placement().holders()));
+                if (nodes.isEmpty()) {
+                    done.complete(null);
+                }
+                nodes.stream().filter(asking::add).forEach(this::ask);
+            }
+            if (!done.isDone()) {
+                CompletableFuture.delayedExecutor(ASK_AGAIN_MILLIS, TimeUnit.MILLISECONDS)
+                        .execute(this::round);
+            }
+        }
+
+        private void ask(String node) {
+            var _ = peers.call(Peers.Lane.CONTROL, node, METHOD, request, CALL_TIMEOUT)
+                    .thenAccept(this::note)
+                    .whenComplete((_, _) -> asking.remove(node));
+        }
+
+        private void note(byte[] answer) {
+            ByteReader in = new ByteReader(answer);
+            in.expectVersion(VERSION, "an answer about the ledgers' time");
+            while (in.hasRemaining()) {
+                reached.add(in.readVarint());
+            }
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package hushcount.server.ledger.feed;
+
+import hushcount.server.cluster.Worker;
+import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.ledger.outbox.Outbox;
+import hushcount.server.peer.Peers;
+import hushcount.wire.ByteWriter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds the counters' polls until they are worth answering, and answers them from this node's outboxes. */
+public final class FeedServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FeedServer.class);
+
+    private static final int MOST_POLLS = 20_000;
+    private static final int ASK_BYTES = 2 << 20;
+    private static final int ANSWER_BYTES = 8 << 20;
+    /** A reader with this many chunks to fetch is catching up, and is not kept waiting. */
+    private static final int BACKLOG_CHUNKS = 16;
+    /** A node's shards seal within a few milliseconds of each other, and one answer should carry them all. */
+    private static final long SEAL_GATHERING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** One of this node's replicas. */
+    public interface Source {
+        Outbox outbox();
+
+        Optional<String> leader();
+    }
+
+    private final Map<Integer, ? extends Source> sources;
+    private final BlockingQueue<Held> arrivals = new LinkedBlockingQueue<>(MOST_POLLS);
+    private final List<Held> held = new ArrayList<>();
+    private final ByteWriter answer = new ByteWriter();
+    private final Worker worker = new Worker("ledger-feed-server", this::step);
+
+    /** Serves the replicas that the map holds, by shard, at the time of each poll. */
+    public FeedServer(Peers peers, Map<Integer, ? extends Source> sources) {
+        this.sources = sources;
+        peers.register(Poll.METHOD, this::receive);
+        worker.start();
+    }
+
+    /** To be called when an outbox has grown. */
+    public void wake() {
+        worker.wake();
+    }
+
+    @Override
+    public void close() {
+        worker.close();
+    }
+
+    private CompletableFuture<byte[]> receive(byte[] request) {
+        Held poll = new Held(Poll.decode(request));
+        arrivals.add(poll);
+        worker.wake();
+        return poll.answer;
+    }
+
+    private Duration step() {
+        arrivals.drainTo(held, MOST_POLLS - held.size());
+        long rest = TimeUnit.SECONDS.toNanos(1);
+        for (Held poll : held) {
+            long untilDue = poll.untilDue(System.nanoTime());
+            if (untilDue <= 0) {
+                answer(poll);
+            } else {
+                rest = Math.min(rest, untilDue);
+            }
+        }
+        held.removeIf(poll -> poll.answer.isDone());
+        return Duration.ofNanos(rest);
+    }
+
+    private void answer(Held poll) {
+        answer.clear();
+        answer.writeByte(Poll.VERSION);
+        try {
+            poll.asks.forEach(this::reply);
+            poll.answer.complete(answer.toByteArray());
+        } catch (RuntimeException e) {
+            poll.answer.completeExceptionally(e);
+        }
+    }
+
+    private void reply(Poll.Ask ask) {
+        Source source = sources.get(ask.from().shard());
+        int start = answer.size();
+        if (source == null || start >= ANSWER_BYTES) {
+            Reply.writeNothing(ask, source == null ? "" : source.leader().orElse(""), answer);
+            return;
+        }
+        try {
+            Reply.write(ask, source, ASK_BYTES, answer);
+        } catch (IOException e) {
+            LOG.warn("Cannot read the outbox of ledger {}: {}", ask.from().shard(), e.toString());
+            answer.truncate(start);
+            Reply.writeNothing(ask, "", answer);
+        }
+    }
+
+    private final class Held {
+        final List<Poll.Ask> asks;
+        final CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        private long dueNanos;
+
+        Held(Poll poll) {
+            asks = poll.asks();
+            dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(poll.waitMillis());
+        }
+
+        long untilDue(long now) {
+            int sealed = 0;
+            for (Poll.Ask ask : asks) {
+                Source source = sources.get(ask.from().shard());
+                Cursor end = source == null ? null : source.outbox().end();
+                if (end == null || end.seq() - ask.from().seq() >= BACKLOG_CHUNKS) {
+                    return 0;
+                }
+                sealed += end.sealedMinute() > ask.from().sealedMinute() ? 1 : 0;
+            }
+            if (sealed > 0 && dueNanos - now > SEAL_GATHERING_NANOS) {
+                dueNanos = now + SEAL_GATHERING_NANOS;
+            }
+            return sealed == asks.size() ? 0 : dueNanos - now;
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package hushcount.server.ledger.feed;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One open {@link DeltaFeed#pull}, and which replicas it has tried. Times are milliseconds of a steady clock. */
+final class Pull {
+    /** A seal that is this late is asked of one more replica, in case the first is paused or cut off. */
+    private static final int HEDGE_MILLIS = 300;
+
+    private static final int PAUSE_MILLIS = 50;
+    /** Lets the pulls that one answer satisfied come back, and share a poll again. */
+    private static final int GATHERING_MILLIS = 15;
+
+    final Poll.Ask ask;
+    final CompletableFuture<DeltaFeed.Outcome> outcome = new CompletableFuture<>();
+    /** The nodes with a poll open, oldest first. */
+    final List<String> asking = new ArrayList<>();
+
+    private final Set<String> unhelpful = new HashSet<>();
+    private DeltaFeed.@Nullable DeadEnd deadEnd;
+    private long idleSince;
+    private long pausedUntil = Long.MIN_VALUE;
+    private long hedgeFrom;
+    private boolean overdue;
+
+    Pull(Poll.Ask ask, long now) {
+        this.ask = ask;
+        this.idleSince = now;
+    }
+
+    /** Notes that the minute being pulled is over. */
+    void fallOverdue(long now) {
+        if (!overdue) {
+            overdue = true;
+            hedgeFrom = now;
+        }
+    }
+
+    /** From when it may join a poll. */
+    long readyAt() {
+        if (asking.isEmpty()) {
+            return pausedUntil;
+        }
+        return overdue ? Math.max(pausedUntil, hedgeFrom + HEDGE_MILLIS) : Long.MAX_VALUE;
+    }
+
+    /** From when it should wait no longer for others to share a poll. */
+    long dueAt() {
+        return Math.max(readyAt(), idleSince + (overdue ? 1 : GATHERING_MILLIS));
+    }
+
+    /**
+     * The first of the replicas that is worth asking now. Once none has helped, it gives up if one of them said that none
+     * can, and otherwise starts again after a pause.
+     */
+    @Nullable
+    String choose(List<String> replicas, long now) {
+        for (String node : replicas) {
+            if (!asking.contains(node) && !unhelpful.contains(node)) {
+                return node;
+            }
+        }
+        if (deadEnd == null) {
+            unhelpful.clear();
+        } else if (asking.isEmpty()) {
+            outcome.complete(deadEnd);
+        }
+        pausedUntil = now + PAUSE_MILLIS;
+        return null;
+    }
+
+    void sentTo(String node, long now) {
+        asking.add(node);
+        hedgeFrom = now;
+    }
+
+    void heardFrom(String node, long now) {
+        asking.remove(node);
+        idleSince = now;
+    }
+
+    void avoid(String node) {
+        unhelpful.add(node);
+    }
+
+    void avoid(String node, DeltaFeed.DeadEnd reason) {
+        avoid(node);
+        deadEnd = reason;
+    }
+}

@@ -1,0 +1,86 @@
+package hushcount.server.ledger.leader;
+
+import hushcount.wire.EventBatch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts that wait for a shard's log. Once it is a quarter full it sheds flooding listeners' events, so that no one
+ * listener can fill it and hold up the others. Thread-safe.
+ */
+final class Backlog {
+    static final int MOST_BYTES = 8 << 20;
+
+    /** Charged for each part on top of its bytes, which bounds their number too. */
+    private static final int PART_BYTES = 200;
+
+    private final Deque<Part> parts = new ArrayDeque<>();
+    private final FloodGuard floods = new FloodGuard();
+    private int bytes;
+    private boolean closed;
+
+    synchronized void close() {
+        closed = true;
+    }
+
+    synchronized int bytes() {
+        return bytes;
+    }
+
+    synchronized @Nullable Part oldest() {
+        return parts.peekFirst();
+    }
+
+    /** Returns null if there is no room, or no event was left to queue. */
+    synchronized @Nullable Part offer(EventBatch batch, long nowNanos) {
+        if (closed || bytes + batch.size() > MOST_BYTES) {
+            return null;
+        }
+        BitSet shed = new BitSet(0);
+        if (bytes >= MOST_BYTES / 4) {
+            floods.advance(nowNanos);
+            for (EventBatch.Cursor event = batch.cursor(); event.next(); ) {
+                if (!floods.admit(event.listenerHash())) {
+                    shed.set(event.index());
+                }
+            }
+        }
+        if (shed.cardinality() == batch.count()) {
+            return null;
+        }
+        Part part = new Part(batch, shed, nowNanos);
+        parts.addLast(part);
+        bytes += weight(part);
+        return part;
+    }
+
+    /** Takes the oldest parts until they have that many bytes. */
+    synchronized List<Part> take(int enoughBytes) {
+        List<Part> taken = new ArrayList<>();
+        for (int left = bytes - enoughBytes; !parts.isEmpty() && bytes > left; ) {
+            taken.add(removeOldest());
+        }
+        return taken;
+    }
+
+    synchronized List<Part> takeArrivedBefore(long nanos) {
+        List<Part> taken = new ArrayList<>();
+        while (!parts.isEmpty() && parts.getFirst().arrivalNanos - nanos < 0) {
+            taken.add(removeOldest());
+        }
+        return taken;
+    }
+
+    private Part removeOldest() {
+        bytes -= weight(parts.getFirst());
+        return parts.removeFirst();
+    }
+
+    private static int weight(Part part) {
+        return part.batch.size() + PART_BYTES;
+    }
+}

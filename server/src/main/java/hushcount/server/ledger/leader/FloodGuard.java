@@ -1,0 +1,35 @@
+package hushcount.server.ledger.leader;
+
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/** Picks out listeners who send more in a second than any person does. It counts them in a sketch of two rows. */
+final class FloodGuard {
+    static final int MOST_PER_SECOND = 200;
+
+    private static final int ROW_BITS = 14;
+    private static final int ROW_MASK = (1 << ROW_BITS) - 1;
+
+    private final char[] counts = new char[2 << ROW_BITS];
+    private long second;
+
+    void advance(long nowNanos) {
+        if (TimeUnit.NANOSECONDS.toSeconds(nowNanos) != second) {
+            second = TimeUnit.NANOSECONDS.toSeconds(nowNanos);
+            Arrays.fill(counts, (char) 0);
+        }
+    }
+
+    /** The hash's low bits serve, as its high ones are alike within a shard. */
+    boolean admit(long listenerHash) {
+        int first = (int) listenerHash & ROW_MASK;
+        int other = ((int) listenerHash >>> ROW_BITS & ROW_MASK) | 1 << ROW_BITS;
+        int count = Math.min(counts[first], counts[other]) + 1;
+        if (count > MOST_PER_SECOND) {
+            return false;
+        }
+        counts[first] = (char) Math.max(counts[first], count);
+        counts[other] = (char) Math.max(counts[other], count);
+        return true;
+    }
+}

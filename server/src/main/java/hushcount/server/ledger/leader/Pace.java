@@ -1,0 +1,29 @@
+package hushcount.server.ledger.leader;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Spaces a shard's entries, since each costs Raft as much as thousands of events. A burst goes out at once; a steady
+ * stream waits, so that its parts merge.
+ */
+final class Pace {
+    static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
+    static final int BURST = 30;
+
+    private long nextNanos;
+
+    Pace(long nowNanos) {
+        nextNanos = nowNanos - BURST * GAP_NANOS;
+    }
+
+    long untilNext(long nowNanos) {
+        return nextNanos - nowNanos;
+    }
+
+    /** A part that waited and still went alone comes from a caller who sends one at a time, so waiting is of no use. */
+    void sent(long nowNanos, int parts, long waitedNanos) {
+        long rested = nowNanos - BURST * GAP_NANOS;
+        boolean inVain = parts == 1 && waitedNanos > GAP_NANOS / 2;
+        nextNanos = inVain ? rested : Math.min(Math.max(nextNanos, rested), nowNanos) + GAP_NANOS;
+    }
+}

@@ -1,0 +1,154 @@
+package hushcount.server.ledger.leader;
+
+import hushcount.server.config.Minutes;
+import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Entry;
+import hushcount.server.ledger.state.Standing;
+import hushcount.server.raft.NotLeaderException;
+import hushcount.server.raft.Replica;
+import hushcount.wire.EventBatch;
+import hushcount.wire.Ingest;
+import hushcount.wire.Verdicts;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one shard's log: seals first, and then producers' parts, merged. Every verdict comes from the log, so a leader
+ * that was deposed without knowing it can give no wrong one.
+ *
+ * <p>Only one thread may call {@link #lead}.
+ */
+public final class Proposer {
+    private static final int FULL_ENTRY_BYTES = 1 << 20;
+    /** All that a seal can ever wait behind. */
+    private static final int MOST_IN_FLIGHT = 3;
+
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final Ingest.Outcome BUSY = new Ingest.Busy();
+
+    /**
+     * What the cluster wants of the shard now.
+     *
+     * @param exactTime whether to log each change of the time, as on a test clock, and not only each minute's
+     * @param days the rules of the days that are not over
+     */
+    public record Orders(long timeMillis, boolean exactTime, List<DayRules> days, int splitChild) {}
+
+    private final Replica replica;
+    private final Runnable wake;
+    private final Backlog backlog = new Backlog();
+    private final Pace pace = new Pace(System.nanoTime());
+    private final AtomicInteger inFlight = new AtomicInteger();
+    private volatile boolean sealing;
+
+    /** Runs {@code wake} when {@link #lead} has new work. */
+    public Proposer(Replica replica, Runnable wake) {
+        this.replica = replica;
+        this.wake = wake;
+    }
+
+    /** Queues a batch that is valid and not empty. The future never fails. */
+    public CompletableFuture<Ingest.Outcome> submit(EventBatch batch) {
+        Part part = backlog.offer(batch, System.nanoTime());
+        if (part == null) {
+            return CompletableFuture.completedFuture(BUSY);
+        }
+        if (part.equals(backlog.oldest()) || backlog.bytes() >= FULL_ENTRY_BYTES) {
+            wake.run();
+        }
+        return part.outcome;
+    }
+
+    /** Proposes what is due, and returns the nanoseconds until more is. */
+    public long lead(Standing committed, Orders orders) {
+        long now = System.nanoTime();
+        answerAll(backlog.takeArrivedBefore(now - PATIENCE_NANOS), BUSY);
+        int minute = Math.max(committed.openMinute(), Minutes.of(orders.timeMillis()));
+        List<DayRules> news = orders.days().stream()
+                .filter(rules -> rules.day() >= Minutes.day(minute)
+                        && committed.rulesOf(rules.day()).isEmpty())
+                .toList();
+        boolean timeMoved = orders.exactTime() && orders.timeMillis() > committed.timeMillis();
+        if (!sealing && (minute > committed.openMinute() || timeMoved || !news.isEmpty())) {
+            seal(new Entry(news, orders.timeMillis(), orders.splitChild(), List.of()));
+        }
+        while (entryIsDue(now)) {
+            List<Part> parts = backlog.take(FULL_ENTRY_BYTES);
+            if (parts.isEmpty()) {
+                break;
+            }
+            pace.sent(now, parts.size(), now - parts.getFirst().arrivalNanos);
+            List<EventBatch> batches = parts.stream().map(part -> part.batch).toList();
+            send(new Entry(news, orders.timeMillis(), orders.splitChild(), batches), parts);
+        }
+        long untilSeal = TimeUnit.MILLISECONDS.toNanos(Minutes.startMillis(minute + 1) - orders.timeMillis());
+        boolean pacing = backlog.bytes() > 0 && inFlight.get() == 0;
+        return Math.min(orders.exactTime() ? Long.MAX_VALUE : untilSeal, pacing ? pace.untilNext(now) : Long.MAX_VALUE);
+    }
+
+    /** Turns away what waits, when the replica does not lead or must log nothing. */
+    public void standBy() {
+        if (backlog.bytes() > 0) {
+            answerAll(backlog.take(Backlog.MOST_BYTES * 2), replica.isLeader() ? BUSY : notLeader());
+        }
+    }
+
+    /** Turns away what waits and all that comes later. */
+    public void close() {
+        backlog.close();
+        standBy();
+    }
+
+    public Ingest.Outcome notLeader() {
+        return new Ingest.NotLeader(replica.leaderHint().orElse(null));
+    }
+
+    private boolean entryIsDue(long now) {
+        int waiting = backlog.bytes();
+        return waiting >= FULL_ENTRY_BYTES
+                ? inFlight.get() < MOST_IN_FLIGHT
+                : waiting > 0 && inFlight.get() == 0 && pace.untilNext(now) <= 0;
+    }
+
+    private void seal(Entry entry) {
+        CompletableFuture<byte[]> applied = replica.propose(entry.encode());
+        sealing = true;
+        var _ = applied.whenComplete((_, failure) -> {
+            sealing = false;
+            if (failure == null) {
+                wake.run();
+            }
+        });
+    }
+
+    private void send(Entry entry, List<Part> parts) {
+        CompletableFuture<byte[]> applied = replica.propose(entry.encode());
+        inFlight.incrementAndGet();
+        var _ = applied.whenComplete((_, _) -> {
+                    inFlight.decrementAndGet();
+                    wake.run();
+                })
+                .thenApply(Entry::decodeAnswer)
+                .orTimeout(PATIENCE_NANOS, TimeUnit.NANOSECONDS)
+                .whenComplete((verdicts, failure) -> answer(parts, verdicts, failure));
+    }
+
+    private void answer(List<Part> parts, @Nullable List<Verdicts> verdicts, @Nullable Throwable failure) {
+        if (verdicts == null) {
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+            answerAll(parts, cause instanceof NotLeaderException ? notLeader() : BUSY);
+            return;
+        }
+        for (int index = 0; index < parts.size(); index++) {
+            parts.get(index).answer(verdicts.get(index));
+        }
+    }
+
+    private static void answerAll(List<Part> parts, Ingest.Outcome outcome) {
+        parts.forEach(part -> part.outcome.complete(outcome));
+    }
+}

@@ -1,0 +1,51 @@
+package hushcount.server.ledger.state;
+
+import hushcount.server.ledger.table.ListenerDay;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The days whose listeners a shard still remembers: today, and around midnight its neighbours. */
+final class Days {
+    private record Day(int number, ListenerDay table) {}
+
+    private final long salt;
+    private final List<Day> days = new ArrayList<>();
+
+    Days(long salt) {
+        this.salt = salt;
+    }
+
+    int size() {
+        return days.size();
+    }
+
+    int day(int index) {
+        return days.get(index).number();
+    }
+
+    ListenerDay table(int index) {
+        return days.get(index).table();
+    }
+
+    long bytes() {
+        return days.stream().mapToLong(day -> day.table().bytes()).sum();
+    }
+
+    /** That day's table, which is made if there is none. */
+    ListenerDay open(int number) {
+        for (int index = 0; index < days.size(); index++) {
+            if (day(index) == number) {
+                return table(index);
+            }
+        }
+        days.add(new Day(number, new ListenerDay(salt)));
+        return days.getLast().table();
+    }
+
+    /** Returns whether there was anything to forget. */
+    boolean forgetBefore(int firstKept) {
+        List<Day> old = days.stream().filter(day -> day.number() < firstKept).toList();
+        old.forEach(day -> day.table().close());
+        return days.removeAll(old);
+    }
+}

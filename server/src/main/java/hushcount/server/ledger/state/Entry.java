@@ -1,0 +1,64 @@
+package hushcount.server.ledger.state;
+
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.EventBatch;
+import hushcount.wire.Verdicts;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The one kind of entry in a ledger's log. Its parts take effect in the order below. There is no seal entry: a time in a
+ * later minute seals all minutes before it.
+ *
+ * @param rules days that the shard may not know yet; the first rules given for a day stand
+ * @param splitChild if not 0 and this entry seals, the shard that takes over the upper half of the range
+ * @param batches already validated
+ */
+public record Entry(List<DayRules> rules, long timeMillis, int splitChild, List<EventBatch> batches) {
+    private static final int VERSION = 1;
+
+    public byte[] encode() {
+        ByteWriter head = new ByteWriter().writeByte(VERSION);
+        DayRules.writeAll(rules, head);
+        head.writeLong(timeMillis).writeVarint(splitChild).writeVarint(batches.size());
+        batches.forEach(batch -> head.writeVarint(batch.size()));
+        ByteWriter out = new ByteWriter(
+                head.size() + batches.stream().mapToInt(EventBatch::size).sum());
+        out.writeRaw(head.array(), 0, head.size());
+        batches.forEach(batch -> batch.writeTo(out));
+        return out.array();
+    }
+
+    public static Entry decode(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        in.expectVersion(VERSION, "a ledger entry");
+        List<DayRules> rules = DayRules.readAll(in);
+        long timeMillis = in.readLong();
+        int splitChild = in.readVarint();
+        int[] sizes = new int[in.readCount()];
+        for (int index = 0; index < sizes.length; index++) {
+            sizes[index] = in.readVarint();
+        }
+        List<EventBatch> batches = new ArrayList<>(sizes.length);
+        for (int size : sizes) {
+            batches.add(EventBatch.wrap(bytes, in.skip(size), size));
+        }
+        in.expectEnd();
+        return new Entry(rules, timeMillis, splitChild, batches);
+    }
+
+    public static byte[] encodeAnswer(List<Verdicts> byBatch) {
+        ByteWriter out = new ByteWriter();
+        byBatch.forEach(verdicts -> verdicts.writeTo(out));
+        return out.toByteArray();
+    }
+
+    public static List<Verdicts> decodeAnswer(byte[] answer) {
+        List<Verdicts> byBatch = new ArrayList<>();
+        for (ByteReader in = new ByteReader(answer); in.hasRemaining(); ) {
+            byBatch.add(Verdicts.read(in));
+        }
+        return byBatch;
+    }
+}

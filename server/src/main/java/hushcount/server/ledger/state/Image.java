@@ -1,0 +1,53 @@
+package hushcount.server.ledger.state;
+
+import hushcount.server.ledger.table.ListenerDay;
+import hushcount.wire.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ledger's state at one moment, handed out in pieces. The ledger may apply entries between two calls, though not
+ * during one. The first piece holds all but the listeners; each later one is a day and some of its listeners.
+ */
+public final class Image implements AutoCloseable {
+    private record DayDump(int day, ListenerDay.Dump dump) {}
+
+    private final Deque<DayDump> left = new ArrayDeque<>();
+    private final ByteWriter piece = new ByteWriter();
+    private boolean started;
+    private boolean closed;
+
+    Image(Standing standing, Outflow outflow, Days days) {
+        standing.writeTo(piece);
+        outflow.writeTo(piece);
+        for (int index = 0; index < days.size(); index++) {
+            left.add(new DayDump(days.day(index), days.table(index).dump(standing.range())));
+        }
+    }
+
+    /** The next piece, or null after the last. */
+    public byte @Nullable [] next() {
+        if (closed) {
+            throw new IllegalStateException("the image was closed before its end");
+        }
+        if (started) {
+            if (left.isEmpty()) {
+                return null;
+            }
+            piece.clear();
+            if (!left.getFirst().dump().step(piece.writeInt(left.getFirst().day()))) {
+                left.removeFirst().dump().close();
+            }
+        }
+        started = true;
+        return piece.toByteArray();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        left.forEach(day -> day.dump().close());
+        left.clear();
+    }
+}

@@ -1,0 +1,180 @@
+package hushcount.server.ledger.state;
+
+import hushcount.privacy.CapRule;
+import hushcount.privacy.Parameters;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Minutes;
+import hushcount.server.ledger.table.EventBlock;
+import hushcount.server.ledger.table.ListenerDay;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.EventBatch;
+import hushcount.wire.SipHash;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives events their verdicts, and counts those that pass. It reads a block of events, has the tables fetch what all of
+ * them need, and then decides each in order.
+ */
+final class Judge {
+    private static final int MOST_KEYS = Parameters.MAX_KEYS;
+
+    private final Genesis.HashKey countKey;
+    private final Days days;
+    private final Outflow outflow;
+    private final List<Book> books = new ArrayList<>();
+
+    private final EventBlock block = new EventBlock(MOST_KEYS);
+    private final int[] indexes = new int[EventBlock.CAPACITY];
+    private final int[] minutes = new int[EventBlock.CAPACITY];
+    /** Each event's verdict unless it is a duplicate; {@code COUNTED} if only the caps are left to decide. */
+    private final Verdict[] provisional = new Verdict[EventBlock.CAPACITY];
+
+    private final ByteWriter keyBytes = new ByteWriter();
+    private final int[] keyStarts = new int[EventBlock.CAPACITY * MOST_KEYS];
+    private final int[] keyLengths = new int[EventBlock.CAPACITY * MOST_KEYS];
+    private final long[] keyHashes = new long[EventBlock.CAPACITY * MOST_KEYS];
+
+    @SuppressWarnings("UnusedVariable") // Keeps the JIT from dropping the loads that warm the cache.
+    private long touched;
+
+    Judge(Genesis.HashKey countKey, Days days, Outflow outflow) {
+        this.countKey = countKey;
+        this.days = days;
+        this.outflow = outflow;
+    }
+
+    /** Events that this shard cannot judge now are left at {@link Verdict#RETRY}. */
+    Verdicts judge(Standing now, EventBatch batch) {
+        Verdicts verdicts = new Verdicts(batch.count());
+        books.removeIf(book -> book.rules.day() < Minutes.day(now.openMinute()));
+        for (DayRules rules : now.rules()) {
+            if (bookOf(rules.day()) == null) {
+                books.add(new Book(rules));
+            }
+        }
+        books.forEach(book -> book.turnTo(batch));
+        Book today = bookOf(Minutes.day(now.openMinute()));
+        if (today != null && now.hasBegun()) {
+            long latestMillis = now.timeMillis() + today.rules.earlinessMillis();
+            for (EventBatch.Cursor events = batch.cursor(); readBlock(events, now, latestMillis); ) {
+                prefetch(today);
+                for (int event = 0; event < block.size(); event++) {
+                    decide(event, verdicts);
+                }
+            }
+        }
+        return verdicts;
+    }
+
+    private boolean readBlock(EventBatch.Cursor events, Standing now, long latestMillis) {
+        block.clear();
+        keyBytes.clear();
+        while (block.size() < EventBlock.CAPACITY && events.next()) {
+            if (now.range().contains(events.listenerHash())) {
+                int event = block.add(events.listenerHash(), events.listenerTag(), events.fingerprint());
+                indexes[event] = events.index();
+                minutes[event] = now.minuteFor(events.timeMillis());
+                if (events.timeMillis() < now.horizonMillis()) {
+                    provisional[event] = Verdict.LATE;
+                } else if (events.timeMillis() > latestMillis) {
+                    provisional[event] = Verdict.EARLY;
+                } else {
+                    provisional[event] = readKeys(event, events) ? Verdict.COUNTED : Verdict.RETRY;
+                }
+            }
+        }
+        return block.size() > 0;
+    }
+
+    private boolean readKeys(int event, EventBatch.Cursor source) {
+        Book book = bookOf(Minutes.day(minutes[event]));
+        if (book == null || !book.hasAllFields()) {
+            return false;
+        }
+        for (int key = 0; key < book.keyStates.length; key++) {
+            int at = key * EventBlock.CAPACITY + event;
+            keyStarts[at] = keyBytes.size();
+            book.writeKey(key, source, keyBytes);
+            keyLengths[at] = keyBytes.size() - keyStarts[at];
+            keyHashes[at] =
+                    SipHash.hash64(countKey.k0(), countKey.k1(), keyBytes.array(), keyStarts[at], keyLengths[at]);
+            block.setKey(event, key, keyHashes[at]);
+        }
+        return true;
+    }
+
+    private void prefetch(Book today) {
+        for (int index = 0; index < days.size(); index++) {
+            days.table(index).prefetch(block, days.day(index) == today.rules.day() ? today.keyStates.length : 0);
+        }
+        long sum = 0;
+        for (int key = 0; key < today.keyStates.length; key++) {
+            for (int event = 0; event < block.size(); event++) {
+                sum += outflow.touch(keyHashes[key * EventBlock.CAPACITY + event]);
+            }
+        }
+        touched = sum;
+    }
+
+    private void decide(int event, Verdicts verdicts) {
+        int day = Minutes.day(minutes[event]);
+        int listener = ListenerDay.NONE;
+        for (int index = 0; index < days.size(); index++) {
+            ListenerDay table = days.table(index);
+            int found = table.find(block, event);
+            int counted = table.countedMinute(found, block, event);
+            if (counted >= 0) {
+                verdicts.set(indexes[event], Verdict.DUPLICATE, Minutes.firstOf(days.day(index)) + counted);
+                return;
+            }
+            listener = days.day(index) == day ? found : listener;
+        }
+        Book book = provisional[event] == Verdict.COUNTED ? bookOf(day) : null;
+        Verdict verdict = book == null ? provisional[event] : charge(event, book, days.open(day), listener);
+        verdicts.set(indexes[event], verdict, minutes[event]);
+    }
+
+    private Verdict charge(int event, Book book, ListenerDay table, int listener) {
+        int minuteOfDay = Minutes.ofDay(minutes[event]);
+        int[] keyStates = book.keyStates;
+        long capState = table.capState(listener);
+        table.keyStates(listener, block, event, keyStates);
+        CapRule.Fit fit = book.caps.fit(capState, keyStates, minuteOfDay);
+        if (fit != CapRule.Fit.FITS) {
+            return verdictFor(fit);
+        }
+        if (table.isFull() || !outflow.hasRoomFor(minutes[event])) {
+            return Verdict.RETRY;
+        }
+        long charged = book.caps.charge(capState, keyStates, minuteOfDay);
+        for (int key = 0; key < keyStates.length; key++) {
+            keyStates[key] = book.caps.nextKeyState(keyStates[key], minuteOfDay);
+            int at = key * EventBlock.CAPACITY + event;
+            outflow.add(minutes[event], keyHashes[at], keyBytes.array(), keyStarts[at], keyLengths[at]);
+        }
+        table.count(listener, block, event, minuteOfDay, charged, keyStates);
+        return Verdict.COUNTED;
+    }
+
+    private static Verdict verdictFor(CapRule.Fit fit) {
+        return switch (fit) {
+            case FITS -> Verdict.COUNTED;
+            case PER_KEY -> Verdict.CAPPED_PER_KEY;
+            case POINTS -> Verdict.CAPPED_POINTS;
+            case PER_HOUR -> Verdict.CAPPED_PER_HOUR;
+        };
+    }
+
+    private @Nullable Book bookOf(int day) {
+        for (int index = 0; index < books.size(); index++) {
+            if (books.get(index).rules.day() == day) {
+                return books.get(index);
+            }
+        }
+        return null;
+    }
+}

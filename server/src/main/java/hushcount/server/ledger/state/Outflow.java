@@ -1,0 +1,112 @@
+package hushcount.server.ledger.state;
+
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Minutes;
+import hushcount.server.ledger.outbox.Chunk;
+import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.ledger.outbox.RowSums;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Sums counted keys, holds those of future minutes back, and cuts the rest into the shard's chain of chunks. */
+final class Outflow {
+    /** Longer gaps sum more events into each row; short ones before the seal leave it little to carry. */
+    private static final int CUT_MILLIS = 2_000;
+
+    private static final int CLOSING_CUT_MILLIS = 500;
+    private static final int MOST_FUTURE_BYTES = 16 << 20;
+
+    private final Genesis genesis;
+    private final TreeMap<Integer, RowSums> future = new TreeMap<>();
+    private final List<Chunk> cut = new ArrayList<>();
+    private RowSums open = new RowSums();
+    private Cursor end;
+    private long futureBytes;
+
+    Outflow(Genesis genesis, Cursor start) {
+        this.genesis = genesis;
+        this.end = start;
+    }
+
+    Cursor end() {
+        return end;
+    }
+
+    boolean hasRoomFor(int minute) {
+        return minute == end.openMinute() || futureBytes < MOST_FUTURE_BYTES;
+    }
+
+    /** Loads what {@link #add} will need first, for its effect on the cache. */
+    long touch(long keyHash) {
+        return open.touchSlot(keyHash);
+    }
+
+    void add(int minute, long keyHash, byte[] key, int offset, int length) {
+        if (minute != end.openMinute()) {
+            RowSums sums = future.computeIfAbsent(minute, _ -> new RowSums());
+            futureBytes -= sums.bytes();
+            sums.add(keyHash, key, offset, length, 1);
+            futureBytes += sums.bytes();
+            return;
+        }
+        open.add(keyHash, key, offset, length, 1);
+        if (open.bytes() >= RowSums.CHUNK_BYTES) {
+            cut(end.sealedMinute(), 0);
+        }
+    }
+
+    /** Cuts a chunk if the time has passed one of the minute's fixed points. */
+    void passTime(long fromMillis, long toMillis) {
+        int gap = Math.floorMod(toMillis, Minutes.MILLIS) >= Minutes.MILLIS - CUT_MILLIS
+                ? CLOSING_CUT_MILLIS
+                : CUT_MILLIS;
+        if (open.bytes() > 0 && toMillis / gap > fromMillis / gap) {
+            cut(end.sealedMinute(), 0);
+        }
+    }
+
+    /** One seal covers a whole run of minutes without rows. The last seal names the child, if that is not 0. */
+    void sealThrough(int minute, int child) {
+        while (end.sealedMinute() < minute) {
+            int through = future.isEmpty() ? minute : Math.min(minute, future.firstKey() - 1);
+            cut(through, through == minute ? child : 0);
+            open = Objects.requireNonNullElse(future.remove(through + 1), open);
+            futureBytes -= open.bytes();
+        }
+    }
+
+    /** The chunks cut since the last call. */
+    List<Chunk> drain() {
+        List<Chunk> chunks = List.copyOf(cut);
+        cut.clear();
+        return chunks;
+    }
+
+    void writeTo(ByteWriter out) {
+        end.writeTo(out);
+        open.writeTo(out);
+        out.writeVarint(future.size());
+        future.forEach((minute, sums) -> sums.writeTo(out.writeInt(minute)));
+    }
+
+    static Outflow readFrom(ByteReader in, Genesis genesis) {
+        Outflow outflow = new Outflow(genesis, Cursor.readFrom(in));
+        outflow.open = RowSums.readFrom(in);
+        for (int left = in.readCount(); left > 0; left--) {
+            int minute = in.readInt();
+            RowSums sums = RowSums.readFrom(in);
+            outflow.future.put(minute, sums);
+            outflow.futureBytes += sums.bytes();
+        }
+        return outflow;
+    }
+
+    private void cut(int sealedMinute, int child) {
+        cut.addAll(open.cut(end, genesis, sealedMinute, child));
+        end = cut.getLast().header().next();
+    }
+}

@@ -1,0 +1,105 @@
+package hushcount.server.ledger.state;
+
+import hushcount.server.config.Minutes;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.EventBatch;
+import hushcount.wire.HashRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The small part of a shard's state, as one value that other threads may read.
+ *
+ * @param timeMillis the latest time in the log
+ * @param horizonMillis events before it are late, and days that end at or before it are forgotten
+ * @param rules of the open minute's day and later ones
+ * @param children the shards that were split from this one
+ */
+public record Standing(
+        HashRange range,
+        int openMinute,
+        long timeMillis,
+        long horizonMillis,
+        List<DayRules> rules,
+        List<Integer> children) {
+    public Optional<DayRules> rulesOf(int day) {
+        return rules.stream().filter(known -> known.day() == day).findFirst();
+    }
+
+    /** Whether every event is now judged as at that time, with no retry for lack of a plan. */
+    public boolean hasReached(long millis) {
+        if (timeMillis < millis || !hasBegun()) {
+            return timeMillis >= millis;
+        }
+        return rulesOf(Minutes.day(openMinute))
+                .flatMap(today -> rulesOf(Minutes.day(Minutes.of(timeMillis + today.earlinessMillis()))))
+                .isPresent();
+    }
+
+    /** Whether some event of the batch would count in a day whose keys need a field that the batch lacks. */
+    public boolean lacksField(EventBatch batch) {
+        for (DayRules day : rules) {
+            if (!batch.fields().containsAll(day.calibration().parameters().fields())) {
+                for (EventBatch.Cursor event = batch.cursor(); event.next(); ) {
+                    if (Minutes.day(minuteFor(event.timeMillis())) == day.day()) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    /** A shard that was made ahead of its first minute judges nothing until the clock gets there. */
+    boolean hasBegun() {
+        return timeMillis >= Minutes.startMillis(openMinute);
+    }
+
+    /** The minute that an event of that time counts in, if it counts. */
+    int minuteFor(long eventMillis) {
+        return Math.max(openMinute, Minutes.of(eventMillis));
+    }
+
+    /** Takes in an entry's rules and time. Neither the time nor the horizon ever goes back. */
+    Standing after(Entry entry) {
+        long time = Math.max(timeMillis, entry.timeMillis());
+        int open = Math.max(openMinute, Minutes.of(time));
+        List<DayRules> known = new ArrayList<>();
+        long horizon = horizonMillis;
+        for (DayRules day :
+                Stream.concat(rules.stream(), entry.rules().stream()).toList()) {
+            if (day.day() >= Minutes.day(open) && known.stream().noneMatch(other -> other.day() == day.day())) {
+                known.add(day);
+                if (day.day() == Minutes.day(open)) {
+                    horizon = Math.max(horizon, time - day.latenessMillis());
+                }
+            }
+        }
+        return new Standing(range, open, time, horizon, List.copyOf(known), children);
+    }
+
+    Standing with(HashRange newRange, List<Integer> newChildren) {
+        return new Standing(newRange, openMinute, timeMillis, horizonMillis, rules, newChildren);
+    }
+
+    void writeTo(ByteWriter out) {
+        out.writeLong(range.first()).writeLong(range.last());
+        out.writeInt(openMinute).writeLong(timeMillis).writeLong(horizonMillis);
+        DayRules.writeAll(rules, out);
+        out.writeVarint(children.size());
+        children.forEach(out::writeVarint);
+    }
+
+    static Standing readFrom(ByteReader in) {
+        return new Standing(
+                new HashRange(in.readLong(), in.readLong()),
+                in.readInt(),
+                in.readLong(),
+                in.readLong(),
+                DayRules.readAll(in),
+                Stream.generate(in::readVarint).limit(in.readCount()).toList());
+    }
+}

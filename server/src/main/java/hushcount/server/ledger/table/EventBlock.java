@@ -1,0 +1,43 @@
+package hushcount.server.ledger.table;
+
+/** A few dozen events as the table sees them: as many as it pays to fetch from memory together. */
+public final class EventBlock {
+    public static final int CAPACITY = 64;
+
+    final long[] hashes = new long[CAPACITY];
+    final int[] tags = new int[CAPACITY];
+    final long[] ids = new long[CAPACITY];
+    private final int mostKeys;
+    private final int[] keys;
+    private int size;
+
+    public EventBlock(int mostKeys) {
+        this.mostKeys = mostKeys;
+        this.keys = new int[CAPACITY * mostKeys];
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Returns the event's place in the block. */
+    public int add(long listenerHash, int listenerTag, long id) {
+        hashes[size] = listenerHash;
+        tags[size] = listenerTag;
+        ids[size] = id;
+        return size++;
+    }
+
+    /** A key's fingerprint depends on the listener too, so that no two keys are confused for everyone. */
+    public void setKey(int event, int keyIndex, long keyHash) {
+        keys[event * mostKeys + keyIndex] = (int) (Scramble.of(keyHash ^ hashes[event]) >>> Integer.SIZE);
+    }
+
+    long key(int event, int keyIndex) {
+        return Integer.toUnsignedLong(keys[event * mostKeys + keyIndex]);
+    }
+}
