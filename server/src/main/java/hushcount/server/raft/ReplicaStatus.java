@@ -6,7 +6,7 @@ import java.util.List;
  * A replica as it sees itself. Indexes are -1 where there is nothing yet.
  *
  * @param members the members in this replica's log, sorted; both the old and the new ones during a change
- * @param membersSettled whether {@code members} is committed and no change is under way; trust it on the leader only
+ * @param membersSettled whether {@code members} is committed and is not half-way through a change; trust it on the leader only
  * @param problem why the replica is gated or failed, for the operator; otherwise empty
  */
 public record ReplicaStatus(

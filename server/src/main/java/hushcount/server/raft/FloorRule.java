@@ -1,0 +1,95 @@
+package hushcount.server.raft;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Decides whether other replicas' answers bound all that a restarted replica may have promised before. It may have voted
+ * or acknowledged as part of any majority, and then lost that with its disk, so every majority must be heard from.
+ */
+final class FloorRule {
+    sealed interface Outcome {}
+
+    /** No vote was given after this term, and no committed entry was acknowledged after this one. */
+    record Floor(long term, TermIndex last) implements Outcome {}
+
+    /** The group has never logged anything, so there was nothing to lose. */
+    record Birth(Floor floor) implements Outcome {}
+
+    /**
+     * A leader may be among the silent, and may yet commit an entry on the strength of a lost acknowledgement. The floor
+     * holds only once the others have moved to a later term.
+     */
+    record Unfenced(Floor floor) implements Outcome {}
+
+    record Waiting(String reason) implements Outcome {}
+
+    private FloorRule() {}
+
+    /** The answers include this replica's own. */
+    static Outcome assess(String self, Map<String, Standing> answers, GroupView view) {
+        Standing newest = Collections.max(answers.values(), Comparator.comparing(Standing::last));
+        long term = answers.values().stream().mapToLong(Standing::term).max().orElseThrow();
+        var floor = new Floor(term, newest.last());
+        Membership members = newest.members();
+        if (members.equals(Membership.NONE)) {
+            return assessBirth(answers, view, floor);
+        }
+        // The caller's members may be a change behind or ahead. Hearing most of them finds the newer of the two.
+        if (!Membership.of(view.members()).hasMajorityIn(answers.keySet())) {
+            return waitingFor(view.members(), answers);
+        }
+        if (!members.everyMajorityMeets(witnesses(self, members, answers))) {
+            return waitingFor(members.all(), answers);
+        }
+        if (!members.everyMajorityMeets(nodesThat(Standing::intact, answers))) {
+            return new Waiting("too few copies are intact to be sure that nothing acknowledged is lost; intact: "
+                    + nodesThat(Standing::intact, answers));
+        }
+        boolean leaderHeard = !nodesThat(answer -> answer.leader() && answer.term() == term, answers)
+                .isEmpty();
+        return leaderHeard || answers.keySet().containsAll(members.all()) ? floor : new Unfenced(floor);
+    }
+
+    /** A replica is no witness of its own past, except of what it decided as the only member. */
+    private static Set<String> witnesses(String self, Membership members, Map<String, Standing> answers) {
+        var witnesses = new HashSet<>(answers.keySet());
+        var alone = List.of(self);
+        boolean wasAlone = members.current().equals(alone) || members.previous().equals(alone);
+        if (!wasAlone || !witnesses.containsAll(members.all())) {
+            witnesses.remove(self);
+        }
+        return witnesses;
+    }
+
+    private static Outcome assessBirth(Map<String, Standing> answers, GroupView view, Floor floor) {
+        if (!answers.keySet().containsAll(view.members())) {
+            return waitingFor(view.members(), answers);
+        }
+        boolean seeded = !floor.last().equals(Standing.NOTHING);
+        boolean lostLog = answers.values().stream().anyMatch(answer -> answer.term() > 0 && !answer.intact());
+        return (seeded || view.mayStartEmpty()) && !lostLog
+                ? new Birth(floor)
+                : new Waiting("no member holds the group's state");
+    }
+
+    private static Set<String> nodesThat(Predicate<Standing> test, Map<String, Standing> answers) {
+        return answers.entrySet().stream()
+                .filter(answer -> test.test(answer.getValue()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static Waiting waitingFor(List<String> members, Map<String, Standing> answers) {
+        var silent = members.stream().filter(id -> !answers.containsKey(id)).toList();
+        return new Waiting("waiting to hear from " + String.join(", ", silent));
+    }
+}

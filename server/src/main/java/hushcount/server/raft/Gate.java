@@ -1,0 +1,168 @@
+package hushcount.server.raft;
+
+import hushcount.server.raft.FloorRule.Floor;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The restart gate. A node cannot tell that its disk is old, so a replica learns from the others how far it may once have
+ * been: its floor. Only the supervising thread moves the gate.
+ */
+final class Gate {
+    enum State {
+        /** Refuses votes and entries. */
+        NO_FLOOR(0),
+        /** Takes entries, and votes for candidates that reach the floor, but does not stand itself. */
+        BELOW_FLOOR(1),
+        OPEN(2);
+
+        final int code;
+
+        State(int code) {
+            this.code = code;
+        }
+
+        static State of(int code) {
+            return values()[code];
+        }
+    }
+
+    private final GroupLink link;
+    private final ReplicaFiles files;
+    private volatile @Nullable Floor floor;
+    private volatile boolean open;
+    private volatile String reason = "";
+    private long nextSurveyNanos = System.nanoTime();
+
+    Gate(GroupLink link, ReplicaFiles files) {
+        this.link = link;
+        this.files = files;
+    }
+
+    State state() {
+        if (open) {
+            return State.OPEN;
+        }
+        return floor == null ? State.NO_FLOOR : State.BELOW_FLOOR;
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    String reason() {
+        return reason;
+    }
+
+    long floorTerm() {
+        Floor known = floor;
+        return known == null ? 0 : known.term();
+    }
+
+    boolean admitsLeader(long term) {
+        Floor known = floor;
+        return known != null && term >= known.term();
+    }
+
+    boolean admitsCandidate(RequestVoteRequestProto request) {
+        Floor known = floor;
+        return known != null
+                && (request.getPreVote() || request.getCandidateTerm() > known.term())
+                && (open || TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(known.last()) >= 0);
+    }
+
+    /** Closes for a restart within this process, which remembers how far it was if it can, and so needs no peer. */
+    void close(Optional<Standing> reached) {
+        open = false;
+        Floor known = floor;
+        floor = known == null || reached.isEmpty()
+                ? null
+                : new Floor(
+                        reached.get().term(),
+                        Collections.max(List.of(known.last(), reached.get().last())));
+    }
+
+    /** The operator has decided that this replica's log is the group's. */
+    void waive() {
+        floor = new Floor(0, Standing.NOTHING);
+    }
+
+    void advance(RatisRun run, GroupView view) throws IOException {
+        if (open) {
+            return;
+        }
+        // With no leader, ask again: the entry that set the floor may have been unsynced, and be gone.
+        if ((floor == null || (!reachesFloor(run) && run.leaderHint().isEmpty()))
+                && System.nanoTime() > nextSurveyNanos) {
+            seekFloor(run, view);
+            nextSurveyNanos = System.nanoTime() + link.tuning().heartbeat().toNanos();
+        }
+        if (reachesFloor(run)) {
+            files.markIntact();
+            open = true;
+            run.allowElections();
+        }
+    }
+
+    private boolean reachesFloor(RatisRun run) {
+        Floor known = floor;
+        return known != null && run.lastSynced().compareTo(known.last()) >= 0;
+    }
+
+    private void seekFloor(RatisRun run, GroupView view) throws IOException {
+        var outcome = FloorRule.assess(link.self(), survey(run, view, 0), view);
+        if (floor == null && outcome instanceof FloorRule.Unfenced(Floor unfenced)) {
+            outcome = FloorRule.assess(link.self(), survey(run, view, unfenced.term() + 1), view);
+            if (outcome instanceof FloorRule.Unfenced(Floor fenced)) {
+                outcome = fenced;
+            }
+        }
+        switch (outcome) {
+            case Floor found -> adopt(found);
+            case FloorRule.Birth(Floor found) -> {
+                files.markIntact();
+                adopt(found);
+            }
+            case FloorRule.Waiting(String why) -> reason = why;
+            case FloorRule.Unfenced _ -> {}
+        }
+    }
+
+    /** Any floor found since the restart is sound, so the lower one serves. */
+    private void adopt(Floor found) {
+        Floor known = floor;
+        floor = known == null ? found : new Floor(known.term(), Collections.min(List.of(known.last(), found.last())));
+        reason = "catching up to entry " + found.last().getIndex();
+    }
+
+    /** Asks the caller's members and everyone that an answer names, and keeps the answers from the given term on. */
+    private Map<String, Standing> survey(RatisRun run, GroupView view, long leastTerm) {
+        Standing own = run.standing();
+        Map<String, Standing> answers = new HashMap<>(Map.of(link.self(), own));
+        Set<String> asked = new HashSet<>(answers.keySet());
+        Set<String> toAsk = new HashSet<>(view.members());
+        toAsk.addAll(own.members().all());
+        toAsk.removeAll(asked);
+        while (!toAsk.isEmpty()) {
+            Map<String, CompletableFuture<Optional<Standing>>> calls = new HashMap<>();
+            toAsk.forEach(node -> calls.put(node, link.standing(node, leastTerm)));
+            asked.addAll(toAsk);
+            calls.forEach((node, call) -> call.join()
+                    .filter(answer -> answer.term() >= leastTerm)
+                    .ifPresent(answer -> answers.put(node, answer)));
+            answers.values().forEach(answer -> toAsk.addAll(answer.members().all()));
+            toAsk.removeAll(asked);
+        }
+        return answers;
+    }
+}

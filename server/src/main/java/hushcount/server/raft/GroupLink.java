@@ -1,0 +1,123 @@
+package hushcount.server.raft;
+
+import hushcount.server.peer.Peers;
+import hushcount.wire.ByteReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ProtoUtils;
+
+/** One group's messages to other nodes. A request is a version byte, the group's id, and a body. */
+record GroupLink(Peers peers, long groupId, Tuning tuning) {
+    static final int VERSION = 1;
+    static final int HEADER_BYTES = 1 + Long.BYTES;
+
+    enum Method {
+        APPEND(10),
+        HEARTBEAT(11),
+        VOTE(12),
+        TAKE_OVER(13),
+        STANDING(14),
+        OFFER_SNAPSHOT(15);
+
+        final int number;
+
+        Method(int number) {
+            this.number = number;
+        }
+    }
+
+    String self() {
+        return peers.self();
+    }
+
+    RaftGroupId ratisId() {
+        return RaftGroupId.valueOf(new UUID(1, groupId));
+    }
+
+    /** The head of a Ratis request. */
+    RaftRpcRequestProto route(String from, String to) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(ByteString.copyFromUtf8(from))
+                .setReplyId(ByteString.copyFromUtf8(to))
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(ratisId()))
+                .build();
+    }
+
+    <T> CompletableFuture<T> call(Method method, String node, MessageLite request, Parser<T> replyParser) {
+        byte[] bytes = new byte[HEADER_BYTES + request.getSerializedSize()];
+        ByteBuffer.wrap(bytes).put((byte) VERSION).putLong(groupId);
+        try {
+            request.writeTo(CodedOutputStream.newInstance(bytes, HEADER_BYTES, request.getSerializedSize()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return send(method, node, bytes).thenApply(reply -> parse(replyParser, reply, 0));
+    }
+
+    /** Asks for a replica's standing, after it has moved to the given term if it was behind. Empty if it is silent. */
+    CompletableFuture<Optional<Standing>> standing(String node, long leastTerm) {
+        return send(Method.STANDING, node, withNumber(leastTerm))
+                .thenApply(reply -> Optional.of(Standing.decode(reply)))
+                .exceptionally(_ -> Optional.empty());
+    }
+
+    /** Tells a follower that the entries it needs are gone, and that it can copy this node's snapshot. */
+    void offerSnapshot(String node, long index) {
+        var _ = send(Method.OFFER_SNAPSHOT, node, withNumber(index));
+    }
+
+    static long groupOf(byte[] request) {
+        new ByteReader(request).expectVersion(VERSION, "Raft message");
+        return ByteBuffer.wrap(request).getLong(1);
+    }
+
+    static long numberOf(byte[] request) {
+        return ByteBuffer.wrap(request).getLong(HEADER_BYTES);
+    }
+
+    static String senderOf(byte[] request) {
+        int start = HEADER_BYTES + Long.BYTES;
+        return new String(request, start, request.length - start, StandardCharsets.UTF_8);
+    }
+
+    /** The message shares the array, so that entries are not copied. */
+    static <T> T parse(Parser<T> parser, byte[] bytes, int offset) {
+        var input = UnsafeByteOperations.unsafeWrap(bytes, offset, bytes.length - offset)
+                .newCodedInput();
+        input.enableAliasing(true);
+        try {
+            return parser.parseFrom(input);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private byte[] withNumber(long number) {
+        byte[] sender = self().getBytes(StandardCharsets.UTF_8);
+        return ByteBuffer.allocate(HEADER_BYTES + Long.BYTES + sender.length)
+                .put((byte) VERSION)
+                .putLong(groupId)
+                .putLong(number)
+                .put(sender)
+                .array();
+    }
+
+    private CompletableFuture<byte[]> send(Method method, String node, byte[] request) {
+        return method == Method.APPEND
+                ? peers.call(Peers.Lane.REPLICATION, node, method.number, request, tuning.patience())
+                : peers.call(Peers.Lane.CONTROL, node, method.number, request, tuning.electionTimeout());
+    }
+}

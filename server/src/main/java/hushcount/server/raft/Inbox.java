@@ -1,0 +1,114 @@
+package hushcount.server.raft;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.LifeCycle;
+
+/** Passes other replicas' requests through the gate to Ratis. Its methods may block. */
+final class Inbox {
+    private final RaftServer.Division division;
+    private final ReplicaParts parts;
+    private final Health health;
+    /** Ratis acknowledges a resent entry without waiting for the disk, and cannot take two batches at once. */
+    private final Semaphore batchTurn = new Semaphore(1);
+
+    Inbox(RaftServer.Division division, ReplicaParts parts, Health health) {
+        this.division = division;
+        this.parts = parts;
+        this.health = health;
+    }
+
+    CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) throws IOException {
+        admit(request);
+        if (!batchTurn.tryAcquire()) {
+            throw new IOException("the previous entries are still being written");
+        }
+        try {
+            return division.getRaftServer()
+                    .appendEntriesAsync(request)
+                    .whenComplete((_, _) -> batchTurn.release())
+                    .thenApply(reply -> confirmed(request, reply));
+        } catch (IOException | RuntimeException e) {
+            batchTurn.release();
+            throw e;
+        }
+    }
+
+    CompletableFuture<AppendEntriesReplyProto> heartbeat(AppendEntriesRequestProto request) throws IOException {
+        admit(request);
+        return division.getRaftServer().appendEntriesAsync(request);
+    }
+
+    RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+        if (!parts.gate().admitsCandidate(request)) {
+            // With the term, from which a candidate below the floor's term learns where to stand.
+            return RequestVoteReplyProto.newBuilder()
+                    .setServerReply(RaftRpcReplyProto.newBuilder()
+                            .setReplyId(division.getId().toByteString()))
+                    .setTerm(parts.gate().floorTerm())
+                    .build();
+        }
+        if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+            wake(request.getServerRequest().getRequestorId().toStringUtf8());
+        }
+        var reply = division.getRaftServer().requestVote(request);
+        if (!request.getPreVote()) {
+            parts.files().log().syncNames();
+        }
+        health.check();
+        return reply;
+    }
+
+    StartLeaderElectionReplyProto takeOver(StartLeaderElectionRequestProto request) throws IOException {
+        if (!parts.gate().isOpen()) {
+            throw new IOException("the restart gate keeps this replica from standing");
+        }
+        return division.getRaftServer().startLeaderElection(request);
+    }
+
+    private void admit(AppendEntriesRequestProto request) throws IOException {
+        if (!parts.gate().admitsLeader(request.getLeaderTerm())) {
+            throw new IOException("the restart gate does not admit this leader");
+        }
+    }
+
+    /** Ratis writes entries outside its lock, so a vote in a later term can slip in before its answer. */
+    private AppendEntriesReplyProto confirmed(AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
+        long last = (request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1) + request.getEntriesCount();
+        boolean holds = health.isUp()
+                && division.getInfo().getCurrentTerm() == request.getLeaderTerm()
+                && division.getRaftLog().getFlushIndex() >= last;
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && !holds) {
+            throw new IllegalStateException("the entries cannot be acknowledged now");
+        }
+        return reply;
+    }
+
+    /**
+     * A replica that is joining or leaving does not vote in Ratis until a leader has spoken to it, although the election
+     * may need its vote. An empty message in the present term stands in for that leader.
+     */
+    private void wake(String candidate) throws IOException {
+        RaftPeerId leader = division.getInfo().getLeaderId();
+        division.getRaftServer()
+                .appendEntries(AppendEntriesRequestProto.newBuilder()
+                        .setServerRequest(parts.link()
+                                .route(
+                                        leader == null ? candidate : leader.toString(),
+                                        parts.link().self()))
+                        .setLeaderTerm(division.getInfo().getCurrentTerm())
+                        .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                        .build());
+    }
+}

@@ -1,0 +1,175 @@
+package hushcount.server.raft;
+
+import hushcount.server.store.Directories;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Properties;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Ratis's files. It refuses to start on a torn or damaged one, so they are checked and mended before every start. */
+final class LogFiles {
+    private static final String VOTE_FILE = "raft-meta";
+    private static final String MEMBERS_FILE = "raft-meta.conf";
+    /** Puts a lone survivor's log ahead of any that the lost members may come back with. */
+    private static final long TERM_LEAP = 1 << 20;
+
+    interface Quarantine {
+        /** Moves the file away, and returns where to. */
+        Path setAside(Path file, String why) throws IOException;
+    }
+
+    private final Path directory;
+    private volatile @Nullable Path syncedOpenSegment;
+
+    LogFiles(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Leaves only synced, closed segments that continue the snapshot without a gap. Returns the last entry. */
+    TermIndex recover(SnapshotLabel snapshot, Quarantine quarantine) throws IOException {
+        Directories.create(directory);
+        TermIndex last = keepWhatContinues(snapshot.position(), quarantine);
+        // Ratis keeps these two without checksums. The snapshot knows the members, and the gate covers a lost vote.
+        Files.deleteIfExists(directory.resolve(MEMBERS_FILE));
+        if (snapshot.membersEntry().hasConfigurationEntry()) {
+            Files.write(directory.resolve(MEMBERS_FILE), snapshot.membersEntry().toByteArray());
+        }
+        long leastTerm = snapshot.equals(SnapshotLabel.SEED) && last.equals(snapshot.position()) ? 0 : last.getTerm();
+        if (readTerm() < leastTerm) {
+            writeTerm(leastTerm);
+        }
+        // After a kill, entries may be in the page cache only, and Ratis takes all that it finds for synced.
+        Directories.syncTree(directory);
+        syncedOpenSegment = null;
+        return last;
+    }
+
+    /** Extends a recovered log with a change to one member, as if the group had agreed on it. */
+    void appendSoleMember(TermIndex last, String member) throws IOException {
+        long term = readTerm() + TERM_LEAP;
+        long index = last.getIndex() + 1;
+        var members = RaftConfigurationProto.newBuilder()
+                .addPeers(Membership.peers(List.of(member)).getFirst().getRaftPeerProto());
+        var entry = LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setConfigurationEntry(members)
+                .build();
+        writeTerm(term);
+        Path draft = directory.resolve("segment.tmp");
+        var buffer = ByteBuffer.allocate(RatisSettings.MOST_RECORD_BYTES);
+        try (var output = new SegmentedRaftLogOutputStream(draft.toFile(), false, buffer.capacity(), 1, buffer)) {
+            output.write(entry);
+        }
+        Directories.move(draft, Segment.closedName(directory, index, index));
+    }
+
+    /** Ratis renames and creates files without syncing their directory. */
+    void syncNames() throws IOException {
+        Directories.sync(directory);
+    }
+
+    void syncNamesIfRolled() throws IOException {
+        Path known = syncedOpenSegment;
+        if (known == null || !Files.exists(known)) {
+            syncNames();
+            syncedOpenSegment = segments().stream()
+                    .filter(Segment::isOpen)
+                    .map(Segment::file)
+                    .findAny()
+                    .orElse(null);
+        }
+    }
+
+    /** After a truncation, a new open segment can have the old one's name. */
+    void noteTruncation() {
+        syncedOpenSegment = null;
+    }
+
+    private TermIndex keepWhatContinues(TermIndex snapshot, Quarantine quarantine) throws IOException {
+        TermIndex last = snapshot;
+        List<Segment> segments = segments();
+        for (int i = 0; i < segments.size(); i++) {
+            Segment segment = segments.get(i);
+            if (segment.last() < snapshot.getIndex()) {
+                Files.delete(segment.file());
+                continue;
+            }
+            boolean follows = segment.first() == last.getIndex() + 1
+                    || (last.equals(snapshot) && segment.first() <= snapshot.getIndex());
+            if (!follows) {
+                quarantine.setAside(segment.file(), "the entries before it are missing");
+                continue;
+            }
+            Segment.Contents contents = segment.read();
+            List<TermIndex> entries = contents.entries();
+            if (entries.stream()
+                    .anyMatch(entry -> entry.getIndex() == snapshot.getIndex() && !entry.equals(snapshot))) {
+                // A deposed leader's entries, overtaken by a copied snapshot. The evidence goes last.
+                for (Segment overtaken : segments.subList(i, segments.size()).reversed()) {
+                    Directories.deleteTree(overtaken.file());
+                }
+                break;
+            }
+            if (!contents.whole()) {
+                String why = "entry " + (segment.first() + entries.size()) + " is damaged or missing";
+                Files.copy(quarantine.setAside(segment.file(), why), segment.file());
+            }
+            if (entries.isEmpty() || entries.getLast().getIndex() <= snapshot.getIndex()) {
+                Files.delete(segment.file());
+            } else {
+                last = entries.getLast();
+                close(segment, contents.bytes(), last.getIndex());
+            }
+        }
+        return last;
+    }
+
+    private void close(Segment segment, int bytes, long lastIndex) throws IOException {
+        try (var channel = FileChannel.open(segment.file(), StandardOpenOption.WRITE)) {
+            channel.truncate(bytes);
+            channel.force(true);
+        }
+        Files.move(
+                segment.file(),
+                Segment.closedName(directory, segment.first(), lastIndex),
+                StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private List<Segment> segments() throws IOException {
+        return Directories.list(directory).stream()
+                .flatMap(file -> Segment.named(file).stream())
+                .sorted(Comparator.comparingLong(Segment::first))
+                .toList();
+    }
+
+    /** -1 if the file is missing or unreadable to Ratis. */
+    private long readTerm() throws IOException {
+        var vote = new Properties();
+        try (var input = Files.newInputStream(directory.resolve(VOTE_FILE))) {
+            vote.load(input);
+            return vote.containsKey("votedFor") ? Long.parseLong(vote.getProperty("term", "-1")) : -1;
+        } catch (NoSuchFileException | IllegalArgumentException e) {
+            return -1;
+        }
+    }
+
+    private void writeTerm(long term) throws IOException {
+        Path draft = directory.resolve(VOTE_FILE + ".tmp");
+        Files.writeString(draft, "term=" + term + "\nvotedFor=\n");
+        Directories.sync(draft);
+        Directories.move(draft, directory.resolve(VOTE_FILE));
+    }
+}

@@ -1,0 +1,170 @@
+package hushcount.server.raft;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Ratis's state machine: applies committed entries to a {@link ReplicatedMachine}, and watches the log for failure. */
+final class MachineDriver extends BaseStateMachine {
+    private static final CompletableFuture<Message> DONE = CompletableFuture.completedFuture(Message.EMPTY);
+    /** An entry costs about this much heap and replay time, however small it is. */
+    private static final int ENTRY_WEIGHT_BYTES = 1024;
+
+    /** A snapshot's place in the log, and the work that is left to write it. */
+    record Capture(SnapshotLabel label, ReplicatedMachine.Remainder remainder) {}
+
+    private record Waiter(long index, CompletableFuture<Boolean> applied) {}
+
+    private final ReplicatedMachine machine;
+    private final ReplicaParts parts;
+    private final Proposals proposals;
+    private final Health health;
+    private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+    private final AtomicLong logWeight = new AtomicLong();
+    private volatile SnapshotLabel applied;
+
+    /** The machine must be in the state of the files' snapshot. */
+    MachineDriver(ReplicatedMachine machine, ReplicaParts parts, Proposals proposals, Health health) {
+        this.machine = machine;
+        this.parts = parts;
+        this.proposals = proposals;
+        this.health = health;
+        this.applied = parts.files().snapshotLabel();
+        setLastAppliedTermIndex(applied.position());
+    }
+
+    long appliedIndex() {
+        return applied.position().getIndex();
+    }
+
+    /** The bytes applied since the last capture. */
+    long logWeight() {
+        return logWeight.get();
+    }
+
+    /** Completes with true once the index is applied, or with false if the run ends first. Indexes must not fall. */
+    CompletableFuture<Boolean> whenApplied(long index) {
+        var waiter = new Waiter(index, new CompletableFuture<>());
+        waiters.add(waiter);
+        releaseWaiters();
+        return waiter.applied();
+    }
+
+    synchronized Capture capture(Path directory) throws IOException {
+        health.check();
+        logWeight.set(0);
+        return new Capture(applied, machine.snapshot(directory));
+    }
+
+    /** Returns once the machine will not be called again. */
+    void halt() {
+        synchronized (this) {
+            health.end();
+        }
+        releaseWaiters();
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        try {
+            byte[] answer = apply(entry);
+            proposals.answer(entry.getStateMachineLogEntry(), answer);
+        } catch (IOException | RuntimeException | Error e) {
+            // Never thrown at Ratis, whose thread would spin for good if the replica were closing.
+            health.fail(e);
+        }
+        notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
+        return DONE;
+    }
+
+    @Override
+    public synchronized void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
+        if (health.isUp()) {
+            var entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index).setConfigurationEntry(members);
+            applied = new SnapshotLabel(TermIndex.valueOf(term, index), entry.build());
+        }
+    }
+
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        updateLastAppliedTermIndex(term, index);
+        releaseWaiters();
+    }
+
+    /** A sole member elects itself without a message. Elections are paused while gated, but only just after the start. */
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
+        if (leader.equals(self.getPeerId()) && !parts.gate().isOpen()) {
+            var failure = new IllegalStateException("elected behind the restart gate");
+            health.fail(failure);
+            throw failure;
+        }
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+        health.fail(cause);
+    }
+
+    /** Ratis calls this before each sync of its log, and never syncs the directory itself. */
+    @Override
+    public CompletableFuture<Void> flush(long index) {
+        try {
+            parts.files().log().syncNamesIfRolled();
+            return super.flush(index);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> truncate(long index) {
+        parts.files().log().noteTruncation();
+        return super.truncate(index);
+    }
+
+    @Override
+    public @Nullable SnapshotInfo getLatestSnapshot() {
+        TermIndex position = parts.files().snapshotLabel().position();
+        return position.equals(Standing.NOTHING) ? null : new FileListSnapshotInfo(List.of(), position);
+    }
+
+    private synchronized byte[] apply(LogEntryProto entry) throws IOException {
+        health.check();
+        StateMachineLogEntryProto body = entry.getStateMachineLogEntry();
+        Proposals.Kind kind = Proposals.Kind.of(body);
+        byte[] answer = kind == Proposals.Kind.COMMAND
+                ? machine.apply(entry.getIndex(), body.getLogData().toByteArray())
+                : new byte[0];
+        applied = new SnapshotLabel(TermIndex.valueOf(entry), applied.membersEntry());
+        logWeight.addAndGet(ENTRY_WEIGHT_BYTES + body.getLogData().size());
+        if (kind == Proposals.Kind.LAST_PADDING) {
+            parts.snapshotter().segmentClosed();
+        }
+        return answer;
+    }
+
+    private void releaseWaiters() {
+        for (Waiter first; (first = waiters.peek()) != null && (first.index() <= appliedIndex() || !health.isUp()); ) {
+            waiters.remove(first);
+            first.applied().complete(health.isUp());
+        }
+    }
+}

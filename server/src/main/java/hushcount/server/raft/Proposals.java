@@ -1,0 +1,125 @@
+package hushcount.server.raft;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+
+/** The entries that this replica has proposed and not yet answered. */
+final class Proposals {
+    private static final long MOST_BYTES = 8 << 20;
+    private static final int MOST_ENTRIES = 4096;
+    /** Entries as small as a seal pass a queue that is full of batches. */
+    private static final int SMALL_BYTES = 4096;
+
+    /** Kept in the low bits of an entry's call id. */
+    enum Kind {
+        COMMAND(0),
+        PADDING(1),
+        /** The padding that is sure to lie in a later segment than everything before it. */
+        LAST_PADDING(2);
+
+        private static final int BITS = 2;
+        private final int code;
+
+        Kind(int code) {
+            this.code = code;
+        }
+
+        static Kind of(StateMachineLogEntryProto entry) {
+            return values()[(int) entry.getCallId() & ((1 << BITS) - 1)];
+        }
+    }
+
+    private record Pending(int bytes, CompletableFuture<byte[]> answer) {}
+
+    private final GroupLink link;
+    private final Executor pool;
+    private final Health health;
+    private final ClientId clientId = ClientId.randomId();
+    private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
+    private final AtomicLong pendingBytes = new AtomicLong();
+    private long proposed;
+
+    Proposals(GroupLink link, Executor pool, Health health) {
+        this.link = link;
+        this.pool = pool;
+        this.health = health;
+    }
+
+    synchronized CompletableFuture<byte[]> propose(RaftServer.Division division, byte[] entry) {
+        if (pending.size() >= MOST_ENTRIES
+                || (entry.length > SMALL_BYTES && pendingBytes.get() + entry.length > MOST_BYTES)) {
+            return CompletableFuture.failedFuture(new BusyException(link.groupId()));
+        }
+        return submit(division, Kind.COMMAND, entry);
+    }
+
+    /** Fills the open log segment on every replica, since Ratis deletes only closed ones and cannot be told to close. */
+    synchronized CompletableFuture<byte[]> pad(RaftServer.Division division) {
+        byte[] half = new byte[link.tuning().segmentBytes() / 2];
+        var first = submit(division, Kind.PADDING, half);
+        return first.isCompletedExceptionally() ? first : submit(division, Kind.LAST_PADDING, half);
+    }
+
+    void answer(StateMachineLogEntryProto entry, byte[] answer) {
+        if (entry.getClientId().equals(clientId.toByteString())) {
+            take(entry.getCallId()).ifPresent(future -> future.complete(answer));
+        }
+    }
+
+    void failAll() {
+        pending.keySet().forEach(this::fail);
+    }
+
+    private CompletableFuture<byte[]> submit(RaftServer.Division division, Kind kind, byte[] entry) {
+        long callId = ++proposed << Kind.BITS | kind.code;
+        var answer = new CompletableFuture<byte[]>();
+        pendingBytes.addAndGet(entry.length);
+        pending.put(callId, new Pending(entry.length, answer));
+        var request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(division.getId())
+                .setGroupId(division.getMemberId().getGroupId())
+                .setCallId(callId)
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        try {
+            health.check();
+            // The division itself, since the server in front of it only adds two changes of thread.
+            var _ = ((RaftClientAsynchronousProtocol) division)
+                    .submitClientRequestAsync(request)
+                    .whenComplete((_, _) -> fail(callId));
+        } catch (IOException | IllegalStateException e) {
+            fail(callId);
+        }
+        return answer;
+    }
+
+    /** Does nothing to an answered entry. Fails on another thread, since Ratis may be holding its lock. */
+    private void fail(long callId) {
+        take(callId)
+                .ifPresent(future -> pool.execute(
+                        () -> future.completeExceptionally(new NotLeaderException(link.groupId(), Optional.empty()))));
+    }
+
+    private Optional<CompletableFuture<byte[]>> take(long callId) {
+        Pending taken = pending.remove(callId);
+        if (taken == null) {
+            return Optional.empty();
+        }
+        pendingBytes.addAndGet(-taken.bytes());
+        return Optional.of(taken.answer());
+    }
+}

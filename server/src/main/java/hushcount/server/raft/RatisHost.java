@@ -1,0 +1,129 @@
+package hushcount.server.raft;
+
+import hushcount.server.peer.Peers;
+import hushcount.server.store.Directories;
+import hushcount.server.store.FileCopier;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+
+/** The Raft replicas of one node, each in a subdirectory named for its group. */
+public final class RatisHost implements RaftHost {
+    private final Path directory;
+    private final Peers peers;
+    private final FileCopier copier;
+    private final Tuning tuning;
+    private final RaftMetrics metrics;
+    private final Map<Long, RatisReplica> replicas = new ConcurrentHashMap<>();
+    private final Semaphore snapshotTurn = new Semaphore(1);
+    /** Never shut down, so that late answers still fail their futures; its threads end when idle. */
+    private final Executor pool = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("raft-pool-", 0).factory());
+
+    private boolean closed;
+
+    public RatisHost(Path directory, Peers peers, FileCopier copier, PrometheusRegistry registry) {
+        this(directory, peers, copier, registry, Tuning.DEFAULT);
+    }
+
+    RatisHost(Path directory, Peers peers, FileCopier copier, PrometheusRegistry registry, Tuning tuning) {
+        this.directory = directory;
+        this.peers = peers;
+        this.copier = copier;
+        this.tuning = tuning;
+        this.metrics = RaftMetrics.register(registry, replicas);
+        for (var method : GroupLink.Method.values()) {
+            peers.register(
+                    method.number,
+                    request -> replica(GroupLink.groupOf(request)).handle(method, request));
+        }
+        copier.serve(SnapshotFetcher.KIND, name -> replica(Long.parseLong(name)).offerSnapshot());
+    }
+
+    @Override
+    public synchronized Replica open(
+            long groupId, List<String> members, boolean mayStartEmpty, ReplicatedMachine machine) {
+        if (closed) {
+            throw new IllegalStateException("the Raft host is closed");
+        }
+        var view = new GroupView(members, mayStartEmpty);
+        RatisReplica replica = replicas.get(groupId);
+        if (replica == null) {
+            var link = new GroupLink(peers, groupId, tuning);
+            var files = files(link);
+            var snapshotter = new Snapshotter(files, tuning, snapshotTurn, metrics.snapshotsWritten());
+            var parts = new ReplicaParts(link, files, new Gate(link, files), snapshotter, pool);
+            replica = new RatisReplica(parts, machine, view, copier, metrics);
+            replicas.put(groupId, replica);
+            replica.supervisor().start();
+        }
+        replica.supervisor().setView(view);
+        return replica;
+    }
+
+    /** The replica adopts or deletes the seed when it runs. No lock is taken, since a machine calls this from an apply. */
+    @Override
+    public void seed(long groupId, Path prepared) throws IOException {
+        var files = files(new GroupLink(peers, groupId, tuning));
+        if (Files.exists(files.seed())) {
+            Directories.deleteTree(prepared);
+            return;
+        }
+        SnapshotLabel.SEED.seal(prepared);
+        Directories.create(files.directory());
+        Directories.move(prepared, files.seed());
+    }
+
+    @Override
+    public void remove(long groupId) throws IOException {
+        RatisReplica replica = replicas.get(groupId);
+        if (replica != null) {
+            replica.supervisor().beginClosing();
+            replica.supervisor().awaitClosed();
+        }
+        try {
+            files(new GroupLink(peers, groupId, tuning)).delete();
+        } finally {
+            replicas.remove(groupId);
+        }
+    }
+
+    @Override
+    public Set<Long> storedGroups() throws IOException {
+        return Directories.list(directory).stream()
+                .map(path -> path.getFileName().toString())
+                .filter(name -> name.matches("\\d{1,18}"))
+                .map(Long::valueOf)
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        replicas.values().forEach(replica -> replica.supervisor().beginClosing());
+        replicas.values().forEach(replica -> replica.supervisor().awaitClosed());
+    }
+
+    private RatisReplica replica(long groupId) {
+        RatisReplica replica = replicas.get(groupId);
+        if (replica == null) {
+            throw new IllegalStateException("group " + groupId + " is not open on " + peers.self());
+        }
+        return replica;
+    }
+
+    private ReplicaFiles files(GroupLink link) {
+        return new ReplicaFiles(directory.resolve(Long.toString(link.groupId())), link.ratisId());
+    }
+}

@@ -1,0 +1,187 @@
+package hushcount.server.raft;
+
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.FileCopier;
+import hushcount.server.store.Manifest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+
+/** A replica as its owner and the other nodes see it, whether or not Ratis is running it at the moment. */
+final class RatisReplica implements Replica {
+    /** Bounds the threads that a replica with a stuck disk can hold. */
+    private static final int MOST_REQUESTS = 16;
+
+    private final ReplicaParts parts;
+    private final SnapshotFetcher fetcher;
+    private final Supervisor supervisor;
+    private final RaftMetrics metrics;
+    private final Semaphore requests = new Semaphore(MOST_REQUESTS);
+
+    RatisReplica(
+            ReplicaParts parts, ReplicatedMachine machine, GroupView view, FileCopier copier, RaftMetrics metrics) {
+        this.parts = parts;
+        this.metrics = metrics;
+        this.fetcher = new SnapshotFetcher(
+                copier, parts.link().groupId(), parts.files().incoming());
+        this.supervisor = new Supervisor(parts, machine, view, fetcher, metrics);
+    }
+
+    Supervisor supervisor() {
+        return supervisor;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> propose(byte[] entry) {
+        if (entry.length > MAX_ENTRY_BYTES) {
+            throw new IllegalArgumentException("an entry of " + entry.length + " bytes is over " + MAX_ENTRY_BYTES);
+        }
+        return asLeader(run -> {
+            metrics.proposedBytes().inc(entry.length);
+            return run.propose(entry);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> readBarrier() {
+        return asLeader(RatisRun::readBarrier);
+    }
+
+    @Override
+    public boolean isLeader() {
+        return supervisor.run().filter(RatisRun::isLeader).isPresent();
+    }
+
+    @Override
+    public Optional<String> leaderHint() {
+        return supervisor.run().flatMap(RatisRun::leaderHint);
+    }
+
+    @Override
+    public void transferLeadership(String nodeId) {
+        supervisor.run().ifPresent(run -> run.transferLeadership(nodeId));
+    }
+
+    @Override
+    public void changeMembers(List<String> members) {
+        if (members.isEmpty() || Set.copyOf(members).size() < members.size()) {
+            throw new IllegalArgumentException("a group needs distinct members, not " + members);
+        }
+        supervisor.run().ifPresent(run -> run.changeMembers(members));
+    }
+
+    @Override
+    public void snapshotSoon() {
+        parts.snapshotter().requestErasure();
+    }
+
+    @Override
+    public CompletableFuture<Void> continueAlone() {
+        return supervisor.continueAlone();
+    }
+
+    @Override
+    public ReplicaStatus status() {
+        long snapshot = parts.files().snapshotLabel().position().getIndex();
+        return supervisor
+                .run()
+                .flatMap(run -> run.readableStanding().map(standing -> status(run, standing, snapshot)))
+                .orElseGet(() -> new ReplicaStatus(
+                        ReplicaStatus.Role.STOPPED, 0, List.of(), false, -1, -1, snapshot, supervisor.problem()));
+    }
+
+    /** Answers another node. Does not block. */
+    CompletableFuture<byte[]> handle(GroupLink.Method method, byte[] request) {
+        var run = supervisor.run();
+        if (run.isEmpty() || !requests.tryAcquire()) {
+            String why = run.isEmpty() ? supervisor.problem() : "it is stuck";
+            return CompletableFuture.failedFuture(new IOException("the replica does not answer: " + why));
+        }
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(bytes -> dispatch(run.get(), method, bytes), parts.pool())
+                // Ratis never completes the appends that were waiting when its log failed.
+                .orTimeout(parts.link().tuning().patience().toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** The snapshot's files, for a follower. If they have rotted, the state in memory replaces them. */
+    FileCopier.Offer offerSnapshot() throws IOException {
+        Path snapshot = parts.files().snapshot().orElseThrow(() -> new IOException("there is no snapshot"));
+        try {
+            Manifest.verify(snapshot);
+        } catch (DamagedFileException e) {
+            parts.snapshotter().request();
+            throw e;
+        }
+        return FileCopier.Offer.wholeDirectory(snapshot);
+    }
+
+    private CompletableFuture<byte[]> dispatch(RatisRun run, GroupLink.Method method, byte[] request) {
+        Inbox inbox = run.inbox();
+        try {
+            return switch (method) {
+                case APPEND ->
+                    inbox.append(body(AppendEntriesRequestProto.parser(), request))
+                            .thenApply(MessageLite::toByteArray);
+                case HEARTBEAT ->
+                    inbox.heartbeat(body(AppendEntriesRequestProto.parser(), request))
+                            .thenApply(MessageLite::toByteArray);
+                case VOTE ->
+                    CompletableFuture.completedFuture(inbox.vote(body(RequestVoteRequestProto.parser(), request))
+                            .toByteArray());
+                case TAKE_OVER ->
+                    CompletableFuture.completedFuture(
+                            inbox.takeOver(body(StartLeaderElectionRequestProto.parser(), request))
+                                    .toByteArray());
+                case STANDING ->
+                    CompletableFuture.completedFuture(
+                            run.standingFrom(GroupLink.numberOf(request)).encode());
+                case OFFER_SNAPSHOT -> {
+                    fetcher.offer(GroupLink.senderOf(request), GroupLink.numberOf(request));
+                    yield CompletableFuture.completedFuture(new byte[0]);
+                }
+            };
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        } finally {
+            requests.release();
+        }
+    }
+
+    private static <T> T body(Parser<T> parser, byte[] request) {
+        return GroupLink.parse(parser, request, GroupLink.HEADER_BYTES);
+    }
+
+    private <T> CompletableFuture<T> asLeader(Function<RatisRun, CompletableFuture<T>> action) {
+        return supervisor
+                .run()
+                .filter(RatisRun::isLeader)
+                .map(action)
+                .orElseGet(() -> CompletableFuture.failedFuture(
+                        new NotLeaderException(parts.link().groupId(), leaderHint())));
+    }
+
+    private ReplicaStatus status(RatisRun run, Standing standing, long snapshotIndex) {
+        boolean gated = standing.gate() != Gate.State.OPEN;
+        var working = run.isLeader() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER;
+        return new ReplicaStatus(
+                gated ? ReplicaStatus.Role.GATED : working,
+                standing.term(),
+                standing.members().all(),
+                run.isSettled(standing.members()),
+                standing.last().getIndex(),
+                run.driver().appliedIndex(),
+                snapshotIndex,
+                gated ? parts.gate().reason() : "");
+    }
+}

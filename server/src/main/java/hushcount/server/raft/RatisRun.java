@@ -1,0 +1,266 @@
+package hushcount.server.raft;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.function.CheckedRunnable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of a replica in Ratis, from a start on recovered files until a stop. Each group has a server to itself. */
+final class RatisRun {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RatisRun.class);
+    /** Writes wait while a successor catches up, so it must be close already. */
+    private static final int HANDOVER_LAG_ENTRIES = 16;
+
+    private final ReplicaParts parts;
+    private final GroupLink link;
+    private final Health health = new Health();
+    private final Proposals proposals;
+    private final MachineDriver driver;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final Inbox inbox;
+    private final ReadBarriers barriers;
+    private final ClientId adminId = ClientId.randomId();
+    private final AtomicBoolean administering = new AtomicBoolean();
+
+    RatisRun(ReplicaParts parts, ReplicatedMachine machine, GroupView view) throws IOException {
+        this.parts = parts;
+        this.link = parts.link();
+        this.proposals = new Proposals(link, parts.pool(), health);
+        this.driver = new MachineDriver(machine, parts, proposals, health);
+        // Used until the log names members. Ratis wants none for a replica that is yet to be added.
+        List<String> firstMembers = view.members().contains(link.self()) ? view.members() : List.of();
+        this.server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(link.self()))
+                .setGroup(RaftGroup.valueOf(link.ratisId(), Membership.peers(firstMembers)))
+                .setStateMachine(driver)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(RatisSettings.of(parts.files().directory(), link.tuning()))
+                .setParameters(new PeerTransport(parts, health).asParameters())
+                .build();
+        try {
+            server.start();
+            this.division = server.getDivision(link.ratisId());
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+        this.inbox = new Inbox(division, parts, health);
+        this.barriers = new ReadBarriers(this, link, parts.pool());
+    }
+
+    Inbox inbox() {
+        return inbox;
+    }
+
+    MachineDriver driver() {
+        return driver;
+    }
+
+    boolean isUp() {
+        return health.isUp()
+                && division.getInfo().isAlive()
+                && division.getRaftLog().isOpened();
+    }
+
+    void check() throws IOException {
+        health.check();
+        if (!isUp()) {
+            throw new IOException("Ratis has closed the replica");
+        }
+    }
+
+    boolean isLeader() {
+        return isUp() && division.getInfo().isLeader() && division.getInfo().isLeaderReady();
+    }
+
+    Optional<String> leaderHint() {
+        return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+    }
+
+    long term() {
+        return division.getInfo().getCurrentTerm();
+    }
+
+    long commitIndex() {
+        return division.getRaftLog().getLastCommittedIndex();
+    }
+
+    Membership members() {
+        return Membership.logged(division.getRaftConf());
+    }
+
+    /** Whether these are the present members, committed, with no change logged after them. */
+    boolean isSettled(Membership members) {
+        RaftConfiguration configuration = division.getRaftConf();
+        long index = configuration.getLogEntryIndex();
+        return index >= 0
+                && index <= commitIndex()
+                && !members.isChanging()
+                && members.equals(Membership.logged(configuration));
+    }
+
+    TermIndex lastSynced() {
+        return orSnapshot(
+                division.getRaftLog().getTermIndex(division.getRaftLog().getFlushIndex()));
+    }
+
+    /** Throws {@link IllegalStateException} if Ratis has closed the log. */
+    Standing standing() {
+        // The term comes first: entries that arrive from an earlier term after it is read are not acknowledged.
+        long term = term();
+        boolean leader = division.getInfo().isLeader() && term() == term;
+        return new Standing(
+                Math.max(term, parts.gate().floorTerm()),
+                orSnapshot(division.getRaftLog().getLastEntryTermIndex()),
+                members(),
+                leader,
+                parts.gate().state(),
+                parts.files().isIntact());
+    }
+
+    Optional<Standing> readableStanding() {
+        try {
+            return Optional.of(standing());
+        } catch (IllegalStateException logClosed) {
+            return Optional.empty();
+        }
+    }
+
+    Standing standingFrom(long leastTerm) throws IOException {
+        if (leastTerm > term()) {
+            Terms.raise(division, link, leastTerm);
+            parts.files().log().syncNames();
+        }
+        return standing();
+    }
+
+    CompletableFuture<byte[]> propose(byte[] entry) {
+        return proposals.propose(division, entry);
+    }
+
+    CompletableFuture<byte[]> pad() {
+        return proposals.pad(division);
+    }
+
+    CompletableFuture<Void> readBarrier() {
+        return barriers.await();
+    }
+
+    void purge(long index) {
+        var _ = division.getRaftLog().purge(index);
+    }
+
+    /** Ratis takes this only from a replica that may vote, which a newcomer later becomes, so it is repeated. */
+    void pauseElections() throws IOException {
+        if (division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING) {
+            server.leaderElectionManagement(
+                    LeaderElectionManagementRequest.newPause(adminId, division.getId(), link.ratisId(), 0));
+        }
+    }
+
+    void allowElections() throws IOException {
+        if (division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING) {
+            server.leaderElectionManagement(
+                    LeaderElectionManagementRequest.newResume(adminId, division.getId(), link.ratisId(), 0));
+        }
+        if (division.getInfo().isCandidate()) {
+            // It timed out during the pause, and only a new term restarts its timer.
+            Terms.raise(division, link, term() + 1);
+        }
+    }
+
+    void transferLeadership(String node) {
+        if (isLeader() && !node.equals(link.self()) && members().current().contains(node)) {
+            administer(() -> handOver(node));
+        }
+    }
+
+    void changeMembers(List<String> target) {
+        Membership members = members();
+        if (!isLeader() || !isSettled(members) || members.equals(Membership.of(target))) {
+            return;
+        }
+        List<String> next = members.stepTowards(target);
+        if (next.contains(link.self())) {
+            administer(() -> server.setConfiguration(
+                    new SetConfigurationRequest(adminId, division.getId(), link.ratisId(), 0, Membership.peers(next))));
+        } else {
+            // Ratis lets a leader that removes itself stall the group for an election or two. Its successor goes on.
+            var staying = next.stream().filter(members.current()::contains).toList();
+            transferLeadership(staying.get(ThreadLocalRandom.current().nextInt(staying.size())));
+        }
+    }
+
+    /** Returns how far the replica had come, if that can still be read. */
+    Optional<Standing> stop() {
+        driver.halt();
+        proposals.failAll();
+        Optional<Standing> reached = readableStanding();
+        try {
+            awaitIdleApplier();
+            server.close();
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            LOGGER.warn("Group {} did not close cleanly", link.groupId(), e);
+        }
+        return reached;
+    }
+
+    /** Ratis's close waits for all committed entries to be applied, and for good if the log fails meanwhile. */
+    private void awaitIdleApplier() throws InterruptedException {
+        long deadline = System.nanoTime() + link.tuning().patience().toNanos();
+        while (division.getInfo().isAlive()
+                && driver.getLastAppliedTermIndex().getIndex() < commitIndex()
+                && System.nanoTime() < deadline) {
+            Thread.sleep(1);
+        }
+    }
+
+    private void handOver(String node) throws IOException {
+        long nearEnough = standing().last().getIndex() - HANDOVER_LAG_ENTRIES;
+        if (link.standing(node, 0)
+                .join()
+                .filter(to -> to.gate() == Gate.State.OPEN && to.last().getIndex() >= nearEnough)
+                .isPresent()) {
+            long millis = link.tuning().electionTimeout().toMillis();
+            server.transferLeadership(new TransferLeadershipRequest(
+                    adminId, division.getId(), link.ratisId(), 0, RaftPeerId.valueOf(node), millis));
+        }
+    }
+
+    /** One at a time. A failure needs no handling, since callers repeat their wish until the status shows it. */
+    private void administer(CheckedRunnable<IOException> action) {
+        if (administering.compareAndSet(false, true)) {
+            parts.pool().execute(() -> {
+                try {
+                    action.run();
+                } catch (IOException | IllegalStateException e) {
+                    LOGGER.debug("Group {} could not change now", link.groupId(), e);
+                } finally {
+                    administering.set(false);
+                }
+            });
+        }
+    }
+
+    private TermIndex orSnapshot(@Nullable TermIndex entry) {
+        return entry == null ? parts.files().snapshotLabel().position() : entry;
+    }
+}

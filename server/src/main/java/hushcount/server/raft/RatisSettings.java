@@ -1,0 +1,58 @@
+package hushcount.server.raft;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where Ratis's defaults do not suit a dozen busy groups on a small machine. */
+final class RatisSettings {
+    /** An entry with Ratis's header. */
+    static final int MOST_RECORD_BYTES = Replica.MAX_ENTRY_BYTES + 1024;
+
+    private static final int CAUGHT_UP_ENTRIES = 32;
+
+    private RatisSettings() {}
+
+    static RaftProperties of(Path directory, Tuning tuning) {
+        var properties = new RaftProperties();
+        RaftConfigKeys.Rpc.setType(properties, new PeerTransport.Type());
+        RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, time(tuning.electionTimeout()));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, time(tuning.longestElectionTimeout()));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+                properties, time(tuning.longestElectionTimeout()));
+        RaftServerConfigKeys.setStagingTimeout(properties, time(tuning.patience()));
+        RaftServerConfigKeys.setStagingCatchupGap(properties, CAUGHT_UP_ENTRIES);
+        // By default a long pause of the process closes the server.
+        RaftServerConfigKeys.setCloseThreshold(properties, time(Duration.ofDays(365)));
+
+        // Proposals sets the limits. Ratis leaks a permit with each refusal, and in the end would refuse everything.
+        RaftServerConfigKeys.Write.setElementLimit(properties, Integer.MAX_VALUE);
+        RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("1000TB"));
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, time(Duration.ofSeconds(1)));
+
+        Log.setQueueElementLimit(properties, Integer.MAX_VALUE);
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(tuning.segmentBytes()));
+        Log.setSegmentCacheNumMax(properties, 1);
+        // Ratis preallocates by writing zeros, which would send every byte to the disk twice.
+        Log.setPreallocatedSize(properties, SizeInBytes.valueOf(1));
+        Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MOST_RECORD_BYTES));
+        Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MOST_RECORD_BYTES + Long.BYTES));
+        Log.setLogMetadataEnabled(properties, false);
+        Log.setAppendEntriesComposeEnabled(properties, false);
+        Log.setPurgeGap(properties, 1);
+        return properties;
+    }
+
+    private static TimeDuration time(Duration duration) {
+        return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,158 @@
+package hushcount.server.raft;
+
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.Directories;
+import hushcount.server.store.Manifest;
+import hushcount.wire.RpcException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's directory.
+ *
+ * <pre>
+ * snapshot-N/        the state through entry N
+ * UUID/current/      Ratis's log, term and vote
+ * intact             the replica has caught up once, and has noticed no loss since
+ * seed/              a first state, not yet adopted
+ * draft/, incoming/  a snapshot being written, or being copied
+ * damaged/           what failed its checks, kept until the replica has caught up again
+ * </pre>
+ */
+final class ReplicaFiles {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFiles.class);
+    private static final String SNAPSHOT = "snapshot-";
+
+    private final Path directory;
+    private final LogFiles log;
+    private volatile SnapshotLabel label = SnapshotLabel.NONE;
+
+    ReplicaFiles(Path directory, RaftGroupId id) {
+        this.directory = directory;
+        this.log = new LogFiles(directory.resolve(id.getUuid().toString()).resolve("current"));
+    }
+
+    Path directory() {
+        return directory;
+    }
+
+    LogFiles log() {
+        return log;
+    }
+
+    SnapshotLabel snapshotLabel() {
+        return label;
+    }
+
+    Optional<Path> snapshot() {
+        SnapshotLabel known = label;
+        return known.equals(SnapshotLabel.NONE) ? Optional.empty() : Optional.of(snapshotAt(known));
+    }
+
+    Path seed() {
+        return directory.resolve("seed");
+    }
+
+    Path draft() {
+        return directory.resolve("draft");
+    }
+
+    Path incoming() {
+        return directory.resolve("incoming");
+    }
+
+    boolean isIntact() {
+        return Files.exists(intactMark());
+    }
+
+    void markIntact() throws IOException {
+        if (!isIntact()) {
+            Files.write(intactMark(), new byte[0]);
+            Directories.sync(directory);
+        }
+        Directories.deleteTree(damaged());
+    }
+
+    /** The mark goes first, so that what a power cut leaves does not vouch for anything. */
+    void delete() throws IOException {
+        Directories.deleteTree(intactMark());
+        Directories.deleteTree(directory);
+    }
+
+    /** Makes the files fit to start from, whatever has happened to them. Returns the last entry that they hold. */
+    TermIndex recover() throws IOException {
+        Directories.create(directory);
+        Directories.deleteTree(draft());
+        Directories.deleteTree(incoming());
+        label = newestSoundSnapshot();
+        deleteOtherSnapshots();
+        return log.recover(label, this::setAside);
+    }
+
+    /** Puts a sealed directory in the place of the present snapshot, which must not be newer. */
+    void adopt(Path sealed) throws IOException {
+        SnapshotLabel adopted = SnapshotLabel.readFrom(sealed);
+        Directories.deleteTree(snapshotAt(adopted));
+        Directories.move(sealed, snapshotAt(adopted));
+        label = adopted;
+        deleteOtherSnapshots();
+    }
+
+    /** Takes a damaged file out of use, after recording that this replica no longer vouches for its past. */
+    Path setAside(Path path, String why) throws IOException {
+        LOGGER.error("Setting {} aside, to be replaced from the other copies: {}", path, why);
+        Directories.deleteTree(intactMark());
+        Path aside = Directories.create(damaged()).resolve(path.getFileName());
+        Directories.deleteTree(aside);
+        Directories.move(path, aside);
+        return aside;
+    }
+
+    private SnapshotLabel newestSoundSnapshot() throws IOException {
+        for (Path snapshot : snapshots().reversed()) {
+            try {
+                Manifest.verify(snapshot);
+                return SnapshotLabel.readFrom(snapshot);
+            } catch (DamagedFileException e) {
+                setAside(snapshot, RpcException.describe(e));
+            }
+        }
+        return SnapshotLabel.NONE;
+    }
+
+    private void deleteOtherSnapshots() throws IOException {
+        for (Path snapshot : snapshots()) {
+            if (!snapshot.equals(snapshotAt(label))) {
+                Directories.deleteTree(snapshot);
+            }
+        }
+    }
+
+    private List<Path> snapshots() throws IOException {
+        return Directories.list(directory).stream()
+                .filter(path -> path.getFileName().toString().startsWith(SNAPSHOT))
+                .toList();
+    }
+
+    private Path snapshotAt(SnapshotLabel at) {
+        // Padded, so that names sort as indexes do.
+        return directory.resolve(
+                SNAPSHOT + String.format(Locale.ROOT, "%019d", at.position().getIndex()));
+    }
+
+    private Path intactMark() {
+        return directory.resolve("intact");
+    }
+
+    private Path damaged() {
+        return directory.resolve("damaged");
+    }
+}

@@ -1,0 +1,41 @@
+package hushcount.server.raft;
+
+import hushcount.server.store.ChecksummedInput;
+import hushcount.server.store.ChecksummedOutput;
+import hushcount.server.store.FileFormat;
+import hushcount.server.store.Manifest;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Where in the log a snapshot stands.
+ *
+ * @param membersEntry the last change of members up to there; the default instance before the first
+ */
+record SnapshotLabel(TermIndex position, LogEntryProto membersEntry) {
+    static final SnapshotLabel NONE = new SnapshotLabel(Standing.NOTHING, LogEntryProto.getDefaultInstance());
+    static final SnapshotLabel SEED = new SnapshotLabel(TermIndex.valueOf(1, 0), LogEntryProto.getDefaultInstance());
+
+    private static final String NAME = ".label";
+    private static final FileFormat FORMAT = new FileFormat("HCSL", 1);
+
+    static SnapshotLabel readFrom(Path snapshot) throws IOException {
+        try (var input = new ChecksummedInput(snapshot.resolve(NAME), FORMAT)) {
+            return new SnapshotLabel(
+                    TermIndex.valueOf(input.readLong(), input.readLong()), LogEntryProto.parseFrom(input.readSized()));
+        }
+    }
+
+    /** Makes a written directory into a synced, checkable snapshot. */
+    void seal(Path snapshot) throws IOException {
+        try (var output = new ChecksummedOutput(snapshot.resolve(NAME), FORMAT)) {
+            output.writeLong(position.getTerm());
+            output.writeLong(position.getIndex());
+            output.writeSized(membersEntry.toByteArray());
+            output.commitUnsynced();
+        }
+        Manifest.seal(snapshot);
+    }
+}

@@ -1,0 +1,101 @@
+package hushcount.server.raft;
+
+import hushcount.server.store.Directories;
+import io.prometheus.metrics.core.metrics.Counter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Keeps one replica's log short. Only the supervising thread calls {@link #step}. */
+final class Snapshotter {
+    private final ReplicaFiles files;
+    private final Tuning tuning;
+    private final Semaphore nodeTurn;
+    private final Counter written;
+    private volatile boolean requested;
+    private volatile boolean segmentMustClose;
+    private CompletableFuture<byte[]> padding = CompletableFuture.completedFuture(new byte[0]);
+    private long weightLimit;
+    private long notBeforeNanos = System.nanoTime();
+    private boolean purgeOwed;
+
+    /** A node writes one snapshot at a time, which bounds the extra disk and memory. */
+    Snapshotter(ReplicaFiles files, Tuning tuning, Semaphore nodeTurn, Counter written) {
+        this.files = files;
+        this.tuning = tuning;
+        this.nodeTurn = nodeTurn;
+        this.written = written;
+    }
+
+    void request() {
+        requested = true;
+    }
+
+    /** Also gets rid of the entries in the open segment, which takes the leader's padding and a second snapshot. */
+    void requestErasure() {
+        segmentMustClose = true;
+        request();
+    }
+
+    void segmentClosed() {
+        segmentMustClose = false;
+        request();
+    }
+
+    /** Sets how far the log may grow. The limit varies, so that a group's replicas do not all pause at once. */
+    void measureSnapshot() throws IOException {
+        long bytes = 0;
+        if (files.snapshot().isPresent()) {
+            for (Path file : Directories.filesUnder(files.snapshot().get())) {
+                bytes += Files.size(file);
+            }
+        }
+        weightLimit = (long) (Math.max(bytes, tuning.leastLogBytes())
+                * ThreadLocalRandom.current().nextDouble(0.75, 1.25));
+    }
+
+    void step(RatisRun run) throws IOException {
+        if (segmentMustClose && padding.isDone() && run.isLeader()) {
+            padding = run.pad();
+        }
+        if (System.nanoTime() < notBeforeNanos) {
+            return;
+        }
+        if (purgeOwed) {
+            purgeOwed = false;
+            run.purge(files.snapshotLabel().position().getIndex());
+        }
+        MachineDriver driver = run.driver();
+        if ((requested || driver.logWeight() > weightLimit) && driver.appliedIndex() >= 0 && nodeTurn.tryAcquire()) {
+            try {
+                write(driver);
+            } finally {
+                nodeTurn.release();
+            }
+        }
+    }
+
+    private void write(MachineDriver driver) throws IOException {
+        requested = false;
+        try {
+            Directories.deleteTree(files.draft());
+            var capture = driver.capture(Files.createDirectory(files.draft()));
+            capture.remainder().write();
+            capture.label().seal(files.draft());
+            files.adopt(files.draft());
+        } catch (IOException | RuntimeException e) {
+            // The replica starts again, and on a nearly full disk should serve for a while before the next try.
+            requested = true;
+            notBeforeNanos =
+                    System.nanoTime() + tuning.patience().multipliedBy(4).toNanos();
+            throw e;
+        }
+        written.inc();
+        measureSnapshot();
+        purgeOwed = true;
+        notBeforeNanos = System.nanoTime() + tuning.purgeDelay().toNanos();
+    }
+}

@@ -1,0 +1,44 @@
+package hushcount.server.raft;
+
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * What a replica tells another about itself.
+ *
+ * @param last the last entry of its log or snapshot, or {@link #NOTHING}
+ * @param intact it has caught up once, and has noticed no loss since; an old copy of such a disk says the same
+ */
+record Standing(long term, TermIndex last, Membership members, boolean leader, Gate.State gate, boolean intact) {
+    static final TermIndex NOTHING = TermIndex.valueOf(0, -1);
+
+    byte[] encode() {
+        var out = new ByteWriter().writeVarint(term).writeVarint(last.getTerm()).writeSignedVarint(last.getIndex());
+        for (List<String> ids : List.of(members.current(), members.previous())) {
+            out.writeVarint(ids.size());
+            ids.forEach(out::writeString);
+        }
+        return out.writeBoolean(leader)
+                .writeByte(gate.code)
+                .writeBoolean(intact)
+                .toByteArray();
+    }
+
+    static Standing decode(byte[] bytes) {
+        var in = new ByteReader(bytes);
+        return new Standing(
+                in.readVarlong(),
+                TermIndex.valueOf(in.readVarlong(), in.readSignedVarint()),
+                new Membership(readIds(in), readIds(in)),
+                in.readBoolean(),
+                Gate.State.of(in.readByte()),
+                in.readBoolean());
+    }
+
+    private static List<String> readIds(ByteReader in) {
+        return Stream.generate(in::readString).limit(in.readCount()).toList();
+    }
+}

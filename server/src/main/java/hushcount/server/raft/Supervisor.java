@@ -1,0 +1,218 @@
+package hushcount.server.raft;
+
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.Directories;
+import hushcount.wire.RpcException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that keeps one replica running. Every mishap has the same cure: stop Ratis, mend the files, restore the
+ * machine and start again behind the gate. A copied snapshot or a seed is installed on the same path.
+ */
+final class Supervisor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Supervisor.class);
+
+    private final ReplicaParts parts;
+    private final ReplicaFiles files;
+    private final ReplicatedMachine machine;
+    private final SnapshotFetcher fetcher;
+    private final RaftMetrics metrics;
+    private final Thread thread;
+    private final CountDownLatch closing = new CountDownLatch(1);
+    private final AtomicReference<@Nullable CompletableFuture<Void>> override = new AtomicReference<>();
+    private volatile GroupView view;
+    private volatile @Nullable RatisRun run;
+    private volatile String problem = "starting";
+
+    Supervisor(
+            ReplicaParts parts,
+            ReplicatedMachine machine,
+            GroupView view,
+            SnapshotFetcher fetcher,
+            RaftMetrics metrics) {
+        this.parts = parts;
+        this.files = parts.files();
+        this.machine = machine;
+        this.view = view;
+        this.fetcher = fetcher;
+        this.metrics = metrics;
+        this.thread = Thread.ofPlatform()
+                .daemon()
+                .name("raft-" + parts.link().groupId())
+                .unstarted(this::supervise);
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    void setView(GroupView newView) {
+        view = newView;
+    }
+
+    Optional<RatisRun> run() {
+        return Optional.ofNullable(run).filter(RatisRun::isUp);
+    }
+
+    /** Why there is no run. */
+    String problem() {
+        return problem;
+    }
+
+    CompletableFuture<Void> continueAlone() {
+        var done = new CompletableFuture<Void>();
+        var earlier = override.compareAndExchange(null, done);
+        return earlier == null ? done : earlier;
+    }
+
+    void beginClosing() {
+        closing.countDown();
+    }
+
+    void awaitClosed() {
+        try {
+            thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(
+                    "interrupted while group " + parts.link().groupId() + " was closing", e);
+        }
+    }
+
+    private void supervise() {
+        Tuning tuning = parts.link().tuning();
+        try {
+            Duration pause = Duration.ZERO;
+            Duration backOff = tuning.heartbeat();
+            while (!closing.await(pause.toNanos(), TimeUnit.NANOSECONDS)) {
+                try {
+                    step();
+                    pause = tuning.heartbeat().dividedBy(2);
+                    backOff = Collections.max(List.of(tuning.heartbeat(), backOff.minus(pause)));
+                } catch (IOException | RuntimeException | Error e) {
+                    failed(e);
+                    pause = backOff;
+                    backOff = Collections.min(
+                            List.of(backOff.multipliedBy(2), tuning.patience().dividedBy(2)));
+                }
+            }
+            stopRun();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        finishOverride(done -> done.completeExceptionally(new IOException("the replica was closed")));
+    }
+
+    private void step() throws IOException, InterruptedException {
+        if (override.get() != null) {
+            becomeSoleMember();
+        }
+        RatisRun current = run == null ? startRun() : run;
+        current.check();
+        if (!parts.gate().isOpen()) {
+            current.pauseElections();
+        } else if (!files.isIntact()) {
+            throw new IOException("its files were removed");
+        }
+        if (Files.exists(files.seed())) {
+            installIfAhead(files.seed(), current.standing().last().getIndex());
+        } else if (fetcher.poll(current.commitIndex())) {
+            installIfAhead(files.incoming(), current.commitIndex());
+        } else {
+            parts.gate().advance(current, view);
+            parts.snapshotter().step(current);
+        }
+    }
+
+    private RatisRun startRun() throws IOException {
+        files.recover();
+        if (files.snapshot().isEmpty()) {
+            machine.reset();
+        } else {
+            restore(files.snapshot().get());
+        }
+        parts.snapshotter().measureSnapshot();
+        var started = new RatisRun(parts, machine, view);
+        run = started;
+        return started;
+    }
+
+    private void restore(Path snapshot) throws IOException {
+        try {
+            machine.restore(snapshot);
+        } catch (DamagedFileException e) {
+            files.setAside(snapshot, RpcException.describe(e));
+            throw e;
+        }
+    }
+
+    private void stopRun() throws InterruptedException {
+        fetcher.cancel();
+        RatisRun stopping = run;
+        if (stopping != null) {
+            run = null;
+            parts.gate().close(stopping.stop());
+        }
+    }
+
+    private void installIfAhead(Path snapshot, long index) throws IOException, InterruptedException {
+        if (checkedIndex(snapshot) <= index) {
+            Directories.deleteTree(snapshot);
+            return;
+        }
+        problem = "installing a snapshot";
+        stopRun();
+        files.adopt(snapshot);
+        metrics.snapshotsInstalled().inc();
+    }
+
+    private static long checkedIndex(Path snapshot) throws IOException {
+        try {
+            return SnapshotLabel.readFrom(snapshot).position().getIndex();
+        } catch (DamagedFileException | NoSuchFileException e) {
+            return Standing.NOTHING.getIndex();
+        }
+    }
+
+    private void becomeSoleMember() throws IOException, InterruptedException {
+        LOGGER.warn(
+                "Group {} goes on from this copy alone, at the operator's word",
+                parts.link().groupId());
+        stopRun();
+        files.log().appendSoleMember(files.recover(), parts.link().self());
+        files.markIntact();
+        parts.gate().waive();
+        finishOverride(done -> done.complete(null));
+    }
+
+    private void failed(Throwable cause) throws InterruptedException {
+        String message = RpcException.describe(cause);
+        if (!message.equals(problem)) {
+            LOGGER.warn(
+                    "Group {} failed here, and will start again", parts.link().groupId(), cause);
+        }
+        problem = message;
+        metrics.failures().inc();
+        finishOverride(done -> done.completeExceptionally(cause));
+        stopRun();
+    }
+
+    private void finishOverride(Consumer<CompletableFuture<Void>> finish) {
+        Optional.ofNullable(override.getAndSet(null)).ifPresent(finish);
+    }
+}

@@ -1,0 +1,35 @@
+package hushcount.server.raft;
+
+import java.time.Duration;
+
+/**
+ * The two numbers from which all of a host's timing and log length follow. Tests shrink them.
+ *
+ * @param electionTimeout how long a follower waits, at least, before it doubts a silent leader
+ * @param leastLogBytes the log may grow to about this, or to the snapshot's size if that is more
+ */
+record Tuning(Duration electionTimeout, long leastLogBytes) {
+    static final Tuning DEFAULT = new Tuning(Duration.ofMillis(700), 32 << 20);
+
+    Duration longestElectionTimeout() {
+        return electionTimeout.multipliedBy(4).dividedBy(3);
+    }
+
+    Duration heartbeat() {
+        return electionTimeout.dividedBy(4);
+    }
+
+    /** For what waits on a disk: an append, or a newcomer's restore. */
+    Duration patience() {
+        return electionTimeout.multipliedBy(12);
+    }
+
+    /** Entries outlive their snapshot by this much, so that a follower a moment behind need not copy the snapshot. */
+    Duration purgeDelay() {
+        return electionTimeout.multipliedBy(3);
+    }
+
+    int segmentBytes() {
+        return Math.toIntExact(leastLogBytes / 8);
+    }
+}

@@ -1,0 +1,70 @@
+package hushcount.server.raft;
+
+import hushcount.server.store.ChecksummedInput;
+import hushcount.server.store.ChecksummedOutput;
+import hushcount.server.store.FileFormat;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A machine that lists the number at the start of each entry, and answers with its place in the list. */
+final class NumberList implements ReplicatedMachine {
+    private static final FileFormat FORMAT = new FileFormat("NUMS", 1);
+
+    private final List<Long> numbers = new ArrayList<>();
+    final AtomicBoolean failNextApply = new AtomicBoolean();
+    volatile Remainder beforeWriting = Remainder.NONE;
+
+    static byte[] entry(long number, int bytes) {
+        return ByteBuffer.allocate(bytes).putLong(number).array();
+    }
+
+    static void write(Path directory, List<Long> numbers) throws IOException {
+        try (var output = new ChecksummedOutput(directory.resolve("numbers"), FORMAT)) {
+            for (long number : numbers) {
+                output.writeLong(number);
+            }
+            output.commitUnsynced();
+        }
+    }
+
+    synchronized List<Long> numbers() {
+        return List.copyOf(numbers);
+    }
+
+    @Override
+    public synchronized byte[] apply(long index, byte[] entry) throws IOException {
+        numbers.add(ByteBuffer.wrap(entry).getLong());
+        if (failNextApply.getAndSet(false)) {
+            throw new IOException("No space left on device");
+        }
+        return entry(numbers.size() - 1, Long.BYTES);
+    }
+
+    @Override
+    public Remainder snapshot(Path directory) {
+        List<Long> captured = numbers();
+        return () -> {
+            beforeWriting.write();
+            write(directory, captured);
+        };
+    }
+
+    @Override
+    public synchronized void restore(Path directory) throws IOException {
+        reset();
+        try (var input = new ChecksummedInput(directory.resolve("numbers"), FORMAT)) {
+            while (input.hasMore()) {
+                numbers.add(input.readLong());
+            }
+        }
+    }
+
+    @Override
+    public synchronized void reset() {
+        numbers.clear();
+    }
+}

@@ -1,0 +1,180 @@
+package hushcount.server.raft;
+
+import static hushcount.server.raft.TestGroup.LARGE;
+import static hushcount.server.raft.TestGroup.SMALL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Execution(ExecutionMode.CONCURRENT)
+class ReplicationTest {
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "a b", "a b c", "a b c d e"})
+    void survivesARestartOfEveryMember(String members) {
+        try (var group = new TestGroup(root, members.split(" ", -1)).startAll()) {
+            group.write(20, LARGE);
+            group.stopAll();
+            group.startAll().assertNothingLost();
+        }
+    }
+
+    @Test
+    void aCutOffLeaderNeitherAcknowledgesNorPassesABarrier() throws Exception {
+        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            String leader = group.leader();
+            Replica deposed = group.node(leader).replica();
+            deposed.readBarrier().get();
+
+            group.network.isolate(leader);
+            var barrier = deposed.readBarrier();
+            var lost = deposed.propose(NumberList.entry(-7, SMALL));
+            assertThatThrownBy(barrier::join).hasCauseInstanceOf(NotLeaderException.class);
+            assertThatThrownBy(lost::join).hasCauseInstanceOf(NotLeaderException.class);
+            group.write(3, SMALL);
+
+            group.network.heal();
+            group.assertNothingLost();
+            assertThat(group.node(leader).machine().numbers()).doesNotContain(-7L);
+        }
+    }
+
+    @Test
+    void aFullQueueRefusesBatchesButNotSeals() {
+        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+            String leader = group.leader();
+            Replica replica = group.node(leader).replica();
+            List<CompletableFuture<byte[]>> batches;
+            CompletableFuture<byte[]> seal;
+            // Nothing is applied, and so nothing is answered, while the test holds the machine.
+            synchronized (group.node(leader).machine()) {
+                batches = Stream.generate(() -> replica.propose(new byte[Replica.MAX_ENTRY_BYTES]))
+                        .limit(5)
+                        .toList();
+                seal = replica.propose(new byte[SMALL]);
+            }
+            assertThatThrownBy(batches.getLast()::join).hasCauseInstanceOf(BusyException.class);
+            assertThat(ByteBuffer.wrap(seal.join()).getLong()).isEqualTo(4);
+        }
+    }
+
+    @Test
+    void leadershipGoesWhereItIsSent() {
+        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+            String leader = group.leader();
+            String successor = group.others(leader).getFirst();
+            group.await("the handover", () -> {
+                group.node(group.leader()).replica().transferLeadership(successor);
+                return group.node(successor).replica().isLeader();
+            });
+            group.assertNothingLost();
+            assertThatThrownBy(group.node(leader).replica().propose(new byte[SMALL])::join)
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            NotLeaderException.class,
+                            e -> assertThat(e.leaderHint()).contains(successor));
+        }
+    }
+
+    @Test
+    void theLogStaysShortWithADeadFollowerWhichThenCopiesTheSnapshot() {
+        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            String dead = group.others(group.leader()).getFirst();
+            group.stop(dead);
+            group.write(60, LARGE);
+            for (String alive : group.running()) {
+                group.await("a short log", () -> group.files(alive, "log_.*").size() <= 14);
+            }
+            group.start(dead);
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void entriesAreAcknowledgedWhileASnapshotIsWritten() {
+        try (var group = new TestGroup(root, "a").startAll()) {
+            var writing = new CompletableFuture<Void>();
+            var mayFinish = new CompletableFuture<Void>();
+            group.node("a").machine().beforeWriting = () -> {
+                writing.complete(null);
+                mayFinish.join();
+            };
+            group.write(15, LARGE);
+            writing.join();
+            group.write(5, SMALL);
+            mayFinish.complete(null);
+            group.await("the snapshot", () -> group.status("a").snapshotIndex() > 0);
+            group.stopAll();
+            group.startAll().assertNothingLost();
+        }
+    }
+
+    @Test
+    void aRequestedSnapshotErasesEarlierEntriesFromEveryDisk() {
+        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+            byte[] entry = "12345678 a listener's hash".getBytes(StandardCharsets.US_ASCII);
+            group.node(group.leader()).replica().propose(entry).join();
+            group.assertNothingLost();
+            for (String node : group.members()) {
+                group.await("the entry to be logged", () -> logHolds(group, node, "listener"));
+            }
+            group.members().forEach(node -> group.node(node).replica().snapshotSoon());
+            for (String node : group.members()) {
+                group.await("the entry to be erased", () -> !logHolds(group, node, "listener"));
+            }
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void oneSeededMemberStartsTheGroup() throws IOException {
+        try (var group = new TestGroup(root, "a", "b", "c")) {
+            group.mayStartEmpty = false;
+            group.startAll();
+            seed(group, "b", List.of(-1L, -2L));
+            group.assertNothingLost();
+            // A parent that replays its split seeds again.
+            seed(group, "a", List.of(-1L, -2L));
+            group.stopAll();
+            group.startAll().assertNothingLost();
+            assertThat(group.node("a").machine().numbers()).startsWith(-1L, -2L);
+        }
+    }
+
+    private void seed(TestGroup group, String node, List<Long> numbers) throws IOException {
+        Path prepared = Files.createDirectory(root.resolve("prepared"));
+        NumberList.write(prepared, numbers);
+        group.node(node).host().seed(group.id, prepared);
+    }
+
+    private static boolean logHolds(TestGroup group, String node, String text) {
+        try {
+            for (Path segment : group.files(node, "log_.*")) {
+                if (Files.readString(segment, StandardCharsets.ISO_8859_1).contains(text)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException renamedMeanwhile) {
+            return logHolds(group, node, text);
+        }
+    }
+}

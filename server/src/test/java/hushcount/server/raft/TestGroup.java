@@ -1,0 +1,269 @@
+package hushcount.server.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import hushcount.server.peer.Peers;
+import hushcount.server.store.Directories;
+import hushcount.server.store.FileCopier;
+import hushcount.server.store.MemoryNetwork;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One group on in-process nodes with real files, and a record of what it has acknowledged. */
+final class TestGroup implements AutoCloseable {
+    static final Tuning TUNING = new Tuning(Duration.ofMillis(300), 256 << 10);
+    static final int SMALL = 64;
+    /** A dozen of these fill the log. */
+    static final int LARGE = 30 << 10;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(40);
+    /** Ratis keeps static tables by node and group, so groups in one process must differ. */
+    private static final AtomicLong GROUP_IDS = new AtomicLong();
+
+    record Node(RatisHost host, FileCopier copier, Replica replica, NumberList machine) {}
+
+    final MemoryNetwork network = new MemoryNetwork();
+    final long id = GROUP_IDS.incrementAndGet();
+    /** By place in the list. */
+    private final Map<Integer, Long> acknowledged = new ConcurrentHashMap<>();
+
+    private final Map<String, Node> nodes = new ConcurrentHashMap<>();
+    private final AtomicLong numbers = new AtomicLong();
+    private final Path root;
+    private volatile List<String> members;
+    volatile boolean mayStartEmpty = true;
+
+    TestGroup(Path root, String... members) {
+        this.root = root;
+        this.members = List.of(members);
+    }
+
+    TestGroup startAll() {
+        members.forEach(this::start);
+        return this;
+    }
+
+    Node start(String name) {
+        Peers peers = network.join(name);
+        var copier = new FileCopier(peers);
+        var host = new RatisHost(disk(name), peers, copier, new PrometheusRegistry(), TUNING);
+        var machine = new NumberList();
+        var node = new Node(host, copier, host.open(id, members, mayStartEmpty, machine), machine);
+        nodes.put(name, node);
+        return node;
+    }
+
+    /** The others hear nothing more from these nodes, as after a kill. */
+    void stop(String... names) {
+        Stream.of(names).forEach(network::leave);
+        Stream.of(names)
+                .map(nodes::remove)
+                .map(node -> CompletableFuture.runAsync(() -> close(node), Thread.ofPlatform()::start))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    void stopAll() {
+        stop(nodes.keySet().toArray(String[]::new));
+    }
+
+    Node node(String name) {
+        return nodes.get(name);
+    }
+
+    Set<String> running() {
+        return new TreeSet<>(nodes.keySet());
+    }
+
+    List<String> members() {
+        return members;
+    }
+
+    ReplicaStatus status(String name) {
+        return node(name).replica().status();
+    }
+
+    Path disk(String name) {
+        return root.resolve(name);
+    }
+
+    List<Path> files(String name, String pattern) throws IOException {
+        return Directories.filesUnder(disk(name)).stream()
+                .filter(file -> file.getFileName().toString().matches(pattern))
+                .toList();
+    }
+
+    void wipe(String name) throws IOException {
+        Directories.deleteTree(disk(name));
+    }
+
+    /** Keeps a copy of a stopped node's disk, for {@link #rollBack}. */
+    void backUp(String name) throws IOException {
+        copy(disk(name), disk(name + "-old"));
+    }
+
+    void rollBack(String name) throws IOException {
+        copy(disk(name + "-old"), disk(name));
+    }
+
+    Optional<String> currentLeader() {
+        return Map.copyOf(nodes).entrySet().stream()
+                .filter(node -> node.getValue().replica().isLeader())
+                .max(Comparator.comparingLong(
+                        node -> node.getValue().replica().status().term()))
+                .map(Map.Entry::getKey);
+    }
+
+    String leader() {
+        var leader = new AtomicReference<String>();
+        await("a leader", () -> {
+            currentLeader().ifPresent(leader::set);
+            return leader.get() != null;
+        });
+        return leader.get();
+    }
+
+    List<String> others(String name) {
+        return members.stream().filter(member -> !member.equals(name)).toList();
+    }
+
+    /** Has this many entries acknowledged, retrying through changes of leader. */
+    void write(int entries, int bytes) {
+        for (int i = 0; i < entries; i++) {
+            await("an acknowledgement", () -> tryWrite(bytes));
+        }
+    }
+
+    boolean tryWrite(int bytes) {
+        Node leader = currentLeader().map(nodes::get).orElse(null);
+        if (leader == null) {
+            return false;
+        }
+        long number = numbers.incrementAndGet();
+        try {
+            byte[] place =
+                    leader.replica().propose(NumberList.entry(number, bytes)).get(5, TimeUnit.SECONDS);
+            acknowledged.merge((int) ByteBuffer.wrap(place).getLong(), number, (_, _) -> -1L);
+            return true;
+        } catch (ExecutionException | TimeoutException | InterruptedException e) {
+            return false;
+        }
+    }
+
+    int acknowledgements() {
+        return acknowledged.size();
+    }
+
+    /** Does as the controller does: repeats the wish to the leader, then tells every node the outcome. */
+    void changeMembers(String... target) {
+        var sorted = Stream.of(target).sorted().toList();
+        await(
+                "members " + sorted,
+                () -> currentLeader()
+                        .map(nodes::get)
+                        .map(leader -> {
+                            leader.replica().changeMembers(sorted);
+                            return leader.replica().status();
+                        })
+                        .filter(status ->
+                                status.membersSettled() && status.members().equals(sorted))
+                        .isPresent());
+        announce(target);
+    }
+
+    void announce(String... settled) {
+        members = List.of(settled);
+        nodes.values().forEach(node -> node.host().open(id, members, mayStartEmpty, node.machine()));
+    }
+
+    void awaitOpen(String name) {
+        await(
+                name + " to pass the gate",
+                () -> Set.of(ReplicaStatus.Role.FOLLOWER, ReplicaStatus.Role.LEADER)
+                        .contains(status(name).role()));
+    }
+
+    /** Every running member comes to hold the same list, with each acknowledged number in its place. */
+    void assertNothingLost() {
+        write(1, SMALL);
+        var present = members.stream().filter(nodes::containsKey).toList();
+        present.forEach(this::awaitOpen);
+        int length = Collections.max(acknowledged.keySet()) + 1;
+        var agreed = new AtomicReference<List<Long>>();
+        await("equal copies", () -> {
+            var lists = present.stream()
+                    .map(name -> node(name).machine().numbers())
+                    .distinct()
+                    .toList();
+            agreed.set(lists.getFirst());
+            return lists.size() == 1 && lists.getFirst().size() >= length;
+        });
+        acknowledged.forEach(
+                (place, number) -> assertThat(agreed.get().get(place)).isEqualTo(number));
+    }
+
+    /** Watches for several election time-outs. */
+    void assertNoLeader() throws InterruptedException {
+        long end = System.nanoTime() + TUNING.electionTimeout().multipliedBy(6).toNanos();
+        while (System.nanoTime() < end) {
+            assertThat(currentLeader()).isEmpty();
+            Thread.sleep(10);
+        }
+    }
+
+    void await(String what, Callable<Boolean> condition) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        try {
+            while (!condition.call()) {
+                if (System.nanoTime() > deadline) {
+                    var statuses = running().stream().map(name -> name + ": " + status(name));
+                    fail("group %d waited in vain for %s%n%s", id, what, statuses.collect(Collectors.joining("\n")));
+                }
+                Thread.sleep(10);
+            }
+        } catch (Exception e) {
+            throw new AssertionError("while waiting for " + what, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        stopAll();
+    }
+
+    private static void close(Node node) {
+        node.host().close();
+        node.copier().close();
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        Directories.deleteTree(to);
+        for (Path file : Directories.filesUnder(from)) {
+            Path target = to.resolve(from.relativize(file));
+            Files.createDirectories(target.getParent());
+            Files.copy(file, target);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package hushcount.server.store;
+
+import hushcount.server.peer.Peers;
+import hushcount.wire.RpcException;
+import hushcount.wire.RpcHandler;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+
+/** Nodes in one process, with links that a test can cut. As over TCP, one lane's calls arrive in order. */
+public final class MemoryNetwork {
+    private final Map<String, Node> nodes = new ConcurrentHashMap<>();
+    private volatile BiPredicate<String, String> cut = (_, _) -> false;
+
+    /** Replaces any earlier node of that name, which then neither sends nor receives. */
+    public Peers join(String id) {
+        var node = new Node(id);
+        nodes.put(id, node);
+        return node;
+    }
+
+    public void leave(String id) {
+        nodes.remove(id);
+    }
+
+    /** Silently drops what goes from the first node to the second. */
+    public void cut(BiPredicate<String, String> fromTo) {
+        cut = fromTo;
+    }
+
+    public void isolate(String id) {
+        cut((from, to) -> from.equals(id) || to.equals(id));
+    }
+
+    public void heal() {
+        cut((_, _) -> false);
+    }
+
+    private final class Node implements Peers {
+        private final String id;
+        private final Map<Integer, RpcHandler> handlers = new ConcurrentHashMap<>();
+        private final Map<String, Executor> lanes = new ConcurrentHashMap<>();
+
+        Node(String id) {
+            this.id = id;
+        }
+
+        @Override
+        public String self() {
+            return id;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(Lane lane, String to, int method, byte[] request, Duration timeout) {
+            Node target = nodes.get(to);
+            RpcHandler handler = target == null ? null : target.handlers.get(method);
+            if (handler == null) {
+                return CompletableFuture.failedFuture(new RpcException(RpcException.Kind.UNREACHABLE, to + " is down"));
+            }
+            var answer = new CompletableFuture<byte[]>();
+            if (reaches(target)) {
+                Executor inOrder = lanes.computeIfAbsent(
+                        lane + to,
+                        _ -> Executors.newSingleThreadExecutor(
+                                Thread.ofVirtual().factory()));
+                var _ = CompletableFuture.completedFuture(request)
+                        .thenComposeAsync(handler::handle, inOrder)
+                        .whenComplete((reply, failure) -> {
+                            if (target.reaches(this)) {
+                                finish(answer, reply, failure);
+                            }
+                        });
+            }
+            return answer.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        }
+
+        @Override
+        public void register(int method, RpcHandler handler) {
+            handlers.put(method, handler);
+        }
+
+        private boolean reaches(Node other) {
+            return equals(nodes.get(id)) && !cut.test(id, other.id);
+        }
+
+        private static void finish(CompletableFuture<byte[]> answer, byte[] reply, Throwable failure) {
+            if (failure == null) {
+                answer.complete(reply);
+            } else {
+                answer.completeExceptionally(
+                        new RpcException(RpcException.Kind.REMOTE, RpcException.describe(failure)));
+            }
+        }
+    }
+}
