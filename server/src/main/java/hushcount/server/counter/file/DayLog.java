@@ -82,6 +82,22 @@ public final class DayLog implements AutoCloseable {
         }
     }
 
+    /** Throws if the file at the path no longer holds every checkpoint. It may run beside {@link #append}. */
+    public void verify() throws IOException {
+        DayContents known = contents;
+        if (known == null) {
+            return;
+        }
+        long size = known.file().byteSize();
+        try (FileChannel channel = FileChannel.open(path);
+                Arena scratch = Arena.ofConfined()) {
+            DayContents found = DayContents.scan(channel.map(FileChannel.MapMode.READ_ONLY, 0, size, scratch), false)
+                    .filter(scanned -> scanned.file().byteSize() == size)
+                    .orElseThrow(() -> new DamageException(path + " has lost checkpoints"));
+            found.sections().forEach(Section::verify);
+        }
+    }
+
     /** Readers of its sections fail from now on. */
     @Override
     public void close() {

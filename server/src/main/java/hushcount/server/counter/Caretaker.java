@@ -1,0 +1,131 @@
+package hushcount.server.counter;
+
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.View;
+import hushcount.server.cluster.Worker;
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.copy.Archivist;
+import hushcount.server.counter.copy.PeerFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Looks after closed days in the background. Archiving comes first, then retention, repair and scrubbing. */
+final class Caretaker implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Caretaker.class);
+    private static final int MOST_LANES = 4;
+    private static final Duration REST = Duration.ofMillis(250);
+    private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(5);
+
+    /** Scrubbing pauses after the file that takes it past this long. */
+    private static final Duration TURN = Duration.ofMillis(20);
+
+    /** Scrubbing takes about a hundredth of one core and of the disk's time. */
+    private static final int PAUSE_PER_SCRUB = 100;
+
+    private final Copies copies;
+    private final ClusterView views;
+    private final PeerFiles peerFiles;
+    private final Runnable onChange;
+    private final Worker worker = new Worker("counter-archives", this::step);
+    private final Lanes lanes = new Lanes("counter-archives", MOST_LANES);
+    private final List<ShardDay> toRepair = new ArrayList<>();
+    private final List<ShardDay> toScrub = new ArrayList<>();
+    private long nextRepairNanos = System.nanoTime();
+    private long nextScrubNanos = System.nanoTime() + BETWEEN_ROUNDS.toNanos();
+    private int retainedFromDay;
+    private boolean warnedOfRepair;
+
+    private record ShardDay(Archivist shard, int day) {}
+
+    Caretaker(Copies copies, ClusterView views, PeerFiles peerFiles, Runnable onChange) {
+        this.copies = copies;
+        this.views = views;
+        this.peerFiles = peerFiles;
+        this.onChange = onChange;
+    }
+
+    void start() {
+        worker.start();
+    }
+
+    @Override
+    public void close() {
+        worker.close();
+        lanes.close();
+    }
+
+    private Duration step() throws IOException {
+        View view = views.current();
+        List<Archivist> shards = copies.all().stream().map(Archivist::new).toList();
+        if (view == null || shards.isEmpty()) {
+            return REST;
+        }
+        lanes.forEach(
+                shards.stream().filter(shard -> shard.hasClosedDays(view)).toList(), shard -> archive(shard, view));
+        if (view.schedule().firstRetainedDay() != retainedFromDay) {
+            for (Archivist shard : shards) {
+                shard.deleteExpiredDays(view);
+            }
+            retainedFromDay = view.schedule().firstRetainedDay();
+        }
+        if (System.nanoTime() - nextRepairNanos >= 0) {
+            repair(shards, view);
+        }
+        if (System.nanoTime() - nextScrubNanos >= 0) {
+            scrub(shards, view);
+        }
+        return toRepair.isEmpty() ? REST : Duration.ZERO;
+    }
+
+    private void archive(Archivist shard, View view) {
+        try {
+            shard.archiveClosedDays(view);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot archive a closed day", e);
+        }
+        onChange.run();
+    }
+
+    private void repair(List<Archivist> shards, View view) {
+        if (toRepair.isEmpty()) {
+            shards.forEach(
+                    shard -> shard.missingDays(view).forEach(day -> toRepair.addFirst(new ShardDay(shard, day))));
+            warnedOfRepair &= !toRepair.isEmpty();
+        }
+        if (!toRepair.isEmpty()) {
+            ShardDay next = toRepair.removeLast();
+            try {
+                next.shard().repair(view, next.day(), peerFiles);
+            } catch (IOException e) {
+                if (!warnedOfRepair) {
+                    LOG.warn("Counts of {} are missing here: {}", Minutes.formatDay(next.day()), e.getMessage());
+                }
+                warnedOfRepair = true;
+            }
+        }
+        if (toRepair.isEmpty()) {
+            nextRepairNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+        }
+    }
+
+    private void scrub(List<Archivist> shards, View view) {
+        if (toScrub.isEmpty()) {
+            shards.forEach(shard -> shard.daysOnDisk().forEach(day -> toScrub.add(new ShardDay(shard, day))));
+            // So that a node that restarts often still reaches every file.
+            Collections.shuffle(toScrub);
+        }
+        long started = System.nanoTime();
+        while (!toScrub.isEmpty() && System.nanoTime() - started < TURN.toNanos()) {
+            ShardDay next = toScrub.removeLast();
+            next.shard().scrub(view, next.day());
+        }
+        long now = System.nanoTime();
+        nextScrubNanos = now + PAUSE_PER_SCRUB * (now - started) + (toScrub.isEmpty() ? BETWEEN_ROUNDS.toNanos() : 0);
+    }
+}

@@ -1,0 +1,84 @@
+package hushcount.server.counter;
+
+import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.View;
+import hushcount.server.counter.copy.OpenArchives;
+import hushcount.server.counter.copy.ShardCopy;
+import hushcount.server.counter.copy.ShardStore;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.store.Directories;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** The copies that the topology gives this node, each in a directory named by its shard. */
+final class Copies implements AutoCloseable {
+    /** The part of the heap that closed minutes may take while they wait for a checkpoint. */
+    private static final int UNSAVED_HEAP_DIVISOR = 6;
+
+    private final Path root;
+    private final String self;
+    private final KeyHasher hasher;
+    private final OpenArchives openArchives = new OpenArchives();
+    private final Map<Integer, ShardCopy> byShard = new ConcurrentSkipListMap<>();
+    private boolean closed;
+
+    Copies(Path root, String self, KeyHasher hasher) {
+        this.root = root;
+        this.self = self;
+        this.hasher = hasher;
+    }
+
+    Optional<ShardCopy> get(int shard) {
+        return Optional.ofNullable(byShard.get(shard));
+    }
+
+    /** In the order of their shards. */
+    List<ShardCopy> all() {
+        return List.copyOf(byShard.values());
+    }
+
+    /** For each copy. */
+    long mostUnsavedBytes() {
+        return Runtime.getRuntime().maxMemory() / UNSAVED_HEAP_DIVISOR / Math.max(1, byShard.size());
+    }
+
+    /** Opens the copies that are new, and deletes those that have moved away. */
+    synchronized void follow(View view) throws IOException {
+        List<Placement> placements = view.topology().counters();
+        for (int shard = 0; shard < placements.size() && !closed; shard++) {
+            if (placements.get(shard).heldBy(self) && !byShard.containsKey(shard)) {
+                byShard.put(shard, new ShardCopy(new ShardStore(shard, directory(shard), hasher, openArchives)));
+            }
+        }
+        // A controller that was rolled back may have forgotten a move, and this copy may be the last.
+        if (closed || view.progress().halted()) {
+            return;
+        }
+        List<Path> onDisk = Directories.list(root);
+        for (int shard = 0; shard < placements.size(); shard++) {
+            if (!placements.get(shard).heldBy(self)) {
+                Optional.ofNullable(byShard.remove(shard))
+                        .ifPresent(copy -> copy.store().close());
+                if (onDisk.contains(directory(shard))) {
+                    Directories.deleteTree(directory(shard));
+                }
+            }
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        byShard.values().forEach(copy -> copy.store().close());
+        byShard.clear();
+        openArchives.close();
+    }
+
+    private Path directory(int shard) {
+        return root.resolve(Integer.toString(shard));
+    }
+}

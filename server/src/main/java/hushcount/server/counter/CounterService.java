@@ -1,0 +1,107 @@
+package hushcount.server.counter;
+
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.NodeReport.CounterCopy;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Genesis;
+import hushcount.server.counter.copy.PeerFiles;
+import hushcount.server.counter.copy.ShardCopy;
+import hushcount.server.counter.copy.ShardStore;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.counter.serve.ClusterReader;
+import hushcount.server.counter.serve.ReadServer;
+import hushcount.server.ledger.feed.DeltaFeed;
+import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.peer.Peers;
+import hushcount.server.store.FileCopier;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+
+/** A node's counters. They follow the view from the moment they are made. */
+public final class CounterService implements AutoCloseable {
+    private final ClusterView views;
+    private final Copies copies;
+    private final Driver driver;
+    private final Saver saver;
+    private final Caretaker caretaker;
+    private final ReadServer server;
+    private final CounterReader reader;
+
+    public CounterService(
+            Genesis genesis,
+            Path directory,
+            ClusterView views,
+            Peers peers,
+            DeltaFeed feed,
+            FileCopier copier,
+            PrometheusRegistry metrics) {
+        KeyHasher hasher = new KeyHasher(genesis.countKey());
+        this.views = views;
+        copies = new Copies(directory, peers.self(), hasher);
+        PeerFiles peerFiles = new PeerFiles(copier, peers.self(), copies::get);
+        driver = new Driver(copies, views, feed, peerFiles);
+        saver = new Saver(copies, views, driver::wake);
+        caretaker = new Caretaker(copies, views, peerFiles, driver::wake);
+        server = new ReadServer(peers, views, hasher, shard -> copies.get(shard).map(ShardCopy::store));
+        reader = new ClusterReader(genesis, peers);
+        gauge(metrics, "keys", "Keys of open days in this node's copies", ShardStore::keyCount);
+        gauge(metrics, "off_heap_bytes", "Memory of open days, without mapped files", ShardStore::offHeapBytes);
+        gauge(metrics, "unsaved_bytes", "Closed minutes that wait for a checkpoint", ShardStore::unsavedBytes);
+        views.onChange(() -> {
+            driver.wake();
+            saver.wake();
+        });
+        driver.start();
+        saver.start();
+        caretaker.start();
+    }
+
+    public CounterReader reader() {
+        return reader;
+    }
+
+    public List<CounterCopy> report() {
+        View view = views.current();
+        return view == null
+                ? List.of()
+                : copies.all().stream().map(copy -> copy.report(view)).toList();
+    }
+
+    /**
+     * Where a ledger shard's stream stood at the end of the minute before {@code view.progress().nextMinute()}; empty
+     * if no copy on this node can say. Every counter shard has the same answer.
+     */
+    public Optional<Cursor> publishedCursor(View view, int ledgerShard) {
+        return copies.all().stream()
+                .flatMap(copy -> copy.publishedCursors(view).stream())
+                .flatMap(List::stream)
+                .filter(cursor -> cursor.shard() == ledgerShard)
+                .findFirst();
+    }
+
+    /** Saves nothing more: a stop is the same as a crash. */
+    @Override
+    public void close() {
+        driver.close();
+        saver.close();
+        caretaker.close();
+        server.close();
+        copies.close();
+    }
+
+    private void gauge(PrometheusRegistry metrics, String name, String help, ToLongFunction<ShardStore> ofShard) {
+        GaugeWithCallback.builder()
+                .name("hushcount_counter_" + name)
+                .help(help)
+                .callback(callback -> callback.call((double) copies.all().stream()
+                        .map(ShardCopy::store)
+                        .mapToLong(ofShard)
+                        .sum()))
+                .register(metrics);
+    }
+}

@@ -1,0 +1,102 @@
+package hushcount.server.counter;
+
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.View;
+import hushcount.server.cluster.Worker;
+import hushcount.server.counter.Pulls.Arrival;
+import hushcount.server.counter.copy.PeerFiles;
+import hushcount.server.counter.copy.ShardCopy;
+import hushcount.server.ledger.feed.DeltaFeed;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The thread on a release's path: it feeds the copies and closes their minutes, and never waits for a disk. */
+final class Driver implements AutoCloseable {
+    private static final int MOST_LANES = 8;
+    private static final int RECOVERY_THREADS = 4;
+    private static final Duration REST = Duration.ofMillis(500);
+
+    private final Copies copies;
+    private final ClusterView views;
+    private final PeerFiles peerFiles;
+    private final Worker worker = new Worker("counter", this::step);
+    private final Lanes lanes = new Lanes("counter", MOST_LANES);
+    private final Pulls pulls;
+    private final Set<ShardCopy> recovering = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService recoveries = Executors.newScheduledThreadPool(
+            RECOVERY_THREADS,
+            Thread.ofPlatform().daemon().name("counter-recovery-", 1).factory());
+
+    Driver(Copies copies, ClusterView views, DeltaFeed feed, PeerFiles peerFiles) {
+        this.copies = copies;
+        this.views = views;
+        this.peerFiles = peerFiles;
+        this.pulls = new Pulls(feed, worker::wake);
+    }
+
+    void start() {
+        worker.start();
+    }
+
+    void wake() {
+        worker.wake();
+    }
+
+    @Override
+    public void close() {
+        worker.close();
+        recoveries.shutdownNow();
+        lanes.close();
+    }
+
+    private Duration step() {
+        View view = views.current();
+        if (view == null) {
+            return REST;
+        }
+        Collection<ShardCopy> held = copies.all();
+        List<Arrival> arrivals = pulls.takeArrivals();
+        long mostUnsavedBytes = copies.mostUnsavedBytes();
+        AtomicBoolean closedAny = new AtomicBoolean();
+        lanes.forEach(held, copy -> {
+            for (Arrival arrival : arrivals) {
+                if (arrival.shards().get(copy.store().shard())) {
+                    copy.accept(arrival.from(), arrival.outcome());
+                }
+            }
+            if (copy.advance(view, mostUnsavedBytes)) {
+                closedAny.set(true);
+            }
+        });
+        if (closedAny.get()) {
+            views.reportSoon();
+        }
+        pulls.askFor(held);
+        held.forEach(this::recoverIfOrdered);
+        return REST;
+    }
+
+    private void recoverIfOrdered(ShardCopy copy) {
+        if (!recovering.contains(copy)) {
+            copy.recoveryDelay().ifPresent(delay -> {
+                recovering.add(copy);
+                var _ = recoveries.schedule(() -> recover(copy), delay.toMillis(), TimeUnit.MILLISECONDS);
+            });
+        }
+    }
+
+    private void recover(ShardCopy copy) {
+        copy.recover(Objects.requireNonNull(views.current()), peerFiles);
+        recovering.remove(copy);
+        views.reportSoon();
+        wake();
+    }
+}

@@ -1,0 +1,88 @@
+package hushcount.server.counter;
+
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.View;
+import hushcount.server.cluster.Worker;
+import hushcount.server.counter.copy.ShardCopy;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens and deletes copies, and writes their checkpoints: after every release, unless releases come very fast. */
+final class Saver implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Saver.class);
+    private static final int MOST_LANES = 4;
+    private static final Duration REST = Duration.ofMillis(500);
+    private static final Duration LEAST_PAUSE = Duration.ofSeconds(3);
+
+    /** A slow disk is left to the ledgers for most of the time. */
+    private static final int PAUSE_PER_WORK = 2;
+
+    private final Copies copies;
+    private final ClusterView views;
+    private final Runnable onChange;
+    private final Worker worker = new Worker("counter-saver", this::step);
+    private final Lanes lanes = new Lanes("counter-saver", MOST_LANES);
+    private long nextRoundNanos = System.nanoTime();
+
+    Saver(Copies copies, ClusterView views, Runnable onChange) {
+        this.copies = copies;
+        this.views = views;
+        this.onChange = onChange;
+    }
+
+    void start() {
+        worker.start();
+    }
+
+    void wake() {
+        worker.wake();
+    }
+
+    @Override
+    public void close() {
+        worker.close();
+        lanes.close();
+    }
+
+    private Duration step() throws IOException {
+        View view = views.current();
+        if (view == null) {
+            return REST;
+        }
+        copies.follow(view);
+        onChange.run();
+        long started = System.nanoTime();
+        boolean due = started - nextRoundNanos >= 0;
+        long crowded = copies.mostUnsavedBytes() / 2;
+        List<ShardCopy> chosen = copies.all().stream()
+                .filter(copy -> copy.store().hasUnsavedRelease(view)
+                        && (due || copy.store().unsavedBytes() > crowded))
+                .toList();
+        if (!chosen.isEmpty()) {
+            save(chosen, view);
+            onChange.run();
+            long now = System.nanoTime();
+            nextRoundNanos =
+                    due ? now + Math.max(LEAST_PAUSE.toNanos(), PAUSE_PER_WORK * (now - started)) : nextRoundNanos;
+        }
+        return REST;
+    }
+
+    private void save(List<ShardCopy> chosen, View view) {
+        AtomicReference<IOException> failure = new AtomicReference<>();
+        lanes.forEach(chosen, copy -> {
+            try {
+                copy.store().save(view);
+            } catch (IOException e) {
+                failure.set(e);
+            }
+        });
+        if (failure.get() != null && !Thread.currentThread().isInterrupted()) {
+            LOG.warn("Counters cannot write their checkpoints, and will try again: {}", String.valueOf(failure.get()));
+        }
+    }
+}

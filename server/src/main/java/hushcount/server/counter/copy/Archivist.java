@@ -1,0 +1,115 @@
+package hushcount.server.counter.copy;
+
+import hushcount.server.cluster.Day;
+import hushcount.server.cluster.Publication;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.file.Archive;
+import hushcount.server.counter.file.DamageException;
+import hushcount.server.counter.file.DayContents;
+import hushcount.server.counter.file.Section;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The care of one shard's closed days: archiving, retention, scrubbing and repair. For one thread of the node. */
+public final class Archivist {
+    private final ShardCopy copy;
+    private final ShardStore store;
+
+    public Archivist(ShardCopy copy) {
+        this.copy = copy;
+        this.store = copy.store();
+    }
+
+    public boolean hasClosedDays(View view) {
+        return !closedDays(view).isEmpty();
+    }
+
+    /** Frees the memory of the days that are over. */
+    public void archiveClosedDays(View view) throws IOException {
+        for (LiveDay day : closedDays(view)) {
+            archive(day, view);
+        }
+    }
+
+    public void deleteExpiredDays(View view) throws IOException {
+        store.deleteBefore(view.schedule().firstRetainedDay());
+    }
+
+    /** The closed days that must come from a peer, newest first. */
+    public List<Integer> missingDays(View view) {
+        return store.missingDays(view).stream().filter(copy::isPast).toList();
+    }
+
+    public void repair(View view, int day, PeerFiles peers) throws IOException {
+        if (store.missingDays(view).contains(day)) {
+            peers.fetchArchive(store, view, day);
+        }
+    }
+
+    public List<Integer> daysOnDisk() {
+        List<Integer> days = new ArrayList<>(store.archivedDays());
+        store.liveDays().forEach(day -> days.add(day.identity().day()));
+        return days;
+    }
+
+    /** Reads a day's file afresh, and notes any damage. */
+    public void scrub(View view, int day) {
+        try {
+            LiveDay live = store.live(day);
+            if (live != null) {
+                live.verifyLog();
+            } else if (store.archivedDays().contains(day)) {
+                scrubArchive(view, day);
+            }
+        } catch (IOException | DamageException | InternalError e) {
+            store.noteDamage(day, e);
+        }
+    }
+
+    private List<LiveDay> closedDays(View view) {
+        return store.liveDays().stream()
+                .filter(day -> copy.isPast(day.identity().day()))
+                .filter(day -> view.schedule()
+                        .day(day.identity().day())
+                        .map(Day::closed)
+                        .orElse(false))
+                .toList();
+    }
+
+    private void scrubArchive(View view, int day) throws IOException {
+        try (Archive archive = Archive.open(store.directory.archive(day))) {
+            DayContents contents = archive.contents();
+            contents.sections().forEach(Section::verify);
+            Optional<Publication> closing = view.schedule().day(day).map(Day::closing);
+            if (closing.isPresent() && Match.of(contents.commit(), closing.get()) != Match.SAME) {
+                throw new DamageException("it is not what was published of " + Minutes.formatDay(day));
+            }
+        }
+    }
+
+    /** A day that is not whole is dropped, and so becomes one of the missing days. */
+    private void archive(LiveDay day, View view) throws IOException {
+        int number = day.identity().day();
+        store.save(view);
+        DayContents log = day.saved();
+        if (log == null || day.compare(view) != Match.SAME || store.isDamaged(number)) {
+            store.drop(number);
+            return;
+        }
+        Path draft = store.directory.scratch("draft");
+        try {
+            Archive.write(log, store.hasher, draft);
+            PeerFiles.checkArchive(draft, store.shard(), store.hasher, view);
+            store.installArchive(draft, number);
+        } catch (DamageException | InternalError e) {
+            store.noteDamage(number, e);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package hushcount.server.counter.copy;
+
+import hushcount.server.cluster.Publication;
+import hushcount.server.cluster.View;
+import hushcount.server.counter.file.Checkpoint;
+import hushcount.server.counter.file.DayContents;
+import hushcount.server.counter.file.DayLog;
+import hushcount.server.counter.file.Identity;
+import hushcount.server.counter.file.Stamp;
+import hushcount.server.counter.tally.DayTally;
+import hushcount.server.counter.tally.History;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A day in memory and its log, shared by the threads that count, save and read. */
+final class LiveDay implements AutoCloseable {
+    private final DayTally tally;
+    private final DayLog log;
+
+    /** Fair, and a reader holds it for one key at a time, so readers cannot hold up a minute. */
+    private final Lock lock = new ReentrantLock(true);
+
+    LiveDay(DayTally tally, DayLog log) {
+        this.tally = tally;
+        this.log = log;
+    }
+
+    Identity identity() {
+        return tally.identity();
+    }
+
+    <T> T get(Function<DayTally, T> question) {
+        lock.lock();
+        try {
+            return question.apply(tally);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    void change(Consumer<DayTally> change) {
+        lock.lock();
+        try {
+            change.accept(tally);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** The view's newest publication of this day. */
+    Optional<Publication> proof(View view) {
+        return view.newestOf(identity().day()).map(View.Published::proof);
+    }
+
+    Match compare(int minute, long digest) {
+        List<Stamp> stamps = get(_ -> tally.stamps(minute, 1));
+        return Match.of(stamps.stream().findFirst(), digest);
+    }
+
+    Match compare(View view) {
+        return proof(view)
+                .map(proof ->
+                        compare(proof.minute(), proof.digests().get(identity().shard())))
+                .orElse(Match.UNKNOWN);
+    }
+
+    History history() {
+        History history = get(DayTally::history);
+        return history.with((key, hash) -> get(_ -> history.keys().ordinalOf(key, hash)));
+    }
+
+    @Nullable
+    DayContents saved() {
+        return log.contents();
+    }
+
+    void verifyLog() throws IOException {
+        log.verify();
+    }
+
+    boolean hasUnsavedRelease(View view) {
+        return releasedMinute(view) > get(DayTally::savedMinute);
+    }
+
+    /** Saves the closed minutes that are published, unless they differ from the release. One thread at a time. */
+    void save(View view) throws IOException {
+        int through = releasedMinute(view);
+        if (through > get(DayTally::savedMinute) && compare(view) != Match.DIFFERENT) {
+            Checkpoint checkpoint = get(_ -> tally.checkpoint(through));
+            DayContents contents = log.append(checkpoint);
+            change(_ -> tally.saved(contents));
+        }
+    }
+
+    @Override
+    public void close() {
+        change(_ -> {
+            tally.close();
+            log.close();
+        });
+    }
+
+    /** The last minute that is both closed here and published. */
+    private int releasedMinute(View view) {
+        return Math.min(proof(view).map(Publication::minute).orElse(0), get(DayTally::closedMinute));
+    }
+}

@@ -1,0 +1,29 @@
+package hushcount.server.counter.copy;
+
+import hushcount.server.cluster.Publication;
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.file.Commit;
+import hushcount.server.counter.file.Stamp;
+import java.util.Optional;
+
+/** How a copy's digest at a minute compares with the published one. */
+enum Match {
+    SAME,
+    DIFFERENT,
+    /** The copy has not reached the minute, or nothing of its day is published. */
+    UNKNOWN;
+
+    static Match of(Optional<Stamp> stamp, long digest) {
+        return stamp.map(own -> own.digest() == digest ? SAME : DIFFERENT).orElse(UNKNOWN);
+    }
+
+    static Match of(Commit file, int minute, long digest) {
+        int index = minute - Minutes.firstOf(file.identity().day()) - file.first();
+        boolean held = index >= 0 && index < file.stamps().size();
+        return of(held ? Optional.of(file.stamps().get(index)) : Optional.empty(), digest);
+    }
+
+    static Match of(Commit file, Publication proof) {
+        return of(file, proof.minute(), proof.digests().get(file.identity().shard()));
+    }
+}

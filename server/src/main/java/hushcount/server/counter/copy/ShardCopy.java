@@ -1,0 +1,300 @@
+package hushcount.server.counter.copy;
+
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.NodeReport.CounterCopy;
+import hushcount.server.cluster.Publication;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.copy.Recovery.Start;
+import hushcount.server.counter.file.Stamp;
+import hushcount.server.counter.tally.DayTally;
+import hushcount.server.counter.tally.Plan;
+import hushcount.server.counter.tally.Position;
+import hushcount.server.ledger.feed.DeltaFeed.DeadEnd;
+import hushcount.server.ledger.feed.DeltaFeed.Deltas;
+import hushcount.server.ledger.feed.DeltaFeed.Outcome;
+import hushcount.server.ledger.outbox.Cursor;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the ledgers and the releases for one shard. It is in one of three states:
+ *
+ * <ul>
+ *   <li>recovering: a {@link Remedy} is ordered, and nothing is counted until {@link #recover} has run;
+ *   <li>between days: it knows where the next day starts, and waits for its plan;
+ *   <li>counting a day, which it leaves once the day's last minute is published with this copy's digest.
+ * </ul>
+ *
+ * Only {@link #recover} touches the disk or the network.
+ */
+public final class ShardCopy {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardCopy.class);
+
+    /** Days that wait for their archive hold memory, so only so many may. */
+    private static final int MOST_LIVE_DAYS = 3;
+
+    private final ShardStore store;
+    private final Faults faults = new Faults();
+    private @Nullable Remedy ordered = Remedy.RELOAD;
+    private @Nullable Start start;
+    private @Nullable LiveDay counting;
+    private int origin;
+    private long rescue;
+    private long checkedSchedule;
+
+    /** The ways back to counting. */
+    enum Remedy {
+        /** From this node's checkpoint. */
+        RELOAD,
+        /** From a peer's. */
+        FETCH
+    }
+
+    public ShardCopy(ShardStore store) {
+        this.store = store;
+    }
+
+    public ShardStore store() {
+        return store;
+    }
+
+    public synchronized Collection<Cursor> wanted() {
+        return ordered != null || counting == null ? List.of() : counting.get(DayTally::wanted);
+    }
+
+    public synchronized void accept(Cursor from, Outcome outcome) {
+        LiveDay day = counting;
+        if (ordered != null || day == null) {
+            return;
+        }
+        if (outcome instanceof Deltas deltas) {
+            guarded(() -> day.change(tally -> tally.accept(from, deltas)));
+        } else if (wanted().contains(from)) {
+            ordered = outcome == DeadEnd.TRIMMED ? faults.trimmed(from.openMinute()) : faults.diverged(from);
+        }
+    }
+
+    /**
+     * Closes the minutes that it can, and acts on the view.
+     *
+     * @param mostUnsavedBytes beyond this, minutes wait for a checkpoint
+     * @return whether a minute closed
+     */
+    public synchronized boolean advance(View view, long mostUnsavedBytes) {
+        int before = closedMinute();
+        guarded(() -> {
+            while (ordered == null && follow(view) && ordered == null) {
+                closeMinutes(view, mostUnsavedBytes);
+                if (!compare(view)) {
+                    break;
+                }
+            }
+        });
+        return closedMinute() > before;
+    }
+
+    /** How long to wait before {@link #recover}; empty if it has nothing to do. */
+    public synchronized Optional<Duration> recoveryDelay() {
+        return ordered == null ? Optional.empty() : Optional.of(faults.delay());
+    }
+
+    /** Carries out the ordered remedy. After a failure the fault shows again, and orders another. */
+    public void recover(View view, PeerFiles peers) {
+        boolean fetching;
+        int pastMinute;
+        synchronized (this) {
+            fetching = ordered == Remedy.FETCH && followsLedgersOf(view);
+            pastMinute = faults.distrusted() ? 0 : durableMinute();
+        }
+        try {
+            if (fetching) {
+                peers.fetchNewest(store, view, pastMinute);
+            }
+            resume(view, Recovery.reload(store, view), fetching);
+        } catch (IOException | RuntimeException | InternalError | OutOfMemoryError e) {
+            failed(e, fetching);
+        }
+    }
+
+    public synchronized CounterCopy report(View view) {
+        int next = view.progress().nextMinute();
+        List<Stamp> stamps = ordered != null || counting == null || counting.compare(view) == Match.DIFFERENT
+                ? List.of()
+                : counting.get(tally -> tally.stamps(next, CounterCopy.MOST_DIGESTS));
+        boolean current =
+                ordered == null && followsLedgersOf(view) && !faults.distrusted() && closedMinute() >= next - 1;
+        String trouble = faults.trouble();
+        return new CounterCopy(
+                store.shard(),
+                origin,
+                next,
+                stamps.stream().map(Stamp::digest).toList(),
+                stamps.stream().map(Stamp::history).toList(),
+                durableMinute(),
+                current && store.missingDays(view).isEmpty(),
+                trouble == null ? store.saveFailure() : trouble);
+    }
+
+    /** Where the ledgers' streams stood at the end of the minute before the view's next, if this copy can vouch. */
+    public synchronized Optional<List<Cursor>> publishedCursors(View view) {
+        int minute = view.progress().nextMinute() - 1;
+        if (!followsLedgersOf(view) || faults.distrusted()) {
+            return Optional.empty();
+        }
+        if (counting != null && counting.compare(view) != Match.DIFFERENT) {
+            return counting.get(tally -> tally.positionAt(minute)).map(Position::read);
+        }
+        return Optional.ofNullable(start)
+                .filter(next -> next.minute() == minute + 1)
+                .map(next -> Position.read(next.position()));
+    }
+
+    synchronized boolean distrusted() {
+        return faults.distrusted();
+    }
+
+    /** Whether this copy will never count more of a day, nor load it again. */
+    synchronized boolean isPast(int day) {
+        return ordered == null && (counting != null || start != null) && day < Minutes.day(openMinute());
+    }
+
+    private int openMinute() {
+        return counting == null
+                ? closedMinute() + 1
+                : Minutes.firstOf(counting.identity().day());
+    }
+
+    private int closedMinute() {
+        if (counting != null) {
+            return counting.get(DayTally::closedMinute);
+        }
+        return start == null ? 0 : start.minute() - 1;
+    }
+
+    private int durableMinute() {
+        int durable = counting == null ? closedMinute() : counting.get(DayTally::savedMinute);
+        for (LiveDay day : store.liveDays()) {
+            int saved = day.get(DayTally::savedMinute);
+            if (day.identity().origin() == origin && saved < day.get(DayTally::closedMinute)) {
+                durable = Math.min(durable, saved);
+            }
+        }
+        return durable;
+    }
+
+    /** Returns whether there is a day to count. */
+    private boolean follow(View view) {
+        if (!followsLedgersOf(view) || (counting == null && start == null)) {
+            ordered = Remedy.RELOAD;
+        } else if (counting != null) {
+            boolean newSchedule = view.schedule().version() != checkedSchedule;
+            checkedSchedule = view.schedule().version();
+            if (store.isDamaged(counting.identity().day())
+                    || (newSchedule
+                            && ShardStore.planOf(view, counting.identity()).isEmpty())) {
+                ordered = Remedy.RELOAD;
+            }
+        } else if (start != null) {
+            begin(view, start);
+        }
+        return counting != null;
+    }
+
+    private void begin(View view, Start next) {
+        int day = Minutes.day(next.minute());
+        if (day < view.schedule().firstRetainedDay() || store.archivedDays().contains(day)) {
+            ordered = faults.trimmed(next.minute());
+        } else if (store.liveDays().size() < MOST_LIVE_DAYS) {
+            view.schedule().day(day).ifPresent(planned -> {
+                counting = store.begin(Plan.of(planned.plan()), origin, next.minute(), next.position());
+                start = null;
+            });
+        }
+    }
+
+    private void closeMinutes(View view, long mostUnsavedBytes) {
+        int last = view.progress().nextMinute() + CounterCopy.MOST_DIGESTS - 1;
+        long room = mostUnsavedBytes - store.unsavedBytes();
+        Objects.requireNonNull(counting).change(tally -> {
+            long limit = tally.unsavedBytes() + room;
+            boolean closed = true;
+            while (closed && tally.closedMinute() < last && tally.unsavedBytes() <= limit) {
+                closed = tally.closeMinute();
+            }
+        });
+    }
+
+    /** Holds the day against its newest release, and returns whether the day is over. */
+    private boolean compare(View view) {
+        LiveDay day = Objects.requireNonNull(counting);
+        Match match = day.compare(view);
+        int minute = day.proof(view).map(Publication::minute).orElse(0);
+        if (match == Match.DIFFERENT) {
+            ordered = faults.differs(minute);
+        } else if (match == Match.SAME) {
+            faults.matched(minute);
+            if (minute == Minutes.lastOf(day.identity().day())) {
+                start = new Start(
+                        minute + 1, day.get(tally -> tally.positionAt(minute)).orElseThrow());
+                counting = null;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** After an abandoned day or a rescued ledger, the rows that are not published may be gone. */
+    private boolean followsLedgersOf(View view) {
+        return origin == view.topology().origin().firstMinute() && newestRescue(view) <= rescue;
+    }
+
+    private static long newestRescue(View view) {
+        long newest = 0;
+        for (LedgerShard ledger : view.topology().ledgers()) {
+            newest = ledger.rescue() == null
+                    ? newest
+                    : Math.max(newest, ledger.rescue().serial());
+        }
+        return newest;
+    }
+
+    private synchronized void resume(View view, Start next, boolean fetched) {
+        faults.recovered(fetched, !followsLedgersOf(view));
+        origin = view.topology().origin().firstMinute();
+        rescue = newestRescue(view);
+        // A whole day is still held against its last release before the next one begins.
+        LiveDay newest = store.live(Minutes.day(next.minute() - 1));
+        counting = newest != null && newest.identity().origin() == origin ? newest : null;
+        start = counting == null ? next : null;
+        ordered = null;
+    }
+
+    private synchronized void failed(Throwable cause, boolean fetching) {
+        if (faults.recoveryFailed(cause)) {
+            LOG.warn("Counter shard {} cannot go on: {}", store.shard(), faults.trouble());
+        }
+        if (!fetching || (counting != null && !store.liveDays().contains(counting))) {
+            counting = null;
+            start = null;
+        }
+        ordered = null;
+    }
+
+    /** An exception may leave half of some rows applied, so the open minute is given up. */
+    private void guarded(Runnable counts) {
+        try {
+            counts.run();
+        } catch (RuntimeException | InternalError | OutOfMemoryError e) {
+            LOG.warn("Counter shard {} failed, and goes back to its checkpoint", store.shard(), e);
+            ordered = faults.broke(closedMinute() + 1, e);
+        }
+    }
+}

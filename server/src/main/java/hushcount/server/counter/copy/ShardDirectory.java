@@ -1,0 +1,68 @@
+package hushcount.server.counter.copy;
+
+import hushcount.server.config.Minutes;
+import hushcount.server.store.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One shard's files: {@code 2026-03-06.log} while a day is open, then {@code 2026-03-06.archive}. */
+record ShardDirectory(Path root) {
+    private static final Pattern NAME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)\\.(log|archive)");
+
+    Path log(int day) {
+        return root.resolve(Minutes.formatDay(day) + ".log");
+    }
+
+    Path archive(int day) {
+        return root.resolve(Minutes.formatDay(day) + ".archive");
+    }
+
+    /** A place for something unfinished. Each purpose has one user at a time. */
+    Path scratch(String purpose) {
+        return root.resolve("scratch-" + purpose);
+    }
+
+    void deleteScratch() throws IOException {
+        for (Path path : Directories.list(root)) {
+            if (path.getFileName().toString().startsWith("scratch-")) {
+                Directories.deleteTree(path);
+            }
+        }
+    }
+
+    NavigableSet<Integer> logs() throws IOException {
+        return days("log");
+    }
+
+    NavigableSet<Integer> archives() throws IOException {
+        return days("archive");
+    }
+
+    /** Puts a synced archive in place of anything else of its day. */
+    void installArchive(Path file, int day) throws IOException {
+        Directories.move(file, archive(day));
+        Files.deleteIfExists(log(day));
+    }
+
+    void deleteDay(int day) throws IOException {
+        Files.deleteIfExists(log(day));
+        Directories.deleteTree(archive(day));
+    }
+
+    private NavigableSet<Integer> days(String kind) throws IOException {
+        NavigableSet<Integer> days = new TreeSet<>();
+        for (Path path : Directories.list(root)) {
+            Matcher name = NAME.matcher(path.getFileName().toString());
+            if (name.matches() && name.group(2).equals(kind)) {
+                days.add(Math.toIntExact(LocalDate.parse(name.group(1)).toEpochDay()));
+            }
+        }
+        return days;
+    }
+}

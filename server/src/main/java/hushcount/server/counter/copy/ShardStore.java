@@ -1,0 +1,273 @@
+package hushcount.server.counter.copy;
+
+import hushcount.server.cluster.Day;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.file.Commit;
+import hushcount.server.counter.file.DamageException;
+import hushcount.server.counter.file.DayContents;
+import hushcount.server.counter.file.DayLog;
+import hushcount.server.counter.file.Identity;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.tally.DayTally;
+import hushcount.server.counter.tally.History;
+import hushcount.server.counter.tally.Plan;
+import hushcount.server.store.Directories;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The days that a node holds of one shard, in memory or in archives. Whatever changes files is synchronized; counting
+ * and reading never wait for that.
+ */
+public final class ShardStore implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardStore.class);
+
+    final ShardDirectory directory;
+    final KeyHasher hasher;
+
+    private final int shard;
+    private final OpenArchives openArchives;
+    private final NavigableMap<Integer, LiveDay> live = new ConcurrentSkipListMap<>();
+    private final NavigableSet<Integer> archived = new ConcurrentSkipListSet<>();
+    private final Set<Integer> damaged = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable String saveFailure;
+    private volatile boolean closed;
+
+    public ShardStore(int shard, Path root, KeyHasher hasher, OpenArchives openArchives) throws IOException {
+        this.shard = shard;
+        this.directory = new ShardDirectory(root);
+        this.hasher = hasher;
+        this.openArchives = openArchives;
+        directory.deleteScratch();
+        archived.addAll(directory.archives());
+    }
+
+    public int shard() {
+        return shard;
+    }
+
+    /** The day, if this copy's digest at the proof's minute is the published one and the plan is the same. */
+    public Optional<History> history(View view, int proofMinute, long digest) throws IOException {
+        int day = Minutes.day(proofMinute);
+        LiveDay inMemory = live.get(day);
+        if (inMemory != null) {
+            return inMemory.compare(proofMinute, digest) == Match.SAME
+                    ? Optional.of(inMemory.history())
+                    : Optional.empty();
+        }
+        if (!archived.contains(day)) {
+            return Optional.empty();
+        }
+        DayContents archive = archive(day);
+        return planOf(view, archive.commit().identity())
+                .filter(_ -> Match.of(archive.commit(), proofMinute, digest) == Match.SAME)
+                .map(plan -> History.ofArchive(plan, archive));
+    }
+
+    /** Has the day replaced by a sound copy. Until then its sound parts are still read. */
+    public void noteDamage(int day, Throwable cause) {
+        if (damaged.add(day)) {
+            LOG.warn("Counter shard {} of {} is damaged: {}", shard, Minutes.formatDay(day), cause.toString());
+        }
+    }
+
+    /** Saves every published minute, the oldest day first. */
+    public synchronized void save(View view) throws IOException {
+        for (LiveDay day : live.values()) {
+            try {
+                day.save(view);
+            } catch (DamageException | InternalError e) {
+                noteDamage(day.identity().day(), e);
+            } catch (IOException e) {
+                saveFailure = "it cannot write to its disk (" + e.getMessage() + ")";
+                throw e;
+            }
+        }
+        saveFailure = null;
+    }
+
+    public boolean hasUnsavedRelease(View view) {
+        return live.values().stream().anyMatch(day -> day.hasUnsavedRelease(view));
+    }
+
+    public long unsavedBytes() {
+        return live.values().stream()
+                .mapToLong(day -> day.get(DayTally::unsavedBytes))
+                .sum();
+    }
+
+    public long keyCount() {
+        return live.values().stream()
+                .mapToLong(day -> day.get(DayTally::keyCount))
+                .sum();
+    }
+
+    public long offHeapBytes() {
+        return live.values().stream()
+                .mapToLong(day -> day.get(DayTally::offHeapBytes))
+                .sum();
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        List.copyOf(live.keySet()).forEach(this::drop);
+        archived.forEach(day -> openArchives.forget(directory.archive(day)));
+        archived.clear();
+    }
+
+    Collection<LiveDay> liveDays() {
+        return live.values();
+    }
+
+    @Nullable
+    LiveDay live(int day) {
+        return live.get(day);
+    }
+
+    NavigableSet<Integer> archivedDays() {
+        return archived;
+    }
+
+    boolean isDamaged(int day) {
+        return damaged.contains(day);
+    }
+
+    @Nullable
+    String saveFailure() {
+        return saveFailure;
+    }
+
+    /** The closed days that have a release, of which this copy has nothing sound. Newest first. */
+    List<Integer> missingDays(View view) {
+        return view.schedule().days().reversed().stream()
+                .filter(day -> day.closing() != null)
+                .map(Day::number)
+                .filter(day -> day >= view.schedule().firstRetainedDay())
+                .filter(_ -> !closed)
+                .filter(day -> damaged.contains(day) || !(archived.contains(day) || live.containsKey(day)))
+                .toList();
+    }
+
+    DayContents archive(int day) throws IOException {
+        try {
+            return openArchives.contents(directory.archive(day));
+        } catch (NoSuchFileException e) {
+            throw new DamageException(e.getFile() + " is missing");
+        }
+    }
+
+    static Optional<Plan> planOf(View view, Identity identity) {
+        return view.schedule()
+                .day(identity.day())
+                .map(day -> Plan.of(day.plan()))
+                .filter(plan -> plan.fingerprint() == identity.fingerprint());
+    }
+
+    /** Begins an empty day. It touches no file, and must follow every day that is in memory. */
+    LiveDay begin(Plan plan, int origin, int firstMinute, byte[] position) {
+        int day = plan.dayPlan().day();
+        Identity identity = new Identity(shard, day, origin, plan.fingerprint());
+        LiveDay begun = new LiveDay(
+                new DayTally(identity, plan, hasher, firstMinute, position), new DayLog(directory.log(day)));
+        live.put(day, begun);
+        return begun;
+    }
+
+    /**
+     * Replaces what is in memory of a day by what its log holds; that is nothing, if the log is damaged.
+     *
+     * @return the log's last commit, also if the view has another plan and the day was therefore not loaded
+     */
+    synchronized Optional<Commit> load(View view, int day) throws IOException {
+        requireOpen();
+        DayLog log = new DayLog(directory.log(day));
+        LiveDay loaded = null;
+        try {
+            log.recover();
+            DayContents contents = log.contents();
+            if (contents == null) {
+                return Optional.empty();
+            }
+            Identity identity = contents.commit().identity();
+            if (identity.shard() != shard || identity.day() != day) {
+                throw new DamageException("the file is that of another shard or day");
+            }
+            loaded = planOf(view, identity)
+                    .map(plan -> new LiveDay(DayTally.restore(contents, plan, hasher), log))
+                    .orElse(null);
+            return Optional.of(contents.commit());
+        } catch (NoSuchFileException nothingSaved) {
+            return Optional.empty();
+        } catch (DamageException | InternalError e) {
+            LOG.warn("{} cannot be used: {}", directory.log(day), e.toString());
+            return Optional.empty();
+        } finally {
+            replace(day, loaded);
+            if (loaded == null) {
+                log.close();
+            }
+        }
+    }
+
+    /** Puts a synced log from a peer in place, to be loaded. */
+    synchronized void installLog(Path file, int day) throws IOException {
+        requireOpen();
+        drop(day);
+        Directories.move(file, directory.log(day));
+    }
+
+    /** Puts a synced archive in place of anything else of its day. */
+    synchronized void installArchive(Path file, int day) throws IOException {
+        requireOpen();
+        directory.installArchive(file, day);
+        openArchives.forget(directory.archive(day));
+        archived.add(day);
+        drop(day);
+    }
+
+    synchronized void deleteBefore(int firstRetainedDay) throws IOException {
+        NavigableSet<Integer> days = directory.logs();
+        days.addAll(archived);
+        days.addAll(live.keySet());
+        for (int day : days.headSet(firstRetainedDay)) {
+            archived.remove(day);
+            drop(day);
+            openArchives.forget(directory.archive(day));
+            directory.deleteDay(day);
+        }
+    }
+
+    /** Frees a day's memory, and leaves its files. */
+    synchronized void drop(int day) {
+        replace(day, null);
+    }
+
+    private void replace(int day, @Nullable LiveDay fresh) {
+        LiveDay old = fresh == null ? live.remove(day) : live.put(day, fresh);
+        damaged.remove(day);
+        if (old != null) {
+            old.close();
+        }
+    }
+
+    private void requireOpen() throws IOException {
+        if (closed) {
+            throw new IOException("this node no longer holds counter shard " + shard);
+        }
+    }
+}

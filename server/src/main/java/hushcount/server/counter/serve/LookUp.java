@@ -1,0 +1,145 @@
+package hushcount.server.counter.serve;
+
+import hushcount.privacy.Lookups;
+import hushcount.privacy.Publisher;
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.KeyIndex;
+import hushcount.server.counter.file.Run;
+import hushcount.server.counter.file.Section;
+import hushcount.server.counter.file.Section.Kind;
+import hushcount.server.counter.query.KeyCounts;
+import hushcount.server.counter.tally.History;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The published counts of some of one shard's keys at some minutes. Every key is sought in every run up to the last
+ * minute, and an absent key is sought under a stand-in ordinal, so the reads do not show whether a key was played.
+ */
+final class LookUp implements Run.Points {
+    /** From this many minutes on, deriving the noise of their whole span is cheaper than deriving each. */
+    private static final int SERIES_MINUTES = 8;
+
+    private final History history;
+    private final int[] minutes;
+    private final List<byte[]> keys;
+    private final boolean[] absent;
+    private final int[] firstListed;
+
+    /** By key, then position: the count at the last point since the previous position, or 0. */
+    private final long[] exact;
+
+    private int key;
+
+    private LookUp(History history, int[] minutes, List<byte[]> keys) {
+        this.history = history;
+        this.minutes = minutes;
+        this.keys = keys;
+        absent = new boolean[keys.size()];
+        firstListed = new int[keys.size()];
+        exact = new long[Math.multiplyExact(keys.size(), minutes.length)];
+        Arrays.fill(firstListed, minutes.length);
+    }
+
+    /** {@code minutes} count from the epoch. */
+    static byte[] question(int[] minutes, List<byte[]> keys) {
+        ByteWriter out = new ByteWriter().writeVarint(minutes.length);
+        Arrays.stream(minutes).forEach(minute -> out.writeVarint(Minutes.ofDay(minute)));
+        keys.forEach(out::writeBytes);
+        return out.toByteArray();
+    }
+
+    static byte[] answer(History history, int lastPublished, KeyHasher hasher, ByteReader question) {
+        int[] minutes = new int[question.readCount()];
+        for (int i = 0; i < minutes.length; i++) {
+            minutes[i] = question.readVarint();
+            if (minutes[i] > lastPublished || (i > 0 && minutes[i] <= minutes[i - 1])) {
+                throw new IllegalArgumentException("a look-up's minutes must rise, and be published");
+            }
+        }
+        List<byte[]> keys = new ArrayList<>();
+        while (question.hasRemaining()) {
+            keys.add(question.readBytes());
+        }
+        LookUp lookUp = new LookUp(history, minutes, keys);
+        lookUp.readRuns(lookUp.byOrdinal(hasher));
+        return lookUp.publish();
+    }
+
+    static KeyCounts readNext(ByteReader answer, int minuteCount) {
+        int firstListed = answer.readVarint();
+        int firstValue = answer.readVarint();
+        long[] values = new long[minuteCount - firstValue];
+        Arrays.setAll(values, _ -> answer.readSignedVarint());
+        return new KeyCounts(firstListed, firstValue, values);
+    }
+
+    @Override
+    public void point(int minute, long count, boolean becomesListed) {
+        int found = Arrays.binarySearch(minutes, minute);
+        int position = found < 0 ? -found - 1 : found;
+        if (position < minutes.length && !absent[key]) {
+            exact[key * minutes.length + position] = count;
+            if (becomesListed) {
+                firstListed[key] = position;
+            }
+        }
+    }
+
+    /** Each key's ordinal and then its index, sorted. */
+    private long[] byOrdinal(KeyHasher hasher) {
+        long[] order = new long[keys.size()];
+        for (int i = 0; i < order.length; i++) {
+            long hash = hasher.hash(keys.get(i));
+            int ordinal = history.keys().ordinalOf(keys.get(i), hash);
+            absent[i] = ordinal == KeyIndex.ABSENT;
+            long standIn = Long.remainderUnsigned(hash, Math.max(1, history.keyCount()));
+            order[i] = (absent[i] ? standIn : ordinal) << Integer.SIZE | i;
+        }
+        Arrays.sort(order);
+        return order;
+    }
+
+    private void readRuns(long[] order) {
+        for (Section section : history.through(minutes[minutes.length - 1], Kind.RUN)) {
+            Run run = new Run(section);
+            for (long sought : order) {
+                key = (int) sought;
+                if (run.seek((int) (sought >>> Integer.SIZE))) {
+                    run.points(this);
+                }
+            }
+        }
+    }
+
+    private byte[] publish() {
+        boolean anyKey = history.plan().calibration().parameters().lookups() == Lookups.ANY;
+        Publisher publisher = history.plan().publisher();
+        long[] byMinute = new long[minutes[minutes.length - 1] + 1];
+        ByteWriter out = new ByteWriter();
+        for (int i = 0; i < keys.size(); i++) {
+            byte[] bytes = keys.get(i);
+            long count = 0;
+            for (int position = 0; position < minutes.length; position++) {
+                int minute = minutes[position];
+                count = Math.max(count, exact[i * minutes.length + position]);
+                byMinute[minute] = minutes.length < SERIES_MINUTES
+                        ? publisher.publish(bytes, 0, bytes.length, minute, count)
+                        : count;
+            }
+            if (minutes.length >= SERIES_MINUTES) {
+                publisher.publishSeries(bytes, 0, bytes.length, minutes[0], byMinute.length - 1, byMinute);
+            }
+            int firstValue = anyKey ? 0 : firstListed[i];
+            out.writeVarint(firstListed[i]).writeVarint(firstValue);
+            for (int position = firstValue; position < minutes.length; position++) {
+                out.writeSignedVarint(byMinute[minutes[position]]);
+            }
+        }
+        return out.toByteArray();
+    }
+}

@@ -1,0 +1,107 @@
+package hushcount.server.counter.serve;
+
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.copy.ShardStore;
+import hushcount.server.counter.file.DamageException;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.serve.ReadRequest.Part;
+import hushcount.server.counter.tally.History;
+import hushcount.server.peer.Peers;
+import hushcount.wire.ByteReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntFunction;
+
+/**
+ * Answers reads from this node's copies. Small and large reads each have a few threads and a short queue of their own,
+ * so readers take a bounded part of the machine, and a download does not delay a look-up.
+ */
+public final class ReadServer implements AutoCloseable {
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+
+    private final ClusterView views;
+    private final KeyHasher hasher;
+    private final IntFunction<Optional<ShardStore>> stores;
+    private final Releases releases = new Releases();
+    private final Queue small = new Queue("counter-read-", 1024);
+    private final Queue bulk = new Queue("counter-bulk-read-", 32);
+
+    private record Queue(ExecutorService threads, Semaphore room) {
+        Queue(String name, int mostRequests) {
+            this(
+                    Executors.newFixedThreadPool(
+                            THREADS, Thread.ofPlatform().daemon().name(name, 1).factory()),
+                    new Semaphore(mostRequests));
+        }
+    }
+
+    public ReadServer(Peers peers, ClusterView views, KeyHasher hasher, IntFunction<Optional<ShardStore>> stores) {
+        this.views = views;
+        this.hasher = hasher;
+        this.stores = stores;
+        peers.register(ReadRequest.METHOD, bytes -> handle(ReadRequest.decode(bytes)));
+    }
+
+    @Override
+    public void close() {
+        small.threads().shutdownNow();
+        bulk.threads().shutdownNow();
+    }
+
+    private CompletableFuture<byte[]> handle(ReadRequest request) {
+        Queue queue = request.bulk() ? bulk : small;
+        if (!queue.room().tryAcquire()) {
+            return CompletableFuture.failedFuture(new IllegalStateException("it has too many reads waiting"));
+        }
+        long deadline = System.nanoTime() + ClusterRead.timeout(request.bulk()).toNanos();
+        List<CompletableFuture<Optional<byte[]>>> answers = new ArrayList<>();
+        for (Part part : request.parts()) {
+            answers.add(CompletableFuture.supplyAsync(
+                    () -> System.nanoTime() - deadline < 0 ? answer(request, part) : Optional.empty(),
+                    queue.threads()));
+        }
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+                .whenComplete((_, _) -> queue.room().release())
+                .thenApply(_ -> ReadRequest.encodeAnswers(
+                        answers.stream().map(CompletableFuture::join).toList()));
+    }
+
+    /** Empty unless this copy holds the shard as it was published. */
+    private Optional<byte[]> answer(ReadRequest request, Part part) {
+        View view = views.current();
+        Optional<ShardStore> store = stores.apply(part.shard());
+        if (view == null || store.isEmpty()) {
+            return Optional.empty();
+        }
+        int lastPublished = Minutes.ofDay(request.proofMinute());
+        ByteReader question = new ByteReader(part.question());
+        try {
+            return store.get()
+                    .history(view, request.proofMinute(), part.digest())
+                    .map(history -> request.scan()
+                            ? scan(part.shard(), history, lastPublished, Scan.decode(question))
+                            : LookUp.answer(history, lastPublished, hasher, question));
+        } catch (DamageException | InternalError e) {
+            store.get().noteDamage(Minutes.day(request.proofMinute()), e);
+            return Optional.empty();
+        } catch (IOException | IllegalStateException closedMeanwhile) {
+            // A day's memory is freed when it is archived, moved or reloaded. The reader asks again.
+            return Optional.empty();
+        }
+    }
+
+    private byte[] scan(int shard, History history, int lastPublished, Scan scan) {
+        if (scan.minute() > lastPublished || scan.since() > scan.minute()) {
+            throw new IllegalArgumentException("a scan's minutes must rise, and be published");
+        }
+        return releases.get(shard, history, scan).scan(scan).encode();
+    }
+}

@@ -1,0 +1,154 @@
+package hushcount.server.counter.serve;
+
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Lookups;
+import hushcount.privacy.Publisher;
+import hushcount.server.counter.file.Listings;
+import hushcount.server.counter.file.Run;
+import hushcount.server.counter.file.Section;
+import hushcount.server.counter.file.Section.Kind;
+import hushcount.server.counter.query.Row;
+import hushcount.server.counter.tally.History;
+import hushcount.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/** One shard's listed keys of one key index at one minute, in order, with their published counts. It never changes. */
+final class Release {
+    /** Keeps a shard's answer small when keys are long. The caller asks again. */
+    private static final int ROW_BYTES = 64;
+
+    private final byte[] keys;
+    private final int[] starts;
+    private final long[] counts;
+
+    /** Empty unless this is for risers. */
+    private final long[] earlier;
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared for equality.
+    private record Listed(int ordinal, byte[] key) {}
+
+    Release(History history, Scan scan) {
+        List<Listed> listed = listed(history, scan);
+        ByteWriter bytes = new ByteWriter();
+        starts = new int[listed.size() + 1];
+        long[] byOrdinal = new long[listed.size()];
+        for (int row = 0; row < listed.size(); row++) {
+            starts[row + 1] = bytes.writeRaw(listed.get(row).key()).size();
+            byOrdinal[row] = (long) listed.get(row).ordinal() << Integer.SIZE | row;
+        }
+        Arrays.sort(byOrdinal);
+        keys = bytes.toByteArray();
+        counts = publish(history, byOrdinal, scan.minute());
+        earlier = scan.since() == Scan.NO_MINUTE ? new long[0] : publish(history, byOrdinal, scan.since());
+    }
+
+    long heapBytes() {
+        return keys.length
+                + (long) Integer.BYTES * starts.length
+                + (long) Long.BYTES * (counts.length + earlier.length);
+    }
+
+    Scan.Answer scan(Scan scan) {
+        List<Row> rows = scan.largestFirst() ? largest(scan) : following(scan);
+        int size = 0;
+        for (long room = (long) scan.limit() * ROW_BYTES; size < Math.min(rows.size(), scan.limit()) && room > 0; ) {
+            room -= rows.get(size++).key().length;
+        }
+        return new Scan.Answer(rows.subList(0, size), size < rows.size());
+    }
+
+    /** One more than the limit, if there are so many. */
+    private List<Row> following(Scan scan) {
+        Row after = scan.after();
+        List<Row> rows = new ArrayList<>();
+        for (int i = after == null ? 0 : firstAfter(after.key());
+                i < counts.length && rows.size() <= scan.limit();
+                i++) {
+            if (matches(scan, i)) {
+                rows.add(row(i));
+            }
+        }
+        return rows;
+    }
+
+    private List<Row> largest(Scan scan) {
+        Row after = scan.after();
+        PriorityQueue<Row> best = new PriorityQueue<>(Row.LARGEST_FIRST.reversed());
+        for (int i = 0; i < counts.length; i++) {
+            // Keys rise, so a tie with the worst row that is kept loses.
+            boolean goodEnough = best.size() <= scan.limit()
+                    || counts[i] - earlier(i) > best.element().rise();
+            if (goodEnough && matches(scan, i) && (after == null || Row.LARGEST_FIRST.compare(row(i), after) > 0)) {
+                best.add(row(i));
+                if (best.size() > scan.limit() + 1) {
+                    best.remove();
+                }
+            }
+        }
+        return best.stream().sorted(Row.LARGEST_FIRST).toList();
+    }
+
+    private int firstAfter(byte[] key) {
+        int low = 0;
+        for (int high = counts.length; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (Arrays.compareUnsigned(keys, starts[middle], starts[middle + 1], key, 0, key.length) <= 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private boolean matches(Scan scan, int row) {
+        return scan.filter().matches(keys, starts[row], starts[row + 1] - starts[row]);
+    }
+
+    private Row row(int row) {
+        return new Row(Arrays.copyOfRange(keys, starts[row], starts[row + 1]), counts[row], earlier(row));
+    }
+
+    private long earlier(int row) {
+        return earlier.length == 0 ? 0 : earlier[row];
+    }
+
+    private static List<Listed> listed(History history, Scan scan) {
+        boolean anyKey = history.plan().calibration().parameters().lookups() == Lookups.ANY;
+        int listedBy = anyKey || scan.since() == Scan.NO_MINUTE ? scan.minute() : scan.since();
+        List<Listed> listed = new ArrayList<>();
+        for (Section section : history.through(listedBy, Kind.LISTINGS)) {
+            Listings.read(section, (minute, ordinal, bytes, offset, length) -> {
+                if (minute <= listedBy
+                        && KeyCodec.keyIndex(bytes, offset) == scan.filter().keyIndex()) {
+                    listed.add(new Listed(ordinal, Arrays.copyOfRange(bytes, offset, offset + length)));
+                }
+            });
+        }
+        listed.sort(Comparator.comparing(Listed::key, Arrays::compareUnsigned));
+        return listed;
+    }
+
+    /** That these keys were played is public, so each is sought only until the newest run that has it. */
+    private long[] publish(History history, long[] byOrdinal, int minute) {
+        long[] values = new long[byOrdinal.length];
+        for (Section section : history.through(minute, Kind.RUN).reversed()) {
+            Run run = new Run(section);
+            for (long sought : byOrdinal) {
+                int row = (int) sought;
+                if (values[row] == 0 && run.seek((int) (sought >>> Integer.SIZE))) {
+                    run.points((at, count, _) -> values[row] = at <= minute ? count : values[row]);
+                }
+            }
+        }
+        Publisher publisher = history.plan().publisher();
+        Arrays.setAll(
+                values,
+                row -> publisher.publish(keys, starts[row], starts[row + 1] - starts[row], minute, values[row]));
+        return values;
+    }
+}

@@ -1,0 +1,87 @@
+package hushcount.server.counter.serve;
+
+import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.counter.query.Row;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks a shard for its next listed rows. Minutes are minutes of the day.
+ *
+ * @param since the earlier minute of risers, or {@link #NO_MINUTE}
+ * @param after rows up to this one are left out
+ */
+record Scan(
+        int minute,
+        int since,
+        KeyFilter filter,
+        boolean largestFirst,
+        @Nullable Row after,
+        int limit) {
+    static final int NO_MINUTE = -1;
+
+    /** One shard's next rows in order, and whether it has more. */
+    record Answer(List<Row> rows, boolean more) {
+        byte[] encode() {
+            ByteWriter out = new ByteWriter().writeBoolean(more);
+            rows.forEach(row -> writeRow(out, row));
+            return out.toByteArray();
+        }
+
+        static Answer decode(byte[] bytes) {
+            ByteReader in = new ByteReader(bytes);
+            Answer answer = new Answer(new ArrayList<>(), in.readBoolean());
+            while (in.hasRemaining()) {
+                answer.rows.add(readRow(in));
+            }
+            return answer;
+        }
+    }
+
+    Comparator<Row> order() {
+        return largestFirst ? Row.LARGEST_FIRST : Row.BY_KEY;
+    }
+
+    Scan continuedAfter(Row last) {
+        return new Scan(minute, since, filter, largestFirst, last, limit);
+    }
+
+    byte[] encode() {
+        ByteWriter out = new ByteWriter().writeVarint(minute).writeInt(since);
+        out.writeVarint(filter.keyIndex()).writeVarint(filter.fields().size());
+        filter.fields().forEach((field, value) -> out.writeVarint(field).writeString(value));
+        out.writeString(filter.search()).writeBoolean(largestFirst).writeVarint(limit);
+        if (after != null) {
+            writeRow(out, after);
+        }
+        return out.toByteArray();
+    }
+
+    static Scan decode(ByteReader in) {
+        int minute = in.readVarint();
+        int since = in.readInt();
+        int keyIndex = in.readVarint();
+        Map<Integer, String> fields = new HashMap<>();
+        for (int left = in.readCount(); left > 0; left--) {
+            fields.put(in.readVarint(), in.readString());
+        }
+        KeyFilter filter = new KeyFilter(keyIndex, fields, in.readString());
+        boolean largestFirst = in.readBoolean();
+        int limit = in.readVarint();
+        return new Scan(minute, since, filter, largestFirst, in.hasRemaining() ? readRow(in) : null, limit);
+    }
+
+    private static void writeRow(ByteWriter out, Row row) {
+        out.writeBytes(row.key()).writeSignedVarint(row.count()).writeSignedVarint(row.earlier());
+    }
+
+    private static Row readRow(ByteReader in) {
+        return new Row(in.readBytes(), in.readSignedVarint(), in.readSignedVarint());
+    }
+}

@@ -1,0 +1,210 @@
+package hushcount.server.counter.tally;
+
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.file.Checkpoint;
+import hushcount.server.counter.file.Commit;
+import hushcount.server.counter.file.DayContents;
+import hushcount.server.counter.file.Identity;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.Section;
+import hushcount.server.counter.file.Section.Kind;
+import hushcount.server.counter.file.Stamp;
+import hushcount.server.ledger.feed.DeltaFeed.Deltas;
+import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.ledger.outbox.Slice;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The state machine of one counter shard's day. It takes the open minute's rows from every ledger, in any order, and
+ * closes the minute once all have sealed it. Closed minutes stay in memory until a checkpoint has saved them. Minutes
+ * count from the epoch here. One thread at a time may use it, and after an exception it must take no more rows.
+ */
+public final class DayTally implements AutoCloseable {
+    private final Identity identity;
+    private final Plan plan;
+    private final KeyHasher hasher;
+    private final int midnight;
+    private final int firstMinute;
+    private final KeyTable keys;
+    private final OpenMinute open;
+    private final Streams streams;
+    private final List<Stamp> stamps = new ArrayList<>();
+    private final List<Unsaved> unsaved = new ArrayList<>();
+    private List<Section> savedSections = List.of();
+    private byte[] savedPosition;
+    private long unsavedBytes;
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Unsaved(List<Section> sections, int keyCount, byte[] position) {
+        long bytes() {
+            long bytes = position.length;
+            for (Section section : sections) {
+                bytes += section.content().byteSize();
+            }
+            return bytes;
+        }
+    }
+
+    /** An empty day. {@code position} is that of the end of the minute before its first. */
+    public DayTally(Identity identity, Plan plan, KeyHasher hasher, int firstMinute, byte[] position) {
+        this(identity, plan, hasher, firstMinute, firstMinute, position, 0);
+    }
+
+    private DayTally(
+            Identity identity, Plan plan, KeyHasher hasher, int first, int next, byte[] position, int keyCount) {
+        this.identity = identity;
+        this.plan = plan;
+        this.hasher = hasher;
+        this.midnight = Minutes.firstOf(identity.day());
+        this.firstMinute = first;
+        this.keys = new KeyTable(hasher, keyCount);
+        this.open = new OpenMinute(plan, hasher, keys, next - midnight);
+        this.streams = new Streams(position, next);
+        this.savedPosition = position;
+    }
+
+    /** Goes on from a log, after an {@link Audit} of all of it. */
+    public static DayTally restore(DayContents log, Plan plan, KeyHasher hasher) {
+        Commit commit = log.commit();
+        int midnight = Minutes.firstOf(commit.identity().day());
+        DayTally tally = new DayTally(
+                commit.identity(),
+                plan,
+                hasher,
+                midnight + commit.first(),
+                midnight + commit.last() + 1,
+                commit.position(),
+                commit.keyCount());
+        try {
+            tally.open.restore(Audit.of(log, hasher, tally.keys.restore(log)));
+        } catch (RuntimeException e) {
+            tally.close();
+            throw e;
+        }
+        tally.stamps.addAll(commit.stamps());
+        tally.savedSections = log.sections();
+        return tally;
+    }
+
+    public Identity identity() {
+        return identity;
+    }
+
+    public int closedMinute() {
+        return midnight + open.minute() - 1;
+    }
+
+    public int savedMinute() {
+        return closedMinute() - unsaved.size();
+    }
+
+    /** The streams whose rows the open minute still needs; none once the day is over. */
+    public Collection<Cursor> wanted() {
+        return open.minute() < Minutes.PER_DAY ? List.copyOf(streams.unsealed()) : List.of();
+    }
+
+    /** Ignores an answer unless its cursor is wanted, so a repeated or stale one does no harm. */
+    public void accept(Cursor from, Deltas deltas) {
+        if (open.minute() < Minutes.PER_DAY && streams.unsealed().contains(from)) {
+            for (Slice slice : deltas.slices()) {
+                if (slice.counterShard() == identity.shard()) {
+                    open.add(slice);
+                }
+            }
+            streams.advance(from, deltas.next(), deltas.child());
+        }
+    }
+
+    /** Closes the open minute if every ledger has sealed it. */
+    public boolean closeMinute() {
+        int minute = open.minute();
+        if (minute == Minutes.PER_DAY || !streams.unsealed().isEmpty()) {
+            return false;
+        }
+        byte[] position = streams.position();
+        OpenMinute.Changes changes = open.close();
+        long history = hasher.hash(position);
+        long previous = stamps.isEmpty() ? 0 : stamps.getLast().digest();
+        stamps.add(new Stamp(history, Digests.chain(hasher, identity, previous, minute, history, changes.content())));
+        unsaved.add(new Unsaved(changes.sections(), keys.size(), position));
+        unsavedBytes += unsaved.getLast().bytes();
+        streams.openNextMinute();
+        return true;
+    }
+
+    /** The stamps of up to {@code most} closed minutes from one on. */
+    public List<Stamp> stamps(int from, int most) {
+        int index = from - firstMinute;
+        return index < 0 || index >= stamps.size()
+                ? List.of()
+                : List.copyOf(stamps.subList(index, Math.min(stamps.size(), index + most)));
+    }
+
+    /** The {@link Position} at the end of a closed minute, unless a later one is saved. */
+    public Optional<byte[]> positionAt(int minute) {
+        if (minute < savedMinute() || minute > closedMinute()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                minute == savedMinute() ? savedPosition : unsavedAt(minute).position());
+    }
+
+    public History history() {
+        List<Section> sections = new ArrayList<>(savedSections);
+        unsaved.forEach(minute -> sections.addAll(minute.sections()));
+        return new History(plan, keys, keys.size(), sections);
+    }
+
+    /** What the log lacks, through a minute that is closed and not saved. */
+    public Checkpoint checkpoint(int through) {
+        int from = savedMinute() + 1;
+        Unsaved last = unsavedAt(through);
+        List<Section> sections = unsaved.subList(0, through + 1 - from).stream()
+                .flatMap(minute -> minute.sections().stream())
+                .toList();
+        return new Checkpoint(
+                Section.of(Kind.KEYS, from - midnight, through - midnight, keys.unsaved(last.keyCount())),
+                sections,
+                new Commit(
+                        identity,
+                        through - midnight,
+                        last.keyCount(),
+                        stamps(from, through + 1 - from),
+                        last.position()));
+    }
+
+    /** The log now ends with the newest checkpoint, whose minutes and keys are read from it from here on. */
+    public void saved(DayContents log) {
+        keys.saved(log);
+        List<Unsaved> written = unsaved.subList(0, midnight + log.commit().last() - savedMinute());
+        unsavedBytes -= written.stream().mapToLong(Unsaved::bytes).sum();
+        written.clear();
+        savedSections = log.sections();
+        savedPosition = log.commit().position();
+    }
+
+    /** The heap that closed minutes take until they are saved. */
+    public long unsavedBytes() {
+        return unsavedBytes;
+    }
+
+    public int keyCount() {
+        return keys.size();
+    }
+
+    public long offHeapBytes() {
+        return keys.offHeapBytes();
+    }
+
+    @Override
+    public void close() {
+        keys.close();
+    }
+
+    private Unsaved unsavedAt(int minute) {
+        return unsaved.get(minute - savedMinute() - 1);
+    }
+}

@@ -1,0 +1,28 @@
+package hushcount.server.counter.tally;
+
+import hushcount.server.counter.file.Identity;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.wire.ByteWriter;
+
+/**
+ * A minute's content is a sum, modulo 2⁶⁴, of secret weights: one for each event, by its key, and one for each key
+ * that becomes listed. So it depends neither on the order of rows, nor on how they were summed, nor on ordinals.
+ */
+final class Digests {
+    private Digests() {}
+
+    static long ofEvents(long keyHash, long events) {
+        return (keyHash | 1) * events;
+    }
+
+    static long ofListing(long keyHash) {
+        return Long.rotateLeft(keyHash, Integer.SIZE) | 1;
+    }
+
+    /** {@code previous} is 0 for a day's first minute. */
+    static long chain(KeyHasher hasher, Identity identity, long previous, int minute, long history, long content) {
+        ByteWriter link = new ByteWriter().writeInt(identity.shard()).writeLong(identity.fingerprint());
+        link.writeLong(previous).writeInt(minute).writeLong(history).writeLong(content);
+        return hasher.hash(link.array(), 0, link.size());
+    }
+}

@@ -1,0 +1,247 @@
+package hushcount.server.counter.tally;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import hushcount.server.counter.file.DamageException;
+import hushcount.server.counter.file.DayContents;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.KeyIndex;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.Varint;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * A day's keys and their exact counts, off the heap.
+ *
+ * <p>A slot holds 32 bits of a key's hash and its ordinal plus one. Slots lie nearly in the order of those bits, so
+ * growing is one pass that reads no key. An entry, by ordinal, holds the key's place and 24 bits of count; the few
+ * larger counts are in a map.
+ */
+final class KeyTable implements KeyIndex, AutoCloseable {
+    private static final int COUNT_BITS = Long.SIZE - KeyBytes.PLACE_BITS;
+    private static final long LARGE = (1L << COUNT_BITS) - 1;
+    private static final double MOST_LOAD = 0.8;
+
+    /** Any length that two bytes can claim, so that even a damaged key fits. */
+    private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[1 << 14]);
+
+    private final KeyHasher hasher;
+    private final KeyBytes keys = new KeyBytes();
+    private final Map<Integer, Long> largeCounts = new HashMap<>();
+    private OffHeap slots;
+    private OffHeap entries;
+    private long slotCount;
+    private int size;
+    private int savedSize;
+
+    KeyTable(KeyHasher hasher, int expectedKeys) {
+        this.hasher = hasher;
+        slotCount = (long) (1.1 * expectedKeys / MOST_LOAD) + 16;
+        slots = OffHeap.allocate(slotCount * Long.BYTES);
+        entries = OffHeap.allocate((long) expectedKeys * Long.BYTES);
+    }
+
+    /** Takes in a log's keys, each with a count of 0, and returns their hashes by ordinal. */
+    long[] restore(DayContents log) {
+        long[] hashes = new long[log.commit().keyCount()];
+        log.forEachKey(hasher, (ordinal, hash, offset, length) -> {
+            hashes[ordinal] = hash;
+            setEntry(ordinal, (offset - Varint.size(length)) << COUNT_BITS);
+        });
+        for (; size < hashes.length; size++) {
+            place(slots.memory(), slotCount, slot(hashes[size], size));
+        }
+        savedSize = size;
+        keys.saved(log.file(), 0);
+        return hashes;
+    }
+
+    int size() {
+        return size;
+    }
+
+    /**
+     * Reads the slots, then the entries, then the keys that these hashes lead to. The reads of one pass do not depend
+     * on each other, so their cache misses overlap. The result means nothing, but must be kept.
+     */
+    long warm(long[] hashes, int count, long[] work) {
+        MemorySegment table = slots.memory();
+        for (int i = 0; i < count; i++) {
+            work[i] = table.getAtIndex(JAVA_LONG, home(hashes[i], slotCount));
+        }
+        int found = 0;
+        for (int i = 0; i < count; i++) {
+            long slot = work[i];
+            for (long at = home(hashes[i], slotCount); slot != 0 && !sameBits(slot, hashes[i]); ) {
+                at = at + 1 == slotCount ? 0 : at + 1;
+                slot = table.getAtIndex(JAVA_LONG, at);
+            }
+            work[found] = ordinal(slot);
+            found += slot == 0 ? 0 : 1;
+        }
+        for (int i = 0; i < found; i++) {
+            work[i] = entry((int) work[i]);
+        }
+        long sum = 0;
+        for (int i = 0; i < found; i++) {
+            sum += keys.length(work[i] >>> COUNT_BITS);
+        }
+        return sum;
+    }
+
+    /** The key's ordinal, which is the next one if the key is new. */
+    int intern(byte[] bytes, int offset, int length, long hash, byte[] scratch) {
+        int ordinal = find(bytes, offset, length, hash, scratch);
+        if (ordinal != ABSENT) {
+            return ordinal;
+        }
+        if (size >= slotCount * MOST_LOAD) {
+            growSlots();
+        }
+        long used = (long) size * Long.BYTES;
+        if (used == entries.memory().byteSize()) {
+            entries = entries.move(0, used, entries.grownBytes());
+        }
+        setEntry(size, keys.append(bytes, offset, length) << COUNT_BITS);
+        place(slots.memory(), slotCount, slot(hash, size));
+        return size++;
+    }
+
+    @Override
+    public int ordinalOf(byte[] key, long hash) {
+        int ordinal = find(key, 0, key.length, hash, scratch());
+        if (ordinal == ABSENT && size > 0) {
+            keys.read(entry((int) home(hash, size)) >>> COUNT_BITS, scratch());
+        }
+        return ordinal;
+    }
+
+    /** The key's bytes, verified. */
+    byte[] key(int ordinal) {
+        byte[] scratch = scratch();
+        byte[] key = Arrays.copyOf(scratch, keys.read(entry(ordinal) >>> COUNT_BITS, scratch));
+        if (find(key, 0, key.length, hasher.hash(key), scratch) != ordinal) {
+            throw new DamageException("a saved key is damaged");
+        }
+        return key;
+    }
+
+    long count(int ordinal) {
+        long count = entry(ordinal) & LARGE;
+        return count == LARGE ? largeCounts.getOrDefault(ordinal, LARGE) : count;
+    }
+
+    void setCount(int ordinal, long count) {
+        if (count > LARGE) {
+            largeCounts.put(ordinal, count);
+        }
+        setEntry(ordinal, (entry(ordinal) & ~LARGE) | Math.min(count, LARGE));
+    }
+
+    /** The keys below an ordinal that the log lacks. */
+    ByteWriter unsaved(int keyCount) {
+        return keys.firstWaiting(waitingBytesBefore(keyCount));
+    }
+
+    /** The log's newest checkpoint holds what {@link #unsaved} gave. */
+    void saved(DayContents log) {
+        int keyCount = log.commit().keyCount();
+        long bytes = waitingBytesBefore(keyCount);
+        long logOffset = log.newestKeysOffset();
+        keys.saved(log.file(), bytes);
+        for (int ordinal = savedSize; ordinal < size; ordinal++) {
+            long place = entry(ordinal) >>> COUNT_BITS;
+            long moved = ordinal < keyCount ? logOffset + KeyBytes.offset(place) : place - bytes;
+            setEntry(ordinal, moved << COUNT_BITS | (entry(ordinal) & LARGE));
+        }
+        savedSize = keyCount;
+    }
+
+    long offHeapBytes() {
+        return slots.memory().byteSize() + entries.memory().byteSize() + keys.offHeapBytes();
+    }
+
+    static byte[] scratch() {
+        return SCRATCH.get();
+    }
+
+    @Override
+    public void close() {
+        slots.close();
+        entries.close();
+        keys.close();
+    }
+
+    private int find(byte[] bytes, int offset, int length, long hash, byte[] scratch) {
+        MemorySegment table = slots.memory();
+        for (long at = home(hash, slotCount); ; at = at + 1 == slotCount ? 0 : at + 1) {
+            long slot = table.getAtIndex(JAVA_LONG, at);
+            if (slot == 0) {
+                return ABSENT;
+            }
+            if (sameBits(slot, hash)) {
+                int storedLength = keys.read(entry(ordinal(slot)) >>> COUNT_BITS, scratch);
+                if (Arrays.equals(bytes, offset, offset + length, scratch, 0, storedLength)) {
+                    return ordinal(slot);
+                }
+                // Another key with the same bits is possible. A damaged key would look absent, and be counted twice.
+                if (!sameBits(slot, hasher.hash(scratch, 0, storedLength))) {
+                    throw new DamageException("a saved key is damaged");
+                }
+            }
+        }
+    }
+
+    private void growSlots() {
+        OffHeap grown = OffHeap.allocate(slots.grownBytes());
+        long grownCount = grown.memory().byteSize() / Long.BYTES;
+        for (long at = 0; at < slotCount; at++) {
+            long slot = slots.memory().getAtIndex(JAVA_LONG, at);
+            if (slot != 0) {
+                place(grown.memory(), grownCount, slot);
+            }
+        }
+        slots.close();
+        slots = grown;
+        slotCount = grownCount;
+    }
+
+    private long waitingBytesBefore(int ordinal) {
+        return ordinal == size ? keys.waitingBytes() : KeyBytes.offset(entry(ordinal) >>> COUNT_BITS);
+    }
+
+    private long entry(int ordinal) {
+        return entries.memory().getAtIndex(JAVA_LONG, ordinal);
+    }
+
+    private void setEntry(int ordinal, long entry) {
+        entries.memory().setAtIndex(JAVA_LONG, ordinal, entry);
+    }
+
+    private static void place(MemorySegment table, long slotCount, long slot) {
+        long at = home(slot >>> Integer.SIZE, slotCount);
+        while (table.getAtIndex(JAVA_LONG, at) != 0) {
+            at = at + 1 == slotCount ? 0 : at + 1;
+        }
+        table.setAtIndex(JAVA_LONG, at, slot);
+    }
+
+    private static long home(long hash, long slotCount) {
+        return (Integer.toUnsignedLong((int) hash) * slotCount) >>> Integer.SIZE;
+    }
+
+    private static long slot(long hash, int ordinal) {
+        return hash << Integer.SIZE | (ordinal + 1L);
+    }
+
+    private static int ordinal(long slot) {
+        return (int) slot - 1;
+    }
+
+    private static boolean sameBits(long slot, long hash) {
+        return (int) (slot >>> Integer.SIZE) == (int) hash;
+    }
+}
