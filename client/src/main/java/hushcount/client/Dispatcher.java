@@ -88,13 +88,14 @@ final class Dispatcher {
     }
 
     /**
-     * Does what is due. Call it after the inbox has run, and every few milliseconds unless idle.
+     * Does what is due. Call it after the inbox has run, and every few milliseconds, or seconds if idle.
      *
      * @throws IngestException if the client cannot go on
      */
     void step() {
         long now = clockMillis.getAsLong();
         followRoute();
+        routes.refreshIfDue(now);
         if (isIdle()) {
             return;
         }
@@ -114,7 +115,6 @@ final class Dispatcher {
         }
         probes.forEach(this::probe);
         sendShared(ready, now);
-        routes.refreshIfDue(now);
     }
 
     /** Ends every submission: with the failure, or else with {@code retry} for what has no verdict. */

@@ -28,6 +28,8 @@ public final class IngestEngine implements AutoCloseable {
     /** A step looks at every shard, so steps are spaced out where there are thousands. */
     private static final int SHARDS_PER_STEP_MILLI = 400;
 
+    private static final long IDLE_STEP_MILLIS = 5_000;
+
     private final long startNanos = System.nanoTime();
     // Bounded by the memory limit, and by the one batch and few probes that each shard has in flight.
     private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
@@ -144,7 +146,7 @@ public final class IngestEngine implements AutoCloseable {
         try {
             while (true) {
                 Runnable first = inbox.poll(
-                        dispatcher.isIdle() ? Long.MAX_VALUE : Pacer.MILLIS_PER_REQUEST, TimeUnit.MILLISECONDS);
+                        dispatcher.isIdle() ? IDLE_STEP_MILLIS : Pacer.MILLIS_PER_REQUEST, TimeUnit.MILLISECONDS);
                 if (first != null) {
                     first.run();
                 }

@@ -5,7 +5,7 @@ import hushcount.wire.RpcException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the newest route: fetches one soon after it is doubted, and now and then while events flow. */
+/** Keeps the newest route: fetches one soon after it is doubted, and each minute in case a field was dropped. */
 final class RouteKeeper {
     private static final long SHORTEST_GAP_MILLIS = 400;
     private static final long LONGEST_GAP_MILLIS = 60_000;

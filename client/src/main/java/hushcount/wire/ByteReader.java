@@ -90,7 +90,11 @@ public final class ByteReader {
 
     public String readString() {
         int length = readVarint();
-        return new String(bytes, skip(length), length, UTF_8);
+        int from = skip(length);
+        if (!EventRules.isWellFormed(bytes, from, length)) {
+            throw new MalformedException("a text is not UTF-8");
+        }
+        return new String(bytes, from, length, UTF_8);
     }
 
     /** Reads a format's leading version byte, and refuses any other version. */

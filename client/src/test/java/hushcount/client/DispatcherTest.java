@@ -1,0 +1,220 @@
+package hushcount.client;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.client.FakeLedgers.Counted;
+import hushcount.wire.RouteTable.Node;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Times here are the simulation's, so they do not depend on the machine. */
+class DispatcherTest {
+    private static final int ELECTION_MILLIS = 1200;
+    private static final long SOME_TIME = Simulation.FIRST_MINUTE * 60_000L;
+
+    private final Simulation sim = new Simulation(1, 3, 6, null);
+
+    static IntStream seeds() {
+        return IntStream.range(0, 40);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyEventGetsItsOwnVerdictThroughAnyFaults(int seed) {
+        Simulation sim = new Simulation(seed, 3 + seed % 4, 1 + seed % 9, null);
+        sim.lostAnswers = 0.1;
+        sim.latencyMillis = _ -> 1 << sim.random.nextInt(11);
+        sim.ledgers.shedsEvent = () -> sim.random.nextInt(20) == 0;
+        List<Submission> submissions = new ArrayList<>();
+        for (int round = 0; round < 60; round++) {
+            submissions.add(sim.send(sim.random.nextInt(100)));
+            strike(sim);
+            sim.run(sim.random.nextInt(400));
+        }
+        submissions.forEach(sim::await);
+
+        int events = 0;
+        for (Submission submission : submissions) {
+            Verdicts verdicts = submission.result.join();
+            for (int i = 0; i < verdicts.size(); i++) {
+                assertThat(verdicts.minute(i)).isEqualTo(Simulation.FIRST_MINUTE + events++);
+            }
+        }
+        assertThat(sim.ledgers.counted).hasSize(events);
+        sim.run(1);
+        assertThat(sim.dispatcher.isIdle()).isTrue();
+    }
+
+    private static void strike(Simulation sim) {
+        Node node = sim.nodes.get(sim.random.nextInt(sim.nodes.size()));
+        switch (sim.random.nextInt(20)) {
+            case 0, 1, 2 -> {
+                Set<Node> down = sim.random.nextBoolean() ? sim.killed : sim.paused;
+                down.add(node);
+                sim.after(ELECTION_MILLIS, () -> sim.ledgers.depose(node));
+                sim.after(sim.random.nextInt(12_000), () -> down.remove(node));
+            }
+            case 3 -> sim.ledgers.split(sim.random.nextInt(sim.ledgers.route().shards().size()));
+            case 4 -> sim.ledgers.needFields("region", "track");
+            case 5 -> sim.ledgers.needFields("region");
+            case 6 -> sim.ledgers.depose(node);
+            default -> {}
+        }
+    }
+
+    @Test
+    void withoutFaultsAListenersEventsStayInOrderAndGoOnce() {
+        sim.latencyMillis = _ -> 1 << sim.random.nextInt(9);
+        for (int round = 0; round < 200; round++) {
+            sim.send(round == 100 ? 120_000 : 20);
+            sim.run(3);
+        }
+        sim.await(sim.send(100));
+        sim.run(5000);
+
+        assertThat(sim.eventsOnTheWire).isEqualTo(199 * 20 + 120_100);
+        assertThat(sim.ledgers.counted.stream().collect(groupingBy(Counted::listener, mapping(Counted::timeMillis, toList()))))
+                .allSatisfy((_, times) -> assertThat(times).isSorted());
+    }
+
+    @Test
+    void anIdleClientSendsAtOnceToEveryNode() {
+        Simulation sim = new Simulation(1, 48, 144, null);
+
+        assertThat(sim.await(sim.send(1))).isEqualTo(21);
+        sim.run(1000);
+        assertThat(sim.await(sim.send(1000))).isEqualTo(21);
+    }
+
+    @Test
+    void aBusyClientSendsEachNodeAboutFourRequestsASecond() {
+        Simulation sim = new Simulation(1, 48, 144, null);
+        List<Long> waits = new ArrayList<>();
+        for (int millis = 0; millis < 5000; millis += 5) {
+            Submission submission = sim.send(37);
+            var _ = submission.result.thenRun(() -> waits.add(sim.now - submission.sentMillis));
+            sim.run(5);
+        }
+
+        assertThat(sim.requests).isLessThan(48 * 5 * 5);
+        assertThat(waits).hasSizeGreaterThan(900).allMatch(wait -> wait < 300);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void verdictsResumeSoonAfterAnElection(boolean paused) {
+        for (int nodes : new int[] {3, 48}) {
+            Simulation sim = new Simulation(1, nodes, 3 * nodes, null);
+            (paused ? sim.paused : sim.killed).add(sim.nodes.getFirst());
+            sim.after(ELECTION_MILLIS, () -> sim.ledgers.depose(sim.nodes.getFirst()));
+            Submission first = sim.send(2000);
+            for (int millis = 10; millis < 3000; millis += 10) {
+                sim.after(millis, () -> sim.send(50));
+            }
+
+            assertThat(sim.await(first)).isLessThan(ELECTION_MILLIS + 500);
+        }
+    }
+
+    @Test
+    void aSlowLeaderIsNotSentItsEventsAgain() {
+        sim.latencyMillis = _ -> 5000;
+
+        sim.await(sim.send(1000));
+
+        assertThat(sim.eventsOnTheWire).isEqualTo(1000);
+    }
+
+    @Test
+    void aStuckShardHoldsUpItsNeighboursOnlyOnce() {
+        sim.ledgers.busyShards.add(0);
+        sim.latencyMillis = part -> part.shard() == 0 ? 3000 : 20;
+        sim.send(600);
+        sim.run(3100);
+        int before = sim.ledgers.counted.size();
+
+        sim.send(600);
+        sim.run(50);
+
+        assertThat(before).isBetween(450, 550);
+        assertThat(sim.ledgers.counted.size() - before).isBetween(450, 550);
+    }
+
+    @Test
+    void atTheDeadlineOnlyUnjudgedEventsGetRetryAndAreNeverSentLater() {
+        Simulation sim = new Simulation(1, 3, 6, Duration.ofSeconds(2));
+        sim.ledgers.busyShards.add(0);
+        Submission submission = sim.send(600);
+
+        assertThat(sim.await(submission)).isBetween(2000L, 2200L);
+        sim.run(100);
+        sim.ledgers.busyShards.clear();
+        sim.await(sim.send(600));
+
+        Verdicts verdicts = submission.result.join();
+        assertThat(verdicts.count(Verdict.RETRY)).isPositive().isEqualTo(600 - verdicts.count(Verdict.COUNTED));
+        assertThat(sim.ledgers.counted).hasSize(600 + verdicts.count(Verdict.COUNTED));
+    }
+
+    @Test
+    void aNewFieldIsSentIfTheCallerGaveItAndAskedForIfNot() {
+        sim.ledgers.needFields("region", "track");
+        EventBuffer given = buffer(false, "track", "mood", "region");
+        given.set(0, "e1").set(1, "u").set(2, "t").set(3, "").set(4, "US").add(SOME_TIME);
+        given.set(0, "e2").set(1, "u").set(2, "t").add(SOME_TIME);
+        EventBuffer neverAsked = buffer(true, "track");
+        neverAsked.set(0, "e3").set(1, "u").set(2, "t").add(SOME_TIME);
+
+        Submission first = sim.send(given);
+        Submission second = sim.send(neverAsked);
+        sim.run(2000);
+
+        assertThat(sim.ledgers.counted).extracting(Counted::key).containsExactly("US/t");
+        assertThat(first.result.join().reason(1)).isEqualTo("region is missing");
+        assertThat(second.result.join().verdict(0)).isEqualTo(Verdict.RETRY);
+    }
+
+    @Test
+    void eventsOfTheLargestSizeFitTheirBatches() {
+        String[] fields = IntStream.range(0, 64).mapToObj(i -> "f" + i).toArray(String[]::new);
+        sim.ledgers.needFields(fields);
+        EventBuffer buffer = buffer(false, fields);
+        for (int i = 0; i < 30; i++) {
+            buffer.columns().forEach(name -> buffer.set(buffer.column(name), "x".repeat(1024)));
+            buffer.set(EventBuffer.EVENT_ID, "e" + i).add(SOME_TIME);
+        }
+        sim.await(sim.send(100)); // learns the new fields
+
+        sim.await(sim.send(buffer));
+
+        assertThat(sim.ledgers.counted).hasSize(30);
+    }
+
+    @Test
+    void aDroppedFieldIsNotDemandedForLong() {
+        sim.ledgers.needFields("region");
+        EventBuffer buffer = buffer(false, "region");
+        buffer.set(0, "e1").set(1, "u").set(2, "US").add(SOME_TIME);
+        sim.run(61_000);
+
+        sim.await(sim.send(buffer));
+
+        assertThat(sim.ledgers.counted).hasSize(1);
+    }
+
+    private static EventBuffer buffer(boolean followsRoute, String... fields) {
+        return new EventBuffer(FakeLedgers.HASHER, List.of(fields), followsRoute, 1);
+    }
+}

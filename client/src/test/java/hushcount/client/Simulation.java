@@ -1,0 +1,129 @@
+package hushcount.client;
+
+import hushcount.wire.Ingest;
+import hushcount.wire.RouteTable;
+import hushcount.wire.RouteTable.Node;
+import hushcount.wire.RpcException;
+import hushcount.wire.RpcException.Kind;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+
+/** A dispatcher and {@link FakeLedgers} on a seeded network with a clock of its own. */
+final class Simulation implements Transport {
+    static final int FIRST_MINUTE = 29_000_000;
+
+    final SplittableRandom random;
+    final List<Node> nodes;
+    final FakeLedgers ledgers;
+    final Dispatcher dispatcher;
+    final Set<Node> killed = new HashSet<>();
+    final Set<Node> paused = new HashSet<>();
+    ToIntFunction<Ingest.Part> latencyMillis = _ -> 20;
+    double lostAnswers;
+    int requests;
+    int eventsOnTheWire;
+    long now;
+
+    private final TreeMap<Long, List<Runnable>> agenda = new TreeMap<>();
+    private final Queue<Runnable> inbox = new ArrayDeque<>();
+    private int eventsMade;
+
+    Simulation(long seed, int nodeCount, int shardCount, Duration deadline) {
+        random = new SplittableRandom(seed);
+        nodes = IntStream.range(0, nodeCount).mapToObj(i -> new Node("n" + i, "simulated", i)).toList();
+        ledgers = new FakeLedgers(nodes, shardCount);
+        dispatcher = new Dispatcher(this, ledgers.route(), new Limits(1, deadline), inbox::add, () -> now);
+    }
+
+    /** The nth event made has the minute {@code FIRST_MINUTE + n}, so a verdict shows which event it was for. */
+    Submission send(int events) {
+        EventBuffer buffer = new EventBuffer(FakeLedgers.HASHER, List.of("track", "region"), false, 0);
+        for (int i = 0; i < events; i++, eventsMade++) {
+            buffer.set(EventBuffer.EVENT_ID, "e" + eventsMade).set(EventBuffer.USER, "u" + random.nextInt(500));
+            buffer.set(2, "t").set(3, "US").add((FIRST_MINUTE + eventsMade) * 60_000L);
+        }
+        return send(buffer);
+    }
+
+    Submission send(EventBuffer buffer) {
+        Submission submission = new Submission(buffer, now);
+        inbox.add(() -> dispatcher.accept(submission));
+        return submission;
+    }
+
+    void after(long millis, Runnable task) {
+        agenda.computeIfAbsent(now + Math.max(1, millis), _ -> new ArrayList<>()).add(task);
+    }
+
+    void run(long millis) {
+        for (long end = now + millis; now < end; now++) {
+            while (!agenda.isEmpty() && agenda.firstKey() <= now) {
+                agenda.pollFirstEntry().getValue().forEach(Runnable::run);
+            }
+            if (!inbox.isEmpty() || now % Pacer.MILLIS_PER_REQUEST == 0) {
+                while (!inbox.isEmpty()) {
+                    inbox.remove().run();
+                }
+                dispatcher.step();
+            }
+        }
+    }
+
+    /** Runs until the submission is done, and returns how long it took. */
+    long await(Submission submission) {
+        while (!submission.isDone()) {
+            if (now - submission.sentMillis > 120_000) {
+                throw new AssertionError("no verdict after two minutes");
+            }
+            run(1);
+        }
+        return now - submission.sentMillis;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> ingest(Node node, byte[] request, Duration timeout) {
+        requests++;
+        int latency = 1;
+        for (Ingest.Part part : Ingest.decodeRequest(request)) {
+            eventsOnTheWire += part.batch().count();
+            latency = Math.max(latency, part.batch().count() == 0 ? 1 : latencyMillis.applyAsInt(part));
+        }
+        if (killed.contains(node)) {
+            return CompletableFuture.failedFuture(new RpcException(Kind.UNREACHABLE, "refused"));
+        }
+        CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        after(timeout.toMillis(), () -> answer.completeExceptionally(new RpcException(Kind.TIMEOUT, "timed out")));
+        after(latency, () -> deliver(node, request, answer));
+        return answer;
+    }
+
+    private void deliver(Node node, byte[] request, CompletableFuture<byte[]> answer) {
+        if (paused.contains(node)) {
+            after(100, () -> deliver(node, request, answer));
+            return;
+        }
+        byte[] bytes = ledgers.answer(node, request);
+        if (killed.contains(node) || random.nextDouble() < lostAnswers) {
+            answer.completeExceptionally(new RpcException(Kind.UNREACHABLE, "reset"));
+        } else {
+            answer.complete(bytes);
+        }
+    }
+
+    @Override
+    public CompletableFuture<RouteTable> fetchRoute() {
+        CompletableFuture<RouteTable> route = new CompletableFuture<>();
+        after(5, () -> route.complete(RouteTable.decode(ledgers.route().encode())));
+        return route;
+    }
+}

@@ -1,0 +1,196 @@
+package hushcount.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.wire.RouteTable.Node;
+import hushcount.wire.RouteTable.Shard;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class FormatsTest {
+    private static final long NOW = 1_772_773_207_120L;
+    private static final List<String> FIELDS = List.of("track", "region");
+    private static final List<Node> NODES = List.of(new Node("n1", "a.example", 7701), new Node("n2", "::1", 7711));
+    private static final IdHasher HASHER = new IdHasher(1, 2, 3, 4);
+
+    private static EventBatch batch() {
+        EventBatch.Writer writer = new EventBatch.Writer(FIELDS);
+        writer.add(5, -6, 7, NOW).value("trk:77").value("US");
+        writer.add(-5, 6, -7, NOW - 3).value("é".repeat(100)).value("日本");
+        return writer.finish();
+    }
+
+    private static RouteTable route(HashRange first, HashRange second) {
+        return new RouteTable(9, HASHER, FIELDS, List.of(new Shard(4, first, NODES), new Shard(2, second, NODES)));
+    }
+
+    private static RouteTable route() {
+        return route(HashRange.ALL.split(2).getFirst(), HashRange.ALL.split(2).getLast());
+    }
+
+    private static Verdicts everyVerdict() {
+        Verdicts verdicts = new Verdicts(2 * Verdict.values().length);
+        for (int i = 0; i < verdicts.size(); i++) {
+            verdicts.set(i, Verdict.of(i / 2), 29_546_220 - i % 3);
+        }
+        return verdicts;
+    }
+
+    private static byte[] answer() {
+        return Ingest.encodeAnswer(List.of(
+                new Ingest.Judged(everyVerdict()),
+                new Ingest.NotLeader("n2"),
+                new Ingest.NotLeader(null),
+                new Ingest.StaleRoute(),
+                new Ingest.Busy()));
+    }
+
+    @Test
+    void theLoggedBytesOfABatchNeverChange() {
+        EventBatch batch = new EventBatch.Writer(List.of("k")).add(1, 2, 3, 64).value("v").finish();
+
+        assertThat(HexFormat.of().formatHex(batch.toByteArray()))
+                .isEqualTo("01" + "01000000" + "01016b" + "0100000000000000" + "02000000" + "0300000000000000" + "8001"
+                        + "0176");
+    }
+
+    @Test
+    void aCursorReadsWhatWasWritten() {
+        EventBatch batch = Ingest.decodeRequest(Ingest.encodeRequest(List.of(new Ingest.Part(300, batch()))))
+                .getFirst()
+                .batch();
+        EventBatch.Cursor event = batch.cursor();
+
+        assertThat(batch.fields()).isEqualTo(FIELDS);
+        assertThat(event.next()).isTrue();
+        assertThat(event.next()).isTrue();
+        assertThat(new long[] {event.listenerHash(), event.listenerTag(), event.fingerprint(), event.timeMillis()})
+                .containsExactly(-5, 6, -7, NOW - 3);
+        assertThat(new String(event.array(), event.valueOffset(0), event.valueLength(0), UTF_8))
+                .isEqualTo("é".repeat(100));
+        assertThat(event.encodedLength(0)).isEqualTo(202);
+        assertThat(event.next()).isFalse();
+    }
+
+    @Test
+    void validationTellsAStaleRouteFromABadEvent() {
+        EventBatch empty = new EventBatch.Writer(FIELDS).add(1, 1, 1, NOW).value("t").value("").finish();
+        EventBatch seconds = new EventBatch.Writer(List.of()).add(1, 1, 1, NOW / 1000).finish();
+
+        assertThat(batch().validate(HashRange.ALL)).isTrue();
+        assertThat(batch().validate(new HashRange(0, 100))).isFalse();
+        assertThatThrownBy(() -> empty.validate(HashRange.ALL)).hasMessageContaining("is empty");
+        assertThatThrownBy(() -> seconds.validate(HashRange.ALL)).hasMessageContaining("seconds");
+    }
+
+    @Test
+    void anAnswerKeepsEveryVerdictAndMinute() {
+        List<Ingest.Outcome> outcomes = Ingest.decodeAnswer(answer());
+
+        assertThat(((Ingest.Judged) outcomes.getFirst()).verdicts()).usingRecursiveComparison().isEqualTo(everyVerdict());
+        assertThat(outcomes.subList(1, 5))
+                .containsExactly(
+                        new Ingest.NotLeader("n2"), new Ingest.NotLeader(null), new Ingest.StaleRoute(), new Ingest.Busy());
+        assertThat(Verdict.values()).allMatch(verdict -> Verdict.of(verdict.code()) == verdict);
+    }
+
+    @Test
+    void aRouteMustTileTheHashSpace() {
+        assertThat(RouteTable.decode(route().encode())).isEqualTo(route());
+        assertThatThrownBy(() -> route(new HashRange(0, 5), new HashRange(7, -1))).hasMessageContaining("gap");
+        assertThatThrownBy(() -> route(new HashRange(0, 5), new HashRange(6, -2))).hasMessageContaining("cover");
+        assertThatThrownBy(() -> route(HashRange.ALL, HashRange.ALL)).hasMessageContaining("repeats");
+    }
+
+    @Test
+    void varintsHaveOneForm() {
+        for (int bit = 0; bit < 64; bit++) {
+            for (long value : new long[] {1L << bit, (1L << bit) - 1, -1L << bit}) {
+                ByteReader in = new ByteReader(
+                        new ByteWriter(0).writeVarint(value).writeSignedVarint(value).toByteArray());
+
+                assertThat(new long[] {in.readVarlong(), in.readSignedVarint(), in.remaining()})
+                        .containsExactly(value, value, 0);
+            }
+        }
+        assertThatThrownBy(() -> new ByteReader(new byte[] {(byte) 0x81, 0}).readVarint()).hasMessageContaining("padded");
+    }
+
+    @Test
+    void aDamagedRequestIsRefusedOrMeansExactlyItsBytes() {
+        byte[] request = Ingest.encodeRequest(List.of(new Ingest.Part(1, batch()), new Ingest.Part(200, batch())));
+
+        fuzz(request, bytes -> Ingest.encodeRequest(Ingest.decodeRequest(bytes).stream()
+                .map(part -> new Ingest.Part(part.shard(), rewrite(part.batch())))
+                .toList()));
+    }
+
+    private static EventBatch rewrite(EventBatch batch) {
+        batch.validate(HashRange.ALL);
+        EventBatch.Writer copy = new EventBatch.Writer(batch.fields());
+        for (EventBatch.Cursor event = batch.cursor(); event.next(); ) {
+            copy.copy(event);
+        }
+        return copy.finish();
+    }
+
+    @Test
+    void aDamagedAnswerIsRefusedOrDecodes() {
+        fuzz(answer(), bytes -> {
+            assertThat(Ingest.decodeAnswer(bytes)).hasSize(bytes[1]);
+            return bytes;
+        });
+    }
+
+    @Test
+    void aDamagedRouteIsRefused() {
+        byte[] sound = route().encode();
+
+        fuzz(sound, bytes -> {
+            RouteTable.decode(bytes);
+            return sound;
+        });
+    }
+
+    @Test
+    void aDamagedFrameIsRefused() {
+        ByteWriter out = new ByteWriter();
+        Frame frame = Frame.of(Frame.REQUEST, 77, "a payload");
+        frame.writeHeader(out);
+        byte[] sound = out.writeRaw(frame.payload).toByteArray();
+
+        fuzz(sound, bytes -> {
+            ByteReader in = new ByteReader(bytes);
+            Frame.Header header = new Frame.Header(in.readRaw(Frame.HEADER_BYTES), 100);
+            header.with(in.readRaw(header.length));
+            in.expectEnd();
+            return sound;
+        });
+    }
+
+    /** For each mutation, the decoder must throw {@link MalformedException} and nothing else, or return its input. */
+    private static void fuzz(byte[] sound, UnaryOperator<byte[]> decoder) {
+        SplittableRandom random = new SplittableRandom(sound.length);
+        int refused = 0;
+        for (int round = 0; round < 10_000; round++) {
+            byte[] bytes = Arrays.copyOf(sound, random.nextInt(4) == 0 ? random.nextInt(1, sound.length + 9) : sound.length);
+            for (int edits = random.nextInt(4); edits > 0; edits--) {
+                int at = random.nextInt(bytes.length);
+                int run = random.nextInt(4) == 0 ? random.nextInt(12) : 1;
+                Arrays.fill(bytes, at, Math.min(bytes.length, at + run), (byte) random.nextInt(256));
+            }
+            try {
+                assertThat(decoder.apply(bytes)).isEqualTo(bytes);
+            } catch (MalformedException e) {
+                refused++;
+            }
+        }
+        assertThat(refused).isBetween(2_000, 9_000);
+    }
+}

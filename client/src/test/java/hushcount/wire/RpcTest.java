@@ -1,0 +1,188 @@
+package hushcount.wire;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.wire.RpcException.Kind;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RpcTest {
+    private static final int ECHO = 1;
+    private static final int HOLD = 300;
+    private static final Duration LONG = Duration.ofSeconds(50);
+    private static final Duration SHORT = Duration.ofMillis(50);
+    private static final byte[] HELLO = {1, 2, 3};
+
+    private final Set<String> tokens = ConcurrentHashMap.newKeySet();
+    private final CompletableFuture<byte[]> held = new CompletableFuture<>();
+    private RpcServer server;
+    private RpcConnection connection;
+
+    @BeforeEach
+    void start() throws IOException {
+        tokens.add("secret");
+        server = Loopback.bind(this::serve);
+        connection = new RpcConnection(Loopback.address(server.port()), null, "secret");
+    }
+
+    private RpcServer serve(InetSocketAddress address) throws IOException {
+        RpcServer started = new RpcServer(address, null, tokens::contains);
+        started.register(ECHO, CompletableFuture::completedFuture);
+        started.register(HOLD, _ -> held);
+        return started;
+    }
+
+    @AfterEach
+    void stop() {
+        connection.close();
+        server.close();
+    }
+
+    private static RpcException failureOf(CompletableFuture<byte[]> call) {
+        return (RpcException) call.handle((_, failure) -> failure).join();
+    }
+
+    private static void awaitAnswer(RpcConnection connection) throws InterruptedException {
+        while (failureOf(connection.call(ECHO, HELLO, Duration.ofMillis(500))) != null) {
+            Thread.sleep(20);
+        }
+    }
+
+    @Test
+    void manyThreadsGetTheirOwnAnswersOfEverySize() {
+        IntStream.range(0, 300).parallel().forEach(seed -> {
+            Random random = new Random(seed);
+            byte[] request = new byte[seed % 2 == 0 ? 16_300 + seed : random.nextInt(1 << random.nextInt(21))];
+            random.nextBytes(request);
+
+            assertThat(connection.call(ECHO, request, LONG).join()).isEqualTo(request);
+        });
+    }
+
+    @Test
+    void aHeldCallDelaysNoOtherAndSurvivesTheirTimeOuts() throws InterruptedException {
+        CompletableFuture<byte[]> longPoll = connection.call(HOLD, HELLO, LONG);
+        assertThat(connection.call(ECHO, HELLO, LONG).join()).isEqualTo(HELLO);
+
+        assertThat(failureOf(connection.call(HOLD, HELLO, Duration.ofMillis(1100))).kind()).isEqualTo(Kind.TIMEOUT);
+        Thread.sleep(3500); // past the time-out of the ping that followed
+        held.complete(HELLO);
+
+        assertThat(longPoll.join()).isEqualTo(HELLO);
+    }
+
+    @Test
+    void aRemoteFailureCarriesItsMessageAndSpoilsNothing() {
+        server.register(2, _ -> {
+            throw new IllegalStateException("no such shard");
+        });
+
+        assertThat(failureOf(connection.call(2, HELLO, LONG))).hasMessage("no such shard");
+        assertThat(failureOf(connection.call(3, HELLO, LONG))).hasMessage("method 3 is not served here");
+        assertThat(connection.call(ECHO, HELLO, LONG).join()).isEqualTo(HELLO);
+    }
+
+    @Test
+    void aRevokedTokenStopsWorkingOnAnOpenConnection() {
+        server.registerWithToken(2, (token, _) -> completedFuture(new ByteWriter().writeString(token).toByteArray()));
+        assertThat(new ByteReader(connection.call(2, HELLO, LONG).join()).readString()).isEqualTo("secret");
+
+        tokens.clear();
+
+        assertThat(failureOf(connection.call(ECHO, new byte[1 << 20], LONG)).kind()).isEqualTo(Kind.UNAUTHORIZED);
+        assertThat(failureOf(connection.call(ECHO, HELLO, LONG)).kind()).isEqualTo(Kind.UNAUTHORIZED);
+    }
+
+    @Test
+    void reconnectsToARestartedServer() throws Exception {
+        CompletableFuture<byte[]> lost = connection.call(HOLD, HELLO, LONG);
+        awaitAnswer(connection);
+
+        server.close();
+        assertThat(failureOf(lost).kind()).isEqualTo(Kind.UNREACHABLE);
+        server = serve(Loopback.address(server.port()));
+
+        awaitAnswer(connection);
+    }
+
+    @Test
+    void aPeerThatStopsReadingBlocksNobodyAndItsSocketIsReplaced() throws Exception {
+        ServerSocket listener = Loopback.bind(address -> new ServerSocket(address.getPort(), 1, address.getAddress()));
+        InetSocketAddress address = Loopback.address(listener.getLocalPort());
+        try (RpcConnection stuck = new RpcConnection(address, null, "secret")) {
+            List<CompletableFuture<byte[]>> calls = new ArrayList<>(List.of(stuck.call(ECHO, HELLO, LONG)));
+            try (Link silent = new Link(listener.accept())) {
+                listener.close();
+                silent.open(null, null, false);
+                silent.greet(Frame.of(Frame.WELCOME, 0, ""));
+                byte[] large = new byte[8 << 20];
+                for (int i = 0; i < 100; i++) {
+                    calls.add(stuck.call(ECHO, large, Duration.ofMillis(500)));
+                }
+                assertThat(failureOf(calls.getLast()).kind()).isEqualTo(Kind.OVERLOADED);
+                assertThat(failureOf(calls.get(7)).kind()).isEqualTo(Kind.TIMEOUT);
+                assertThat(failureOf(stuck.call(ECHO, large, SHORT)).kind()).isEqualTo(Kind.TIMEOUT);
+
+                try (var _ = serve(address)) {
+                    awaitAnswer(stuck);
+                }
+                assertThat(failureOf(calls.getFirst())).hasMessageContaining("silent");
+            }
+        }
+    }
+
+    @Test
+    void aFullServerRefusesRequestsUntilItHasAnswered() throws InterruptedException {
+        byte[] large = new byte[60 << 20];
+        List<RpcConnection> others = new ArrayList<>();
+        RpcException refusal = null;
+        while (refusal == null) {
+            others.add(new RpcConnection(Loopback.address(server.port()), null, "secret"));
+            CompletableFuture<byte[]> call = others.getLast().call(HOLD, large, LONG);
+            awaitAnswer(others.getLast());
+            refusal = call.isDone() ? failureOf(call) : null;
+        }
+        assertThat(refusal.kind()).isEqualTo(Kind.OVERLOADED);
+
+        held.complete(HELLO);
+
+        assertThat(connection.call(HOLD, large, LONG).join()).isEqualTo(HELLO);
+        others.forEach(RpcConnection::close);
+    }
+
+    @Test
+    void aStrangerIsDroppedForALongGreetingOrForSkippingIt() throws IOException {
+        for (Frame opening : List.of(new Frame(Frame.HELLO, 0, 0, new byte[2000]), Frame.of(Frame.REQUEST, 1, ""))) {
+            try (Socket socket = new Socket(Loopback.address(0).getAddress(), server.port())) {
+                ByteWriter header = new ByteWriter();
+                opening.writeHeader(header);
+                socket.getOutputStream().write(header.toByteArray());
+
+                assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(100);
+            }
+        }
+        assertThat(connection.call(ECHO, HELLO, LONG).join()).isEqualTo(HELLO);
+    }
+
+    @Test
+    void plainTextIsForLoopbackOnly() {
+        assertThatThrownBy(() -> new RpcServer(new InetSocketAddress(0), null)).hasMessageContaining("needs TLS");
+    }
+}

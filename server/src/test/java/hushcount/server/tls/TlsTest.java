@@ -1,0 +1,119 @@
+package hushcount.server.tls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.wire.RpcConnection;
+import hushcount.wire.RpcServer;
+import hushcount.wire.TrustedCertificates;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsTest {
+    private static final String HOST = "127.0.0.1";
+    private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    @TempDir
+    Path dir;
+
+    private Certificates authority;
+    private RpcServer server;
+
+    @BeforeEach
+    void start() throws IOException {
+        Certificates.create("test").save(dir);
+        authority = Certificates.load(dir);
+        server = new RpcServer(ANY_PORT, node(authority, "n1", HOST));
+        server.register(1, CompletableFuture::completedFuture);
+    }
+
+    @AfterEach
+    void stop() {
+        server.close();
+    }
+
+    private SSLContext node(Certificates signer, String id, String host) throws IOException {
+        signer.issue(dir.resolve(id), id, List.of(host));
+        return TlsFiles.load(dir.resolve(id));
+    }
+
+    private static void echo(RpcServer server, String host, SSLContext tls) {
+        byte[] request = new byte[600_000];
+        new Random(1).nextBytes(request);
+        try (RpcConnection connection = new RpcConnection(InetSocketAddress.createUnresolved(host, server.port()), tls, "token")) {
+            assertThat(connection.call(1, request, Duration.ofSeconds(30)).join()).isEqualTo(request);
+        }
+    }
+
+    private void copy(String from, String to) throws IOException {
+        Files.copy(dir.resolve(from), dir.resolve(to), StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    @Test
+    void peersMustBeSignedByTheClustersAuthority() throws IOException {
+        Certificates.create("test").issue(dir.resolve("stranger"), "n2", List.of(HOST));
+        copy("ca.pem", "stranger/ca.pem");
+        SSLContext stranger = TlsFiles.load(dir.resolve("stranger"));
+        SSLContext anonymous = TrustedCertificates.context(dir.resolve("ca.pem"));
+
+        echo(server, HOST, node(authority, "n2", "n2.example"));
+        for (SSLContext refused : new SSLContext[] {stranger, anonymous, null}) {
+            assertThatThrownBy(() -> echo(server, HOST, refused)).hasMessageContaining("RpcException");
+        }
+    }
+
+    @Test
+    void clientsCheckTheAuthorityAndTheHostName() throws IOException {
+        SSLContext client = TrustedCertificates.context(dir.resolve("ca.pem"));
+        SSLContext elsewhere = node(Certificates.create("other"), "n9", HOST);
+        try (RpcServer ingest = new RpcServer(ANY_PORT, TlsFiles.load(dir.resolve("n1")), "token"::equals)) {
+            ingest.register(1, CompletableFuture::completedFuture);
+
+            echo(ingest, HOST, client);
+            assertThatThrownBy(() -> echo(ingest, "localhost", client)).hasMessageContaining("matching localhost");
+            assertThatThrownBy(() -> echo(ingest, HOST, elsewhere)).hasMessageContaining("certification path");
+        }
+    }
+
+    @Test
+    void aRenewalTakesEffectOnceBothFilesAreInPlace() throws IOException {
+        authority.issue(dir.resolve("renewed"), "n1", List.of("localhost"));
+
+        copy("renewed/node.pem", "n1/node.pem");
+        echo(server, HOST, node(authority, "n2", HOST));
+        assertThatThrownBy(() -> TlsFiles.load(dir.resolve("n1"))).hasMessageContaining("is not the key of");
+
+        copy("renewed/node.key", "n1/node.key");
+        echo(server, "localhost", node(authority, "n2", HOST));
+    }
+
+    @Test
+    void keysArePrivateAndTheAuthoritysStaysBehind() throws IOException {
+        assertThat(Files.getPosixFilePermissions(dir.resolve("ca.key")))
+                .isEqualTo(Files.getPosixFilePermissions(dir.resolve("n1/node.key")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(dir.resolve("n1").toFile().list()).containsExactlyInAnyOrder("ca.pem", "node.pem", "node.key");
+        assertThat(TlsFiles.expiry(dir.resolve("n1"))).isAfter(Instant.now().plus(Duration.ofDays(700)));
+    }
+
+    @Test
+    void aWrongFileIsNamed() {
+        assertThatThrownBy(() -> TrustedCertificates.context(dir.resolve("ca.key")))
+                .hasMessageContaining("ca.key does not hold a PEM certificate");
+    }
+}
