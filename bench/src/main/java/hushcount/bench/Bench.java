@@ -1,5 +1,6 @@
 package hushcount.bench;
 
+import hushcount.bench.client.ClientBenchmark;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -13,6 +14,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             // One a line.
+            ClientBenchmark.class,
             GeneratorBenchmark.class,
         })
 public final class Bench {

@@ -66,7 +66,9 @@ class DispatcherTest {
                 sim.after(ELECTION_MILLIS, () -> sim.ledgers.depose(node));
                 sim.after(sim.random.nextInt(12_000), () -> down.remove(node));
             }
-            case 3 -> sim.ledgers.split(sim.random.nextInt(sim.ledgers.route().shards().size()));
+            case 3 ->
+                sim.ledgers.split(
+                        sim.random.nextInt(sim.ledgers.route().shards().size()));
             case 4 -> sim.ledgers.needFields("region", "track");
             case 5 -> sim.ledgers.needFields("region");
             case 6 -> sim.ledgers.depose(node);
@@ -85,7 +87,8 @@ class DispatcherTest {
         sim.run(5000);
 
         assertThat(sim.eventsOnTheWire).isEqualTo(199 * 20 + 120_100);
-        assertThat(sim.ledgers.counted.stream().collect(groupingBy(Counted::listener, mapping(Counted::timeMillis, toList()))))
+        assertThat(sim.ledgers.counted.stream()
+                        .collect(groupingBy(Counted::listener, mapping(Counted::timeMillis, toList()))))
                 .allSatisfy((_, times) -> assertThat(times).isSorted());
     }
 

@@ -39,12 +39,16 @@ final class FakeLedgers {
     FakeLedgers(List<Node> nodes, int shardCount) {
         this.nodes = nodes;
         List<HashRange> ranges = HashRange.ALL.split(shardCount);
-        List<Shard> shards = IntStream.range(0, shardCount).mapToObj(id -> place(id, ranges.get(id))).toList();
+        List<Shard> shards = IntStream.range(0, shardCount)
+                .mapToObj(id -> place(id, ranges.get(id)))
+                .toList();
         route = new RouteTable(1, HASHER, List.of("track"), shards);
     }
 
     private Shard place(int id, HashRange range) {
-        List<Node> replicas = IntStream.range(id, id + 3).mapToObj(i -> nodes.get(i % nodes.size())).toList();
+        List<Node> replicas = IntStream.range(id, id + 3)
+                .mapToObj(i -> nodes.get(i % nodes.size()))
+                .toList();
         leaders.put(id, replicas.getFirst());
         return new Shard(id, range, replicas);
     }
@@ -76,13 +80,17 @@ final class FakeLedgers {
     }
 
     synchronized byte[] answer(Node node, byte[] request) {
-        return Ingest.encodeAnswer(
-                Ingest.decodeRequest(request).stream().map(part -> outcome(node, part)).toList());
+        return Ingest.encodeAnswer(Ingest.decodeRequest(request).stream()
+                .map(part -> outcome(node, part))
+                .toList());
     }
 
     private Ingest.Outcome outcome(Node node, Ingest.Part part) {
         EventBatch batch = part.batch();
-        Shard shard = route.shards().stream().filter(each -> each.id() == part.shard()).findAny().orElseThrow();
+        Shard shard = route.shards().stream()
+                .filter(each -> each.id() == part.shard())
+                .findAny()
+                .orElseThrow();
         if (!batch.validate(shard.range()) || !batch.fields().containsAll(route.fields())) {
             return new Ingest.StaleRoute();
         }

@@ -45,7 +45,8 @@ class HushcountClientTest {
             RpcServer server = Loopback.bind(address -> new RpcServer(address, null, given -> given.equals(token)));
             Node node = new Node("n" + i, "127.0.0.1", server.port());
             server.register(Ingest.METHOD, request -> completedFuture(ledgers.answer(node, request)));
-            server.register(Ingest.ROUTE_METHOD, _ -> completedFuture(ledgers.route().encode()));
+            server.register(
+                    Ingest.ROUTE_METHOD, _ -> completedFuture(ledgers.route().encode()));
             servers.add(server);
             nodes.add(node);
         }
@@ -53,7 +54,8 @@ class HushcountClientTest {
         http = Loopback.bind(address -> HttpServer.create(address, 0));
         http.createContext(RouteTable.HTTP_PATH, exchange -> {
             try (exchange) {
-                boolean known = exchange.getRequestHeaders().getFirst("Authorization").equals("Bearer " + token);
+                boolean known =
+                        exchange.getRequestHeaders().getFirst("Authorization").equals("Bearer " + token);
                 exchange.sendResponseHeaders(known ? 200 : 401, 0);
                 exchange.getResponseBody().write(known ? ledgers.route().encode() : new byte[0]);
             }
@@ -76,7 +78,9 @@ class HushcountClientTest {
     }
 
     private static List<Event> events(int from, int to) {
-        return IntStream.range(from, to).mapToObj(i -> new Event("e", "u" + i, TIME, TRACK)).toList();
+        return IntStream.range(from, to)
+                .mapToObj(i -> new Event("e", "u" + i, TIME, TRACK))
+                .toList();
     }
 
     @Test
@@ -129,7 +133,8 @@ class HushcountClientTest {
 
     @Test
     void sendingWaitsWhileMemoryIsFull() throws Exception {
-        try (HushcountClient client = builder().memoryBytes(1).deadline(Duration.ofMillis(300)).connect()) {
+        try (HushcountClient client =
+                builder().memoryBytes(1).deadline(Duration.ofMillis(300)).connect()) {
             servers.forEach(RpcServer::close);
             long start = System.nanoTime();
             CompletableFuture<Verdicts> first = client.send(events(0, 10));
@@ -174,6 +179,7 @@ class HushcountClientTest {
         assertThatThrownBy(builder().urls(List.of(dead))::connect).hasMessage(dead + ": cannot connect");
         assertThatThrownBy(builder().token("wrong")::connect).hasMessage(url() + ": the token is not valid");
         assertThatThrownBy(builder().token("")::connect).hasMessageContaining("token is missing");
-        assertThatThrownBy(builder().url("localhost:" + dead.getPort())::connect).hasMessageContaining("is not a URL");
+        assertThatThrownBy(builder().url("localhost:" + dead.getPort())::connect)
+                .hasMessageContaining("is not a URL");
     }
 }

@@ -40,7 +40,9 @@ final class Simulation implements Transport {
 
     Simulation(long seed, int nodeCount, int shardCount, Duration deadline) {
         random = new SplittableRandom(seed);
-        nodes = IntStream.range(0, nodeCount).mapToObj(i -> new Node("n" + i, "simulated", i)).toList();
+        nodes = IntStream.range(0, nodeCount)
+                .mapToObj(i -> new Node("n" + i, "simulated", i))
+                .toList();
         ledgers = new FakeLedgers(nodes, shardCount);
         dispatcher = new Dispatcher(this, ledgers.route(), new Limits(1, deadline), inbox::add, () -> now);
     }
@@ -62,7 +64,8 @@ final class Simulation implements Transport {
     }
 
     void after(long millis, Runnable task) {
-        agenda.computeIfAbsent(now + Math.max(1, millis), _ -> new ArrayList<>()).add(task);
+        agenda.computeIfAbsent(now + Math.max(1, millis), _ -> new ArrayList<>())
+                .add(task);
     }
 
     void run(long millis) {

@@ -28,7 +28,8 @@ class EventRulesTest {
             }
             boolean lossless = Arrays.equals(text, new String(text, UTF_8).getBytes(UTF_8));
 
-            assertThat(EventRules.isWellFormed(text, 0, text.length) == lossless).isTrue();
+            assertThat(EventRules.isWellFormed(text, 0, text.length) == lossless)
+                    .isTrue();
         }
     }
 

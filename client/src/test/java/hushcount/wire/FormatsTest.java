@@ -53,7 +53,8 @@ class FormatsTest {
 
     @Test
     void theLoggedBytesOfABatchNeverChange() {
-        EventBatch batch = new EventBatch.Writer(List.of("k")).add(1, 2, 3, 64).value("v").finish();
+        EventBatch batch =
+                new EventBatch.Writer(List.of("k")).add(1, 2, 3, 64).value("v").finish();
 
         assertThat(HexFormat.of().formatHex(batch.toByteArray()))
                 .isEqualTo("01" + "01000000" + "01016b" + "0100000000000000" + "02000000" + "0300000000000000" + "8001"
@@ -80,8 +81,13 @@ class FormatsTest {
 
     @Test
     void validationTellsAStaleRouteFromABadEvent() {
-        EventBatch empty = new EventBatch.Writer(FIELDS).add(1, 1, 1, NOW).value("t").value("").finish();
-        EventBatch seconds = new EventBatch.Writer(List.of()).add(1, 1, 1, NOW / 1000).finish();
+        EventBatch empty = new EventBatch.Writer(FIELDS)
+                .add(1, 1, 1, NOW)
+                .value("t")
+                .value("")
+                .finish();
+        EventBatch seconds =
+                new EventBatch.Writer(List.of()).add(1, 1, 1, NOW / 1000).finish();
 
         assertThat(batch().validate(HashRange.ALL)).isTrue();
         assertThat(batch().validate(new HashRange(0, 100))).isFalse();
@@ -93,18 +99,25 @@ class FormatsTest {
     void anAnswerKeepsEveryVerdictAndMinute() {
         List<Ingest.Outcome> outcomes = Ingest.decodeAnswer(answer());
 
-        assertThat(((Ingest.Judged) outcomes.getFirst()).verdicts()).usingRecursiveComparison().isEqualTo(everyVerdict());
+        assertThat(((Ingest.Judged) outcomes.getFirst()).verdicts())
+                .usingRecursiveComparison()
+                .isEqualTo(everyVerdict());
         assertThat(outcomes.subList(1, 5))
                 .containsExactly(
-                        new Ingest.NotLeader("n2"), new Ingest.NotLeader(null), new Ingest.StaleRoute(), new Ingest.Busy());
+                        new Ingest.NotLeader("n2"),
+                        new Ingest.NotLeader(null),
+                        new Ingest.StaleRoute(),
+                        new Ingest.Busy());
         assertThat(Verdict.values()).allMatch(verdict -> Verdict.of(verdict.code()) == verdict);
     }
 
     @Test
     void aRouteMustTileTheHashSpace() {
         assertThat(RouteTable.decode(route().encode())).isEqualTo(route());
-        assertThatThrownBy(() -> route(new HashRange(0, 5), new HashRange(7, -1))).hasMessageContaining("gap");
-        assertThatThrownBy(() -> route(new HashRange(0, 5), new HashRange(6, -2))).hasMessageContaining("cover");
+        assertThatThrownBy(() -> route(new HashRange(0, 5), new HashRange(7, -1)))
+                .hasMessageContaining("gap");
+        assertThatThrownBy(() -> route(new HashRange(0, 5), new HashRange(6, -2)))
+                .hasMessageContaining("cover");
         assertThatThrownBy(() -> route(HashRange.ALL, HashRange.ALL)).hasMessageContaining("repeats");
     }
 
@@ -112,23 +125,28 @@ class FormatsTest {
     void varintsHaveOneForm() {
         for (int bit = 0; bit < 64; bit++) {
             for (long value : new long[] {1L << bit, (1L << bit) - 1, -1L << bit}) {
-                ByteReader in = new ByteReader(
-                        new ByteWriter(0).writeVarint(value).writeSignedVarint(value).toByteArray());
+                ByteReader in = new ByteReader(new ByteWriter(0)
+                        .writeVarint(value)
+                        .writeSignedVarint(value)
+                        .toByteArray());
 
                 assertThat(new long[] {in.readVarlong(), in.readSignedVarint(), in.remaining()})
                         .containsExactly(value, value, 0);
             }
         }
-        assertThatThrownBy(() -> new ByteReader(new byte[] {(byte) 0x81, 0}).readVarint()).hasMessageContaining("padded");
+        assertThatThrownBy(() -> new ByteReader(new byte[] {(byte) 0x81, 0}).readVarint())
+                .hasMessageContaining("padded");
     }
 
     @Test
     void aDamagedRequestIsRefusedOrMeansExactlyItsBytes() {
         byte[] request = Ingest.encodeRequest(List.of(new Ingest.Part(1, batch()), new Ingest.Part(200, batch())));
 
-        fuzz(request, bytes -> Ingest.encodeRequest(Ingest.decodeRequest(bytes).stream()
-                .map(part -> new Ingest.Part(part.shard(), rewrite(part.batch())))
-                .toList()));
+        fuzz(
+                request,
+                bytes -> Ingest.encodeRequest(Ingest.decodeRequest(bytes).stream()
+                        .map(part -> new Ingest.Part(part.shard(), rewrite(part.batch())))
+                        .toList()));
     }
 
     private static EventBatch rewrite(EventBatch batch) {
@@ -179,7 +197,8 @@ class FormatsTest {
         SplittableRandom random = new SplittableRandom(sound.length);
         int refused = 0;
         for (int round = 0; round < 10_000; round++) {
-            byte[] bytes = Arrays.copyOf(sound, random.nextInt(4) == 0 ? random.nextInt(1, sound.length + 9) : sound.length);
+            byte[] bytes =
+                    Arrays.copyOf(sound, random.nextInt(4) == 0 ? random.nextInt(1, sound.length + 9) : sound.length);
             for (int edits = random.nextInt(4); edits > 0; edits--) {
                 int at = random.nextInt(bytes.length);
                 int run = random.nextInt(4) == 0 ? random.nextInt(12) : 1;

@@ -81,7 +81,9 @@ class RpcTest {
         CompletableFuture<byte[]> longPoll = connection.call(HOLD, HELLO, LONG);
         assertThat(connection.call(ECHO, HELLO, LONG).join()).isEqualTo(HELLO);
 
-        assertThat(failureOf(connection.call(HOLD, HELLO, Duration.ofMillis(1100))).kind()).isEqualTo(Kind.TIMEOUT);
+        assertThat(failureOf(connection.call(HOLD, HELLO, Duration.ofMillis(1100)))
+                        .kind())
+                .isEqualTo(Kind.TIMEOUT);
         Thread.sleep(3500); // past the time-out of the ping that followed
         held.complete(HELLO);
 
@@ -101,12 +103,17 @@ class RpcTest {
 
     @Test
     void aRevokedTokenStopsWorkingOnAnOpenConnection() {
-        server.registerWithToken(2, (token, _) -> completedFuture(new ByteWriter().writeString(token).toByteArray()));
-        assertThat(new ByteReader(connection.call(2, HELLO, LONG).join()).readString()).isEqualTo("secret");
+        server.registerWithToken(
+                2,
+                (token, _) ->
+                        completedFuture(new ByteWriter().writeString(token).toByteArray()));
+        assertThat(new ByteReader(connection.call(2, HELLO, LONG).join()).readString())
+                .isEqualTo("secret");
 
         tokens.clear();
 
-        assertThat(failureOf(connection.call(ECHO, new byte[1 << 20], LONG)).kind()).isEqualTo(Kind.UNAUTHORIZED);
+        assertThat(failureOf(connection.call(ECHO, new byte[1 << 20], LONG)).kind())
+                .isEqualTo(Kind.UNAUTHORIZED);
         assertThat(failureOf(connection.call(ECHO, HELLO, LONG)).kind()).isEqualTo(Kind.UNAUTHORIZED);
     }
 

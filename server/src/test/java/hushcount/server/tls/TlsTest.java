@@ -55,8 +55,10 @@ class TlsTest {
     private static void echo(RpcServer server, String host, SSLContext tls) {
         byte[] request = new byte[600_000];
         new Random(1).nextBytes(request);
-        try (RpcConnection connection = new RpcConnection(InetSocketAddress.createUnresolved(host, server.port()), tls, "token")) {
-            assertThat(connection.call(1, request, Duration.ofSeconds(30)).join()).isEqualTo(request);
+        try (RpcConnection connection =
+                new RpcConnection(InetSocketAddress.createUnresolved(host, server.port()), tls, "token")) {
+            assertThat(connection.call(1, request, Duration.ofSeconds(30)).join())
+                    .isEqualTo(request);
         }
     }
 
