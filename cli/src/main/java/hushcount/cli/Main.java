@@ -5,8 +5,12 @@ import hushcount.cli.admin.StatusCommand;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.Times;
 import hushcount.cli.local.UpCommand;
+import hushcount.cli.read.ExportCommand;
+import hushcount.cli.read.GetCommand;
+import hushcount.cli.read.TopCommand;
 import hushcount.cli.send.SendCommand;
 import hushcount.cli.setup.InitCommand;
+import hushcount.cli.setup.NodeCommand;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,7 +32,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
         subcommands = {
             UpCommand.class,
             InitCommand.class,
+            NodeCommand.class,
             SendCommand.class,
+            GetCommand.class,
+            TopCommand.class,
+            ExportCommand.class,
             StatusCommand.class,
             AdminCommand.class,
         })

@@ -112,13 +112,27 @@ public final class AdminCommand {
         if (json) {
             entries.forEach(System.out::println);
         } else {
-            List<String> columns = List.of("time", "operator", "action");
-            Table table = new Table(columns);
-            entries.forEach(entry -> table.add(columns.stream()
-                    .map(name -> entry.required(name).asString())
-                    .toArray()));
-            System.out.println(table);
+            System.out.println(entries.isEmpty() ? "Nothing was changed yet." : Table.of(entries));
         }
+    }
+
+    @Command(
+            name = "verdicts",
+            header = "Show a day's verdicts for each ingest token.",
+            description = "They count attempts, to reconcile with what producers sent. They are not private.")
+    void verdicts(
+            @Option(names = "--day", paramLabel = "DAY", description = "The UTC day (default: today).") @Nullable
+                    LocalDate day)
+            throws IOException {
+        JsonNode answer = connection
+                .api(Role.OPERATOR)
+                .read("/v1/verdicts" + (day == null ? "" : "?day=" + day))
+                .require();
+        JsonNode rows = answer.required("rows");
+        System.out.println(
+                rows.isEmpty() ? "No events on " + answer.required("day").asString() + "." : Table.of(rows));
+        answer.required("missing_nodes")
+                .forEach(node -> System.out.println("Incomplete: " + node.asString() + " did not answer."));
     }
 
     @Command(name = "clock", header = "Move a test cluster's clock forward.")

@@ -62,17 +62,12 @@ public final class StatusCommand implements Callable<Integer> {
         } catch (Failure unreachable) {
             return false;
         }
-        if (answer.status() != 503 && isSettled(Json.MAPPER.treeToValue(answer.require(), Status.class))) {
+        if (answer.status() != 503
+                && Json.MAPPER.treeToValue(answer.require(), Status.class).settled()) {
             return true;
         }
         Deadline.sleep(POLL_PAUSE);
         return false;
-    }
-
-    public static boolean isSettled(Status status) {
-        return status.withheld() == null
-                && status.movingShards() == 0
-                && status.nodes().stream().allMatch(node -> node.state().equals("up"));
     }
 
     static String describe(Status status) {

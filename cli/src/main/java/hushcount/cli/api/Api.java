@@ -8,6 +8,7 @@ import hushcount.server.config.Json;
 import hushcount.wire.TrustedCertificates;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -30,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 /** A cluster's HTTP interface, as one token sees it. Paths start with a slash and may have a query. */
 public final class Api {
     private static final String JSON = "application/json";
+    private static final int COPY_BYTES = 1 << 16;
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration ANSWER_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration READ_PATIENCE = Duration.ofSeconds(15);
@@ -47,19 +49,25 @@ public final class Api {
             return Json.MAPPER.readTree(body);
         }
 
-        /** The body, or a failure in the server's own words. */
-        public JsonNode require() {
+        /** The body of a success, or a failure in the server's own words. */
+        public String text() {
             if (status / 100 != 2) {
                 throw refusal();
             }
-            return json();
+            return body;
+        }
+
+        /** {@link #text} as JSON. */
+        public JsonNode require() {
+            return Json.MAPPER.readTree(text());
         }
 
         Failure refusal() {
             boolean problem = headers.firstValue("Content-Type").orElse("").contains("json");
             String detail = problem ? json().path("detail").asString("refused") : "this is not a hushcount answer";
             String hint = status == 401 || status == 403 ? "; check HUSHCOUNT_TOKEN" : "";
-            return new Failure(detail + " (HTTP " + status + hint + ")");
+            String message = detail + " (HTTP " + status + hint + ")";
+            return asksToRetry(status) ? Failure.outage(message, null) : new Failure(message);
         }
     }
 
@@ -106,13 +114,39 @@ public final class Api {
         return whole(patiently(path, HttpRequest.newBuilder(), READ_PATIENCE));
     }
 
-    /** The body of a successful {@link #read}, as a stream that throws if the transfer breaks. */
-    public InputStream open(String path) {
+    /** A {@link #read} whose question is a JSON body. */
+    public Response query(String path, Object json) {
+        return whole(patiently(path, posting(JSON, Json.write(json)), READ_PATIENCE));
+    }
+
+    /** Streams the body of a successful {@link #read}. A broken transfer is a {@link Failure}. */
+    public void copy(String path, OutputStream out) throws IOException {
         HttpResponse<InputStream> response = patiently(path, HttpRequest.newBuilder(), READ_PATIENCE);
         if (response.statusCode() != 200) {
             throw whole(response).refusal();
         }
-        return response.body();
+        try (InputStream _ = response.body()) {
+            byte[] buffer = new byte[COPY_BYTES];
+            for (int length = fill(buffer, response); length > 0; length = fill(buffer, response)) {
+                out.write(buffer, 0, length);
+            }
+        }
+    }
+
+    private static int fill(byte[] buffer, HttpResponse<InputStream> response) {
+        try {
+            return response.body().readNBytes(buffer, 0, buffer.length);
+        } catch (IOException e) {
+            throw brokeOff(response, e);
+        }
+    }
+
+    private static Failure brokeOff(HttpResponse<?> response, IOException cause) {
+        return Failure.outage("the answer from " + response.uri().getAuthority() + " broke off", cause);
+    }
+
+    private static boolean asksToRetry(int status) {
+        return status == 503 || status == 429;
     }
 
     /** Carries out an operator's request, waiting out a failover: the controller makes repeats harmless. */
@@ -134,12 +168,19 @@ public final class Api {
     private HttpResponse<InputStream> patiently(String path, HttpRequest.Builder request, Duration patience) {
         Deadline deadline = Deadline.after(patience);
         while (true) {
-            HttpResponse<InputStream> response = exchange(path, request);
-            if ((response.statusCode() != 503 && response.statusCode() != 429) || deadline.passed()) {
-                return response;
+            try {
+                HttpResponse<InputStream> response = exchange(path, request);
+                if (!asksToRetry(response.statusCode()) || deadline.passed()) {
+                    return response;
+                }
+                whole(response);
+                current = (current + 1) % urls.size();
+            } catch (Failure e) {
+                // With no node running at all there is no cause, and no failover to wait for.
+                if (!e.mayPass() || e.getCause() == null || deadline.passed()) {
+                    throw e;
+                }
             }
-            whole(response);
-            current = (current + 1) % urls.size();
             Deadline.sleep(RETRY_PAUSE);
         }
     }
@@ -161,21 +202,21 @@ public final class Api {
                 throw new Failure("cannot trust " + url + " (give the cluster's ca.pem with --ca)", e);
             } catch (IOException e) {
                 current = (index + 1) % urls.size();
-                throw new Failure("no answer from " + url, e);
+                throw Failure.outage("no answer from " + url, e);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
                 throw new Failure("interrupted");
             }
         }
         String tried = urls.stream().map(URI::toString).collect(Collectors.joining(", "));
-        throw new Failure("cannot connect to " + tried + ". Is the cluster running, and is --url right?");
+        throw Failure.outage("cannot connect to " + tried + ". Is the cluster running, and is --url right?", null);
     }
 
     private static Response whole(HttpResponse<InputStream> response) {
         try (InputStream body = response.body()) {
             return new Response(response.statusCode(), response.headers(), new String(body.readAllBytes(), UTF_8));
         } catch (IOException e) {
-            throw new Failure("the answer from " + response.uri().getAuthority() + " broke off", e);
+            throw brokeOff(response, e);
         }
     }
 }

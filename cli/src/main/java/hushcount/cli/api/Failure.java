@@ -6,17 +6,35 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /** Ends a command with a message for its user, and no stack trace. */
 public final class Failure extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    private final boolean mayPass;
+
     public Failure(String message) {
-        super(message);
+        this(message, null, false);
     }
 
     public Failure(String context, Throwable cause) {
-        super(context + ": " + describe(cause), cause);
+        this(context + ": " + describe(cause), cause, false);
+    }
+
+    private Failure(String message, @Nullable Throwable cause, boolean mayPass) {
+        super(message, cause);
+        this.mayPass = mayPass;
+    }
+
+    /** The cluster cannot answer just now. */
+    static Failure outage(String message, @Nullable Throwable cause) {
+        return new Failure(cause == null ? message : message + ": " + describe(cause), cause, true);
+    }
+
+    /** Whether asking again later may succeed. */
+    public boolean mayPass() {
+        return mayPass;
     }
 
     /** What went wrong, in words. */

@@ -3,7 +3,9 @@ package hushcount.cli.api;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /** Aligned columns for a terminal. Columns of numbers are set to the right. */
 public final class Table {
@@ -11,6 +13,25 @@ public final class Table {
 
     public Table(List<String> header) {
         add(header.toArray());
+    }
+
+    /** A row for each object of an array that is not empty. */
+    public static Table of(JsonNode objects) {
+        List<String> columns = objects.valueStream()
+                .flatMap(object -> object.propertyNames().stream())
+                .distinct()
+                .toList();
+        Table table = new Table(columns);
+        objects.forEach(object -> table.add(
+                columns.stream().map(column -> cell(object.path(column))).toArray()));
+        return table;
+    }
+
+    private static String cell(JsonNode value) {
+        if (value.isNumber()) {
+            return String.format(Locale.ROOT, value.isIntegralNumber() ? "%,.0f" : "%,.1f", value.decimalValue());
+        }
+        return value.isNull() ? "" : value.asString("");
     }
 
     public void add(Object... cells) {

@@ -249,6 +249,15 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Waits until every node is up with all its copies caught up, so that any one may fail next. */
+    public void awaitSettled() {
+        awaitReady();
+        Api operator = api(Role.OPERATOR);
+        if (!Deadline.after(patience).await(() -> holds(() -> operator.status().settled()))) {
+            throw new Failure("the cluster did not settle: " + operator.status());
+        }
+    }
+
     /** Moves a test cluster's clock, and waits out a failover if need be. */
     public void setClock(Instant now) {
         api(Role.OPERATOR).admin(new AdminRequest.SetClock(now));

@@ -26,6 +26,13 @@ public record Status(
         List<NodeStatus> nodes,
         int movingShards,
         List<String> problems) {
+    /** Whether all is in place, so that any one node may be stopped next. */
+    public boolean settled() {
+        return withheld == null
+                && movingShards == 0
+                && nodes.stream().allMatch(node -> node.state().equals("up"));
+    }
+
     /** Shards are named like "ledger 4" and "counter 17". */
     public record Withheld(Instant minute, String reason, List<String> shards, String remedy) {}
 

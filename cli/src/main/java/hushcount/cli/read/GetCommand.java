@@ -1,0 +1,85 @@
+package hushcount.cli.read;
+
+import hushcount.cli.api.Connection;
+import hushcount.cli.api.Failure;
+import hushcount.server.config.Role;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "get",
+        header = "Read one key's count, at a minute or through time.",
+        description = "A count runs from midnight UTC and carries noise; low and high are its 95%% interval. Needs an"
+                + " analyst token.",
+        footer = {
+            "",
+            "Examples:",
+            "  hushcount get track=trk:77 region=US",
+            "  hushcount get track=trk:77 region=US --day 2026-03-06 --step 1h"
+        },
+        sortOptions = false)
+public final class GetCommand implements Callable<Integer> {
+    static final String MINUTE = "The release, such as 2026-03-06T05:00:00Z (default: latest).";
+
+    @Parameters(paramLabel = "FIELD=VALUE", arity = "1..*", description = "Every field of the key, or of a rollup.")
+    List<String> key = List.of();
+
+    @Option(names = "--minute", paramLabel = "MINUTE", description = MINUTE)
+    @Nullable
+    String minute;
+
+    @Option(
+            names = "--since",
+            paramLabel = "MINUTE",
+            description = "Also show the change since this release, with its own interval.")
+    @Nullable
+    Instant since;
+
+    @Option(names = "--day", paramLabel = "DAY", description = "A row for each published minute of this UTC day.")
+    @Nullable
+    LocalDate day;
+
+    @Option(names = "--from", paramLabel = "TIME", description = "A row for each published minute from this time.")
+    @Nullable
+    Instant from;
+
+    @Option(names = "--to", paramLabel = "TIME", description = "A row for each published minute up to this time.")
+    @Nullable
+    String to;
+
+    @Option(names = "--step", paramLabel = "STEP", description = "The time between rows, such as 15m or 1h.")
+    @Nullable
+    String step;
+
+    @Mixin
+    Display display = new Display();
+
+    @Mixin
+    Connection connection = new Connection();
+
+    @Override
+    public Integer call() throws IOException {
+        boolean series = day != null || from != null || to != null || step != null;
+        if (series && (minute != null || since != null)) {
+            throw new Failure(
+                    "--minute and --since ask for one row, and --day, --from, --to and --step for many: choose one");
+        }
+        Question question = Question.about(key)
+                .with("minute", minute)
+                .with("since", since)
+                .with("day", day)
+                .with("from", from)
+                .with("to", to)
+                .with("step", step);
+        display.print(connection.api(Role.ANALYST), series ? "/v1/series" : "/v1/counts", question);
+        return 0;
+    }
+}

@@ -1,0 +1,82 @@
+package hushcount.cli.read;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.server.config.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** Hands the published minutes of a range to a sink, in order and each once. */
+final class ReleaseWalk {
+    private static final Duration POLL_PAUSE = Duration.ofMillis(500);
+    private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(2);
+
+    /** Where releases go. After a failure it may be given the same minute again. */
+    interface Sink {
+        void write(Instant minute) throws IOException;
+    }
+
+    private final Api api;
+    private final Sink sink;
+    private Instant next;
+    private long written;
+
+    ReleaseWalk(Api api, Instant from, Sink sink) {
+        this.api = api;
+        this.next = from;
+        this.sink = sink;
+    }
+
+    static Instant latest(Api api) {
+        return Instant.parse(
+                api.read("/v1/releases/latest").require().required("minute").asString());
+    }
+
+    long written() {
+        return written;
+    }
+
+    /** The last minute must be published already. */
+    void through(Instant last) throws IOException {
+        if (next.isAfter(last)) {
+            return;
+        }
+        String path =
+                Question.about(List.of()).with("from", next).with("to", last).at("/v1/releases/stream");
+        for (String line :
+                api.read(path).text().lines().filter(text -> !text.isBlank()).toList()) {
+            JsonNode marker = Json.MAPPER.readTree(line);
+            Instant minute = Instant.parse(marker.required("release").asString());
+            // The rest of an abandoned day has no releases.
+            if (marker.required("published").asBoolean()) {
+                sink.write(minute);
+                written++;
+            }
+            next = minute.plusSeconds(60);
+        }
+    }
+
+    /** Waits for each release in turn, through any outage of the cluster. */
+    void follow(Instant last) throws IOException {
+        while (!next.isAfter(last)) {
+            try {
+                // Before the first release there is no latest one.
+                if (api.read("/v1/releases/latest").status() != 404) {
+                    Instant latest = latest(api);
+                    through(latest.isBefore(last) ? latest : last);
+                }
+                Deadline.sleep(POLL_PAUSE);
+            } catch (Failure e) {
+                if (!e.mayPass()) {
+                    throw e;
+                }
+                System.err.println("Will try again: " + e.getMessage());
+                Deadline.sleep(OUTAGE_PAUSE);
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package hushcount.cli.read;
+
+import hushcount.cli.api.Connection;
+import hushcount.server.config.Role;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "top",
+        header = "Show the largest or fastest-rising keys.",
+        description = "Only listed keys appear: those whose counts stand clear of the noise. Needs an analyst token.",
+        footer = {
+            "",
+            "Examples:",
+            "  hushcount top region=US -n 20",
+            "  hushcount top --key track --since 2026-03-06T05:00:00Z"
+        },
+        sortOptions = false)
+public final class TopCommand implements Callable<Integer> {
+    @Option(
+            names = {"-n", "--n"},
+            paramLabel = "N",
+            description = "How many keys (default: 10).")
+    @Nullable
+    Integer n;
+
+    @Option(names = "--minute", paramLabel = "MINUTE", description = GetCommand.MINUTE)
+    @Nullable
+    String minute;
+
+    @Option(
+            names = "--since",
+            paramLabel = "MINUTE",
+            description = "Rank by the rise since this release, of the same day.")
+    @Nullable
+    Instant since;
+
+    @Mixin
+    KeyChoice keys = new KeyChoice();
+
+    @Mixin
+    Display display = new Display();
+
+    @Mixin
+    Connection connection = new Connection();
+
+    @Override
+    public Integer call() throws IOException {
+        Question question = keys.question().with("n", n).with("minute", minute).with("since", since);
+        display.print(connection.api(Role.ANALYST), since == null ? "/v1/top" : "/v1/risers", question);
+        return 0;
+    }
+}

@@ -1,0 +1,62 @@
+package hushcount.cli.setup;
+
+import hushcount.cli.api.Failure;
+import hushcount.server.config.NodeDirectory;
+import hushcount.server.node.Node;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "node",
+        header = "Run one node.",
+        description = "Runs in the foreground until Ctrl-C or SIGTERM, and logs to standard error.")
+public final class NodeCommand implements Callable<Integer> {
+    /** A node loses nothing by stopping abruptly, so a slow shutdown is cut short. */
+    private static final Duration SHUTDOWN_PATIENCE = Duration.ofSeconds(5);
+
+    @Option(
+            names = "--dir",
+            required = true,
+            paramLabel = "DIR",
+            description = "The node's folder, as 'init' or 'admin add-node' wrote it.")
+    Path dir = Path.of("");
+
+    @Override
+    public Integer call() throws Exception {
+        NodeDirectory directory = new NodeDirectory(dir.toAbsolutePath());
+        if (!Files.exists(directory.config())) {
+            throw new Failure(dir + " is not a node's folder: it has no node.json. 'hushcount init' writes one for each"
+                    + " machine, such as DIR/nodes/n1.");
+        }
+        Logger log = LoggerFactory.getLogger(NodeCommand.class);
+        Thread.setDefaultUncaughtExceptionHandler(
+                (thread, error) -> log.error("Thread {} died", thread.getName(), error));
+        try (DirectoryLock _ = DirectoryLock.acquire(dir)) {
+            AutoCloseable node = Node.start(directory);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log), "shutdown"));
+            Thread.currentThread().join();
+        }
+        return 0;
+    }
+
+    private static void stop(AutoCloseable node, Logger log) {
+        Thread closing = Thread.ofPlatform().name("closing").daemon().start(() -> {
+            try {
+                node.close();
+            } catch (Exception e) {
+                log.warn("The node did not close cleanly", e);
+            }
+        });
+        try {
+            log.info(closing.join(SHUTDOWN_PATIENCE) ? "Stopped" : "Stopped without waiting for all work to end");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

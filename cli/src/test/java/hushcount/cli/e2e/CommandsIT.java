@@ -1,0 +1,210 @@
+package hushcount.cli.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.local.LocalCluster;
+import hushcount.server.config.Json;
+import hushcount.server.config.Role;
+import hushcount.server.config.SettingsToml;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The commands of a data engineer, an analyst and an operator, on one node without noise. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class CommandsIT {
+    private static final Instant START = Instant.parse("2026-03-06T05:00:00Z");
+    private static final String ODD_TRACK = "Björk & co=1 +%";
+    private static final String SETTINGS = """
+            privacy.epsilon = 1e7
+            caps.per_key = 2
+            [[rollups]]
+            key = ["track"]
+            share = 0.3
+            """;
+
+    private LocalCluster cluster;
+    private Path work;
+    private Cli producer;
+    private Cli analyst;
+    private Cli operator;
+
+    @BeforeAll
+    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
+        work = dir;
+        cluster = LocalCluster.builder(dir.resolve("cluster"))
+                .nodes(1)
+                .settings(SettingsToml.parse(SETTINGS))
+                .testClock(START)
+                .javaOptions(Cli.QUICK_START)
+                .start();
+        Cli cli = Cli.in(dir).with("HUSHCOUNT_URL", cluster.urls().getFirst().toString());
+        producer = cli.with("HUSHCOUNT_TOKEN", cluster.token(Role.INGEST));
+        analyst = cli.with("HUSHCOUNT_TOKEN", cluster.token(Role.ANALYST));
+        operator = cli.with("HUSHCOUNT_TOKEN", cluster.token(Role.OPERATOR));
+    }
+
+    @AfterAll
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    @Order(1)
+    void sendAccountsForEveryRecordAndBadOnesSpoilNothing() throws IOException {
+        List<Play> crowd = Play.crowd(5000, ODD_TRACK, "IS", START);
+        String repeats = Play.ndjson(IntStream.range(0, 3)
+                .mapToObj(i -> new Play("r" + i, "fan", "x", "IS", START))
+                .toList());
+        String late = new Play("l", "u", "x", "IS", START.minus(ofMinutes(61))).json();
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(work.resolve("plays.gz")))) {
+            out.write((Play.ndjson(crowd) + "{\"broken\n\n" + late + "\n" + repeats
+                            + crowd.getFirst().json())
+                    .getBytes(UTF_8));
+        }
+
+        String totals = producer.run("send", "plays.gz", "--refused", "refused.ndjson", "--json")
+                .exits(3);
+
+        assertThat(Json.MAPPER.readTree(totals)).isEqualTo(Json.MAPPER.readTree("""
+                {"read": 5006, "counted": 5002, "duplicate": 1, "late": 1, "early": 0, "capped": 1, "invalid": 1,
+                 "unanswered": 0}"""));
+        List<JsonNode> refused = Files.readAllLines(work.resolve("refused.ndjson")).stream()
+                .map(Json.MAPPER::readTree)
+                .toList();
+        assertThat(refused)
+                .extracting(
+                        event -> event.get("line") + " " + event.get("status").asString())
+                .containsExactly("5001 invalid", "5003 late", "5006 capped");
+        assertThat(refused.get(1).get("record").asString()).isEqualTo(late);
+    }
+
+    @Test
+    @Order(2)
+    void sendReadsASpreadsheetOnceItIsToldTheZone() throws IOException {
+        String rows = IntStream.range(0, 300)
+                .mapToObj(i -> "e;listener" + i + ";\"a;b\";NO;2026-03-06 06:01:30\r\n")
+                .collect(Collectors.joining("", "\uFEFFEvent_ID;Listener;Track;Region;Time\r\n", ";;;;\r\n"));
+        Files.writeString(work.resolve("sheet.csv"), rows);
+
+        Cli.Run unzoned = producer.run("send", "sheet.csv", "--field", "user=listener");
+        unzoned.exits(3);
+        assertThat(unzoned.err()).contains("sheet.csv:2: invalid", "--time-zone");
+        assertThat(producer.run("send", "sheet.csv", "--field", "user=listener", "--time-zone", "Europe/Oslo")
+                        .ok())
+                .containsPattern("counted +300");
+    }
+
+    @Test
+    @Order(3)
+    void sendDoesNotHoldBackEventsFromASlowPipe() throws IOException {
+        Cli.Run send = producer.start("send", "-");
+        send.write(new Play("early", "u", "x", "IS", START.plus(ofMinutes(10))).json() + "\n");
+        send.await(() -> send.err().contains("stdin:1: early"));
+        assertThat(send.finish().ok()).containsPattern("total +1");
+    }
+
+    @Test
+    @Order(4)
+    void anAnalystReadsCountsAndFollowsReleases() throws IOException {
+        Cli.Run export = analyst.start(
+                "export",
+                "--from",
+                START,
+                "--to",
+                START.plus(ofMinutes(1)),
+                "--follow",
+                "--format",
+                "csv",
+                "--out",
+                "all");
+        operator.run("admin", "clock", "2026-03-06T06:02:00+01:00").ok();
+        assertThat(export.finish().ok().lines())
+                .containsExactly("all/2026-03-06T0500Z.csv", "all/2026-03-06T0501Z.csv");
+        assertThat(work.resolve("all/2026-03-06T0500Z.csv"))
+                .content(UTF_8)
+                .contains(ODD_TRACK)
+                .doesNotContain("a;b");
+        assertThat(work.resolve("all/2026-03-06T0501Z.csv")).content(UTF_8).contains(ODD_TRACK, "a;b");
+
+        assertThat(analyst.run("get", "track=" + ODD_TRACK, "--format", "json")
+                        .json()
+                        .get("count")
+                        .asLong())
+                .isEqualTo(5000);
+        assertThat(analyst.run("get", "track=a;b", "region=NO", "--day", "2026-03-06")
+                        .ok()
+                        .lines())
+                .hasSize(3)
+                .last()
+                .asString()
+                .contains("300");
+        assertThat(analyst.run("top", "--since", START, "-n", 1).ok())
+                .contains("a;b")
+                .doesNotContain(ODD_TRACK);
+        assertThat(analyst.run("export", "region=NO").json().get("count").asLong())
+                .isEqualTo(300);
+
+        analyst.run("export", "--minute", START.plus(ofMinutes(9)), "--out", "none.parquet")
+                .failsWith("not published");
+        assertThat(work).isDirectoryNotContaining("glob:**none.parquet*");
+    }
+
+    @Test
+    @Order(5)
+    void eachRoleIsKeptToItsOwnRequests() {
+        Api.Response anonymous =
+                cluster.api(cluster.nodes().getFirst(), "hc_unknown").get("/v1/releases/latest");
+        assertThat(anonymous.status()).isEqualTo(401);
+        assertThat(anonymous.headers().firstValue("Hushcount-Test")).contains("true");
+        assertThat(cluster.api(Role.INGEST).get("/v1/top").status()).isEqualTo(403);
+        assertThat(cluster.api(Role.OPERATOR).get("/v1/top").status()).isEqualTo(200);
+        analyst.run("status").failsWith("403", "HUSHCOUNT_TOKEN");
+        analyst.run("send", "sheet.csv").failsWith("ingest");
+    }
+
+    @Test
+    @Order(6)
+    void anOperatorManagesTokensAndSettings() throws IOException {
+        String secret = operator.run("admin", "token", "create", "grafana", "--role", "analyst")
+                .ok()
+                .strip();
+        Api grafana = cluster.api(cluster.nodes().getFirst(), secret);
+        assertThat(grafana.get("/v1/releases/latest").status()).isEqualTo(200);
+        assertThat(operator.run("admin", "token", "list").ok()).containsPattern("grafana +analyst");
+        operator.run("admin", "token", "revoke", "grafana").ok();
+        assertThat(grafana.get("/v1/releases/latest").status()).isEqualTo(401);
+
+        String shown = operator.run("admin", "config", "show").ok();
+        assertThat(SettingsToml.parse(shown)).isEqualTo(SettingsToml.parse(SETTINGS));
+        Files.writeString(work.resolve("next.toml"), shown.replace("per_key = 2", "per_key = 3"));
+        assertThat(operator.run("admin", "config", "apply", "next.toml").ok()).contains("2026-03-07", "per_key = 3");
+        operator.run("admin", "clock", START).failsWith("409");
+
+        assertThat(operator.run("admin", "audit").ok())
+                .containsSubsequence("create-token grafana", "revoke-token grafana", "apply-config")
+                .doesNotContain(secret);
+        assertThat(operator.run("admin", "verdicts").ok()).containsPattern("ingest +5,302");
+        assertThat(operator.run("status").ok()).contains("2026-03-06T05:01:00Z").containsPattern("n1 .* up");
+    }
+}

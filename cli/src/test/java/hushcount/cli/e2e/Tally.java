@@ -1,0 +1,85 @@
+package hushcount.cli.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import hushcount.client.HushcountClient;
+import hushcount.wire.Verdicts;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Sends events, and works out from the acknowledgements alone what the counts must be. */
+final class Tally {
+    record Acknowledged(Play play, Instant minute) {}
+
+    private final Map<List<String>, Acknowledged> byUserAndId = new ConcurrentHashMap<>();
+
+    /** Sends over HTTP until each event has a verdict, and returns the statuses. */
+    List<String> post(Api ingest, List<Play> plays) {
+        Deadline deadline = Deadline.after(Cli.PATIENCE);
+        byte[] body = Play.ndjson(plays).getBytes(UTF_8);
+        Api.Response answer = ingest.post("/v1/events", "application/x-ndjson", body);
+        while ((answer.status() == 503 || answer.status() == 429) && !deadline.passed()) {
+            answer = ingest.post("/v1/events", "application/x-ndjson", body);
+        }
+        List<String> statuses = new ArrayList<>();
+        answer.require().required("results").forEach(result -> {
+            if (result.has("minute")) {
+                add(
+                        plays.get(statuses.size()),
+                        Instant.parse(result.get("minute").asString()));
+            }
+            statuses.add(result.required("status").asString());
+        });
+        assertThat(statuses).hasSameSizeAs(plays).doesNotContain("retry");
+        return statuses;
+    }
+
+    /** Sends through the Java client, and returns the statuses. */
+    List<String> send(HushcountClient client, List<Play> plays) throws Exception {
+        Verdicts verdicts =
+                client.send(plays.stream().map(Play::event).toList()).get(Cli.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+        List<String> statuses = new ArrayList<>();
+        for (int i = 0; i < plays.size(); i++) {
+            if (verdicts.verdict(i).acknowledged()) {
+                add(plays.get(i), verdicts.minuteStart(i));
+            }
+            statuses.add(verdicts.verdict(i).status());
+        }
+        assertThat(statuses).doesNotContain("retry");
+        return statuses;
+    }
+
+    private void add(Play play, Instant minute) {
+        assertThat(minute)
+                .as("the minute of %s", play)
+                .isAfterOrEqualTo(play.time().truncatedTo(ChronoUnit.MINUTES));
+        Acknowledged first =
+                byUserAndId.computeIfAbsent(List.of(play.user(), play.id()), _ -> new Acknowledged(play, minute));
+        assertThat(minute).as("the minute of the resent %s", play).isEqualTo(first.minute());
+    }
+
+    List<Map<String, String>> keys() {
+        return byUserAndId.values().stream()
+                .map(event -> event.play().key())
+                .distinct()
+                .toList();
+    }
+
+    /** The running counts of a minute's day, without the keys that have none. */
+    Map<Map<String, String>, Long> countsAt(Instant minute) {
+        Instant midnight = minute.truncatedTo(ChronoUnit.DAYS);
+        return byUserAndId.values().stream()
+                .filter(event ->
+                        !event.minute().isBefore(midnight) && !event.minute().isAfter(minute))
+                .collect(Collectors.groupingBy(event -> event.play().key(), Collectors.counting()));
+    }
+}

@@ -1,0 +1,113 @@
+package hushcount.cli.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.local.FreePorts;
+import hushcount.server.config.Json;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** What programs that drive {@code up} rely on. */
+class UpIT {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path work;
+
+    @Test
+    void aClusterOnTheRealClockOutlivesItsNodeStopsAndResumes() throws Exception {
+        Path archive = work.resolve("release.tar.gz");
+        new Cli(Cli.ROOT.resolve("bin/release"), work, Map.of()).run(archive).ok();
+        new Cli(Path.of("tar"), work, Map.of()).run("-xzf", archive).ok();
+        Cli cli =
+                new Cli(work.resolve("hushcount/bin/hushcount"), work, Map.of("HUSHCOUNT_JAVA_OPTS", Cli.QUICK_START));
+        Path listing = work.resolve("my cluster/cluster.json");
+        int port = FreePorts.find(1);
+        List<Play> plays = Play.crowd(10, "t", "US", Instant.now());
+
+        Process restarted;
+        try (Cli.Run up = cli.start("up", "--dir", "my cluster", "--nodes", 1, "--port", port)) {
+            up.await(() -> Files.exists(listing));
+            JsonNode node = read(listing).required("nodes").get(0);
+            assertThat(Files.getPosixFilePermissions(listing)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+            assertThat(node.propertyNames()).containsExactly("id", "url", "pid", "data_dir", "command");
+            assertThat(node.get("url").asString()).isEqualTo("http://127.0.0.1:" + port);
+            assertThat(Path.of(node.get("data_dir").asString())).isAbsolute().isNotEmptyDirectory();
+            assertThat(new Tally().post(api(listing, "ingest"), plays)).containsOnly("counted");
+
+            Api.Response clock = api(listing, "operator").post("/v1/admin/clock", Map.of("now", Instant.now()));
+            assertThat(clock.status()).isEqualTo(409);
+            assertThat(clock.headers().firstValue("Hushcount-Test")).isEmpty();
+            cli.run("node", "--dir", "my cluster/nodes/n1").failsWith("in use by process " + node.get("pid"));
+
+            ProcessHandle.of(node.get("pid").asLong()).orElseThrow().destroyForcibly();
+            up.await(() -> up.err().contains("Node n1 exited"));
+            restarted = new ProcessBuilder(node.get("command")
+                            .valueStream()
+                            .map(JsonNode::asString)
+                            .toList())
+                    .redirectOutput(Redirect.DISCARD)
+                    .redirectError(work.resolve("restarted.log").toFile())
+                    .start();
+            cli.run("status", "--wait", "100s", "--dir", "my cluster").ok();
+            assertThat(up.process().isAlive()).isTrue();
+        }
+        assertThat(restarted.waitFor(Cli.PATIENCE)).isTrue();
+
+        cli.run("up", "--dir", "my cluster", "--test-clock", "2026-03-05T23:00:00Z")
+                .failsWith("never become a test cluster");
+        try (Cli.Run up = cli.start("up", "--dir", "my cluster")) {
+            up.await(() -> up.out().contains("Serving"));
+            assertThat(new Tally().post(api(listing, "ingest"), plays)).containsOnly("duplicate");
+            Api analyst = api(listing, "analyst");
+            up.await(() -> analyst.get("/v1/releases/latest").status() == 200);
+        }
+        assertThat(FreePorts.areFree(port, 1)).isTrue();
+    }
+
+    @Test
+    void aClusterThatCannotWorkIsNotCreated() throws IOException {
+        Cli cli = Cli.in(work);
+        int port = FreePorts.find(3);
+        Files.writeString(work.resolve("loose.toml"), "[privacy]\nepsilon = 21");
+        cli.run("up", "--dir", "c", "--port", port, "--config", "loose.toml")
+                .failsWith("privacy.epsilon", "--test-clock");
+        Files.writeString(work.resolve("typo.toml"), "[caps]\npionts = 21");
+        cli.run("up", "--dir", "c", "--port", port, "--config", "typo.toml")
+                .failsWith("typo.toml", "caps.pionts", "caps.points");
+        try (ServerSocket taken = new ServerSocket(port + 11, 1, InetAddress.getLoopbackAddress())) {
+            cli.run("up", "--dir", "c", "--port", port).failsWith("port " + taken.getLocalPort());
+        }
+        assertThat(work.resolve("c/admin")).doesNotExist();
+
+        cli.run("init", "--dir", "c", "--hosts", "a.example,b.example,c.example")
+                .ok();
+        assertThat(work.resolve("c/nodes/n3/tls")).isDirectoryNotContaining("glob:**/ca.key");
+        cli.run("init", "--dir", "c", "--hosts", "a.example").failsWith("holds a cluster already");
+    }
+
+    private static JsonNode read(Path listing) {
+        return Json.MAPPER.readTree(listing);
+    }
+
+    private static Api api(Path listing, String role) throws IOException {
+        JsonNode cluster = read(listing);
+        URI url = URI.create(cluster.at("/nodes/0/url").asString());
+        return new Api(
+                Api.httpClient(null),
+                List.of(url),
+                cluster.required("tokens").required(role).asString());
+    }
+}
