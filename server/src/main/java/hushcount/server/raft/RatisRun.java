@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftGroup;
@@ -215,20 +216,21 @@ final class RatisRun {
         proposals.failAll();
         Optional<Standing> reached = readableStanding();
         try {
-            awaitIdleApplier();
+            // Ratis's close waits for all committed entries to be applied, and for good if the log fails meanwhile.
+            awaitBriefly(() -> !division.getInfo().isAlive()
+                    || driver.getLastAppliedTermIndex().getIndex() >= commitIndex());
             server.close();
+            // That returns at once if Ratis had begun to close itself, while it may still be writing.
+            awaitBriefly(() -> division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSED);
         } catch (IOException | InterruptedException | RuntimeException e) {
             LOGGER.warn("Group {} did not close cleanly", link.groupId(), e);
         }
         return reached;
     }
 
-    /** Ratis's close waits for all committed entries to be applied, and for good if the log fails meanwhile. */
-    private void awaitIdleApplier() throws InterruptedException {
+    private void awaitBriefly(BooleanSupplier condition) throws InterruptedException {
         long deadline = System.nanoTime() + link.tuning().patience().toNanos();
-        while (division.getInfo().isAlive()
-                && driver.getLastAppliedTermIndex().getIndex() < commitIndex()
-                && System.nanoTime() < deadline) {
+        while (!condition.getAsBoolean() && System.nanoTime() < deadline) {
             Thread.sleep(1);
         }
     }

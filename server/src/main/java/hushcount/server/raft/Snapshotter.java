@@ -53,7 +53,7 @@ final class Snapshotter {
                 bytes += Files.size(file);
             }
         }
-        weightLimit = (long) (Math.max(bytes, tuning.leastLogBytes())
+        weightLimit = (long) (Math.max(bytes * 3 / 2, tuning.leastLogBytes())
                 * ThreadLocalRandom.current().nextDouble(0.75, 1.25));
     }
 

@@ -1,0 +1,133 @@
+package hushcount.server.raft;
+
+import static hushcount.server.raft.TestGroup.LARGE;
+import static hushcount.server.raft.TestGroup.SMALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.store.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Execution(ExecutionMode.CONCURRENT)
+class DamageTest {
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"numbers", "log_.*"})
+    void aDamagedFileIsReplacedFromTheOthers(String name) throws IOException {
+        try (var group = withSnapshots("a", "b", "c")) {
+            group.stop("a");
+            flipAByte(group.files("a", name).getLast());
+            group.start("a");
+            group.assertNothingLost();
+            assertThat(group.disk("a").resolve(group.id + "/damaged")).doesNotExist();
+        }
+    }
+
+    @Test
+    void theOnlyCopyStopsAtDamageAndKeepsTheEvidence() throws Exception {
+        try (var group = new TestGroup(root, "a").startAll()) {
+            group.write(10, SMALL);
+            group.stopAll();
+            flipAByte(group.files("a", "log_.*").getLast());
+            group.startAll().assertNoLeader();
+            assertThat(group.status("a").problem()).startsWith("too few copies are intact");
+            assertThat(Directories.list(group.disk("a").resolve(group.id + "/damaged")))
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void tornWritesAndEmptyFilesAfterAPowerCutAreSurvived() throws IOException {
+        try (var group = withSnapshots("a")) {
+            group.stopAll();
+            // The length of an entry of 100 bytes, a few of them, and the zeros that Ratis writes ahead.
+            byte[] torn = Arrays.copyOf(new byte[] {100, 1, 2, 3}, 105);
+            Files.write(group.files("a", "log_inprogress_.*").getFirst(), torn, StandardOpenOption.APPEND);
+            for (Path file : group.files("a", "raft-meta.*")) {
+                Files.write(file, new byte[0]);
+            }
+            group.startAll().assertNothingLost();
+
+            long next = group.status("a").lastIndex() + 1;
+            group.stopAll();
+            Files.createFile(group.files("a", "raft-meta").getFirst().resolveSibling("log_inprogress_" + next));
+            group.startAll().assertNothingLost();
+        }
+    }
+
+    @Test
+    void aLeaderWhoseSnapshotHasRottedWritesAnotherForItsFollower() throws IOException {
+        try (var group = withSnapshots("a")) {
+            group.await(
+                    "the log to be purged", () -> group.files("a", "log_0-.*").isEmpty());
+            flipAByte(group.files("a", "numbers").getFirst());
+            group.start("b");
+            group.changeMembers("a", "b");
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void aFailedApplyIsReplayedEvenWhileAMemberIsDown() throws IOException {
+        try (var group = withSnapshots("a", "b", "c")) {
+            group.stop("c");
+            group.node("a").machine().failNextApply.set(true);
+            group.node("b").machine().failNextApply.set(true);
+            group.assertNothingLost();
+            assertThat(group.node("a").machine().failNextApply).isFalse();
+        }
+    }
+
+    @Test
+    void aFailedLogWriteIsNotAcknowledgedAndHeals() throws IOException {
+        try (var group = new TestGroup(root, "a").startAll()) {
+            group.write(1, LARGE);
+            // The next entry needs a new segment, and a directory lies where the full one is to be renamed to.
+            Path segment = group.files("a", "log_inprogress_0").getFirst();
+            Path obstacle =
+                    Files.createDirectories(segment.resolveSibling("log_0-1").resolve("obstacle"));
+            assertThat(group.tryWrite(LARGE)).isFalse();
+            group.await("the failure", () -> group.status("a").role() == ReplicaStatus.Role.STOPPED);
+            Directories.deleteTree(obstacle.getParent());
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void aDiskEmptiedUnderARunningReplicaIsRefilled() throws IOException {
+        try (var group = withSnapshots("a", "b", "c")) {
+            String leader = group.leader();
+            Files.move(group.disk(leader), root.resolve("gone"));
+            group.await("a new copy", () -> Files.exists(group.disk(leader).resolve(group.id + "/intact")));
+            group.assertNothingLost();
+        }
+    }
+
+    private TestGroup withSnapshots(String... members) {
+        var group = new TestGroup(root, members).startAll();
+        group.write(12, LARGE);
+        group.members()
+                .forEach(node ->
+                        group.await("a snapshot", () -> group.status(node).snapshotIndex() > 0));
+        group.write(4, SMALL);
+        group.assertNothingLost();
+        return group;
+    }
+
+    static void flipAByte(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(file, bytes);
+    }
+}

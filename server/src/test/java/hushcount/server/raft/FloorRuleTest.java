@@ -1,0 +1,82 @@
+package hushcount.server.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.raft.FloorRule.Birth;
+import hushcount.server.raft.FloorRule.Floor;
+import hushcount.server.raft.FloorRule.Unfenced;
+import hushcount.server.raft.FloorRule.Waiting;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Test;
+
+class FloorRuleTest {
+    private static final Standing BLANK =
+            new Standing(0, Standing.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, false);
+
+    @Test
+    void aNewcomerNeedsTwoOfThreeAndTheLeader() {
+        var answers = Map.of("d", BLANK, "a", leader(9, "abc"), "b", follower(8, "abc"));
+        assertThat(assess("d", answers, "abc")).isEqualTo(floor(9));
+        assertThat(assess("d", Map.of("d", BLANK, "a", leader(9, "abc")), "abc"))
+                .isInstanceOf(Waiting.class);
+    }
+
+    @Test
+    void aSilentMemberMayBeTheLeaderSoTheOthersMustBeFenced() {
+        var answers = new HashMap<>(Map.of("a", BLANK, "b", follower(7, "abcde"), "c", follower(8, "abcde")));
+        assertThat(assess("a", answers, "abcde")).isEqualTo(new Waiting("waiting to hear from d, e"));
+        answers.put("d", follower(7, "abcde"));
+        assertThat(assess("a", answers, "abcde")).isEqualTo(new Unfenced(floor(8)));
+        answers.put("e", follower(9, "abcde"));
+        assertThat(assess("a", answers, "abcde")).isEqualTo(floor(9));
+    }
+
+    @Test
+    void duringAChangeBothSetsOfMembersMustBeHeard() {
+        var changing = new Standing(
+                3, TermIndex.valueOf(3, 9), new Membership(ids("abd"), ids("abc")), true, Gate.State.OPEN, true);
+        var answers = new HashMap<>(Map.of("a", BLANK, "b", changing, "c", follower(8, "abc")));
+        assertThat(assess("a", answers, "abc")).isEqualTo(new Waiting("waiting to hear from d"));
+        answers.put("d", follower(8, "abc"));
+        assertThat(assess("a", answers, "abc")).isEqualTo(floor(9));
+    }
+
+    @Test
+    void oldDisksThatAgreeWithEachOtherStillNeedTheCallersMembers() {
+        var answers = Map.of("a", follower(5, "abc"), "b", follower(5, "abc"), "c", follower(5, "abc"));
+        assertThat(assess("a", answers, "ade")).isEqualTo(new Waiting("waiting to hear from d, e"));
+    }
+
+    @Test
+    void aGroupIsBornOnlyWhenEveryMemberHasNeverRun() {
+        var answers = new HashMap<>(Map.of("a", BLANK, "b", BLANK, "c", BLANK, "d", BLANK));
+        assertThat(assess("a", answers, "abcde")).isEqualTo(new Waiting("waiting to hear from e"));
+        answers.put("e", BLANK);
+        assertThat(assess("a", answers, "abcde")).isEqualTo(new Birth(new Floor(0, Standing.NOTHING)));
+        answers.put("e", new Standing(2, Standing.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, false));
+        assertThat(assess("a", answers, "abcde")).isEqualTo(new Waiting("no member holds the group's state"));
+    }
+
+    private static FloorRule.Outcome assess(String self, Map<String, Standing> answers, String callersMembers) {
+        return FloorRule.assess(self, answers, new GroupView(ids(callersMembers), true));
+    }
+
+    private static Floor floor(long index) {
+        return new Floor(3, TermIndex.valueOf(3, index));
+    }
+
+    private static Standing leader(long index, String members) {
+        return new Standing(3, TermIndex.valueOf(3, index), Membership.of(ids(members)), true, Gate.State.OPEN, true);
+    }
+
+    private static Standing follower(long index, String members) {
+        return new Standing(3, TermIndex.valueOf(3, index), Membership.of(ids(members)), false, Gate.State.OPEN, true);
+    }
+
+    private static List<String> ids(String letters) {
+        return letters.chars().mapToObj(Character::toString).toList();
+    }
+}

@@ -1,0 +1,159 @@
+package hushcount.server.raft;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.apache.ratis.util.function.CheckedRunnable;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Random faults under load, run by hand: {@code ./mvnw -pl server -am test -Dtest=SoakTest -Dsoak.rounds=200}. The seed
+ * fixes the faults, but not the threads' timing. One disk at a time forgets, which is the most that the gate can cover.
+ */
+@EnabledIfSystemProperty(named = "soak.rounds", matches = "\\d+")
+@Execution(ExecutionMode.CONCURRENT)
+class SoakTest {
+    private static final List<String> NODES = List.of("a", "b", "c", "d", "e", "f");
+
+    private enum Fault {
+        RESTART,
+        RESTART_ALL,
+        EMPTY_DISK,
+        OLD_DISK,
+        DAMAGE,
+        FAILED_APPLY,
+        PARTITION,
+        ONE_WAY,
+        HANDOVER,
+        MOVE,
+        ERASE
+    }
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5})
+    void losesNothingAcknowledged(int size) throws Exception {
+        long seed = Long.getLong("soak.seed", 1);
+        var random = new Random(31 * seed + size);
+        var done = new AtomicBoolean();
+        try (var group = new TestGroup(root, NODES.subList(0, size).toArray(String[]::new)).startAll();
+                var writers = Executors.newCachedThreadPool()) {
+            group.assertNothingLost();
+            group.mayStartEmpty = false;
+            List.of(TestGroup.SMALL, TestGroup.SMALL, TestGroup.LARGE)
+                    .forEach(bytes -> writers.execute(() -> {
+                        while (!done.get()) {
+                            group.tryWrite(bytes);
+                            LockSupport.parkNanos(5_000_000);
+                        }
+                    }));
+            try {
+                for (int round = 0; round < Integer.getInteger("soak.rounds"); round++) {
+                    round(group, random);
+                }
+            } finally {
+                done.set(true);
+            }
+            group.assertNothingLost();
+            System.out.printf(
+                    "seed %d, %d members: %d acknowledged, none lost%n", seed, size, group.acknowledgements());
+        }
+    }
+
+    /** A few overlapping faults, then healing. */
+    private void round(TestGroup group, Random random) throws Exception {
+        String forgetful = pick(group.members(), random);
+        boolean moving = false;
+        for (int step = 0; step < 3 && !moving; step++) {
+            Fault fault = pick(List.of(Fault.values()), random);
+            String node = pick(group.members(), random);
+            System.out.printf(
+                    "%tT group %d: %s on %s, forgetful %s%n",
+                    System.currentTimeMillis(), group.id, fault, node, forgetful);
+            switch (fault) {
+                case RESTART -> restart(group, node, () -> group.backUp(node));
+                case RESTART_ALL -> {
+                    group.stopAll();
+                    group.startAll();
+                }
+                case EMPTY_DISK -> restart(group, forgetful, () -> group.wipe(forgetful));
+                case OLD_DISK ->
+                    restart(group, forgetful, () -> {
+                        if (Files.exists(group.disk(forgetful + "-old"))) {
+                            group.rollBack(forgetful);
+                        }
+                    });
+                case DAMAGE ->
+                    restart(group, forgetful, () -> {
+                        var files = group.files(forgetful, "log_.*|numbers|raft-meta.*|\\.label");
+                        files = files.stream()
+                                .filter(file -> file.toFile().length() > 0)
+                                .toList();
+                        if (!files.isEmpty()) {
+                            DamageTest.flipAByte(pick(files, random));
+                        }
+                    });
+                case FAILED_APPLY -> group.node(node).machine().failNextApply.set(true);
+                case PARTITION -> group.network.isolate(node);
+                case ONE_WAY -> group.network.cut((from, to) -> from.equals(node) && to.hashCode() % 2 == 0);
+                case HANDOVER ->
+                    group.members().forEach(id -> group.node(id).replica().transferLeadership(node));
+                case ERASE ->
+                    group.members().forEach(id -> group.node(id).replica().snapshotSoon());
+                case MOVE -> {
+                    moving = true;
+                    move(group, node, random);
+                }
+            }
+            Thread.sleep(random.nextInt(700));
+        }
+        group.network.heal();
+        group.write(1, TestGroup.SMALL);
+        group.members().forEach(group::awaitOpen);
+    }
+
+    /** The newcomer may have an old disk, and any node, or all, may restart half-way. */
+    private void move(TestGroup group, String leaving, Random random) throws Exception {
+        group.network.heal();
+        group.members().forEach(group::awaitOpen);
+        String joining =
+                pick(NODES.stream().filter(id -> !group.members().contains(id)).toList(), random);
+        var target = Stream.concat(group.others(leaving).stream(), Stream.of(joining))
+                .toList();
+        group.start(joining);
+        for (int i = random.nextInt(100); i > 0; i--) {
+            group.running().forEach(id -> group.node(id).replica().changeMembers(target));
+            Thread.sleep(5);
+        }
+        var restarting =
+                group.running().stream().filter(_ -> random.nextBoolean()).toArray(String[]::new);
+        group.stop(restarting);
+        Stream.of(restarting).forEach(group::start);
+        group.changeMembers(target.toArray(String[]::new));
+        group.stop(leaving);
+    }
+
+    private static void restart(TestGroup group, String node, CheckedRunnable<IOException> meanwhile)
+            throws IOException {
+        group.stop(node);
+        meanwhile.run();
+        group.start(node);
+    }
+
+    private static <T> T pick(List<T> choices, Random random) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

@@ -1,0 +1,79 @@
+package hushcount.server.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileCopierTest {
+    private final MemoryNetwork network = new MemoryNetwork();
+
+    @AutoClose
+    private final FileCopier lender = new FileCopier(network.join("a"));
+
+    @AutoClose
+    private final FileCopier borrower = new FileCopier(network.join("b"));
+
+    private final byte[] large = new byte[2_500_000];
+    private Path source;
+    private Path target;
+
+    @BeforeEach
+    void offerFiles(@TempDir Path root) throws IOException {
+        source = root.resolve("source");
+        target = root.resolve("target");
+        new Random(1).nextBytes(large);
+        Files.write(Directories.create(source.resolve("inner")).resolve("large"), large);
+        Files.createFile(source.resolve("empty"));
+        Manifest.seal(source);
+        lender.serve("things", name -> FileCopier.Offer.wholeDirectory(root.resolve(name)));
+    }
+
+    @Test
+    void replacesTheTargetAndReturnsItsLoans() throws IOException {
+        for (int i = 0; i < 40; i++) {
+            Files.createFile(Directories.create(target).resolve("stale"));
+            borrower.fetch("a", "things", "source", target);
+        }
+        assertThat(Files.readAllBytes(target.resolve("inner/large"))).isEqualTo(large);
+        assertThat(target.resolve("empty")).isEmptyFile();
+        assertThat(target.resolve("stale")).doesNotExist();
+    }
+
+    @Test
+    void aCopyOutlivesTheDeletionOfItsSource() throws IOException {
+        var messages = new AtomicInteger();
+        network.cut((_, _) -> {
+            if (messages.incrementAndGet() == 3) {
+                assertThat(source.resolve("inner/large").toFile().delete()).isTrue();
+            }
+            return false;
+        });
+        borrower.fetch("a", "things", "source", target);
+        assertThat(source.resolve("inner/large")).doesNotExist();
+        assertThat(Files.readAllBytes(target.resolve("inner/large"))).isEqualTo(large);
+    }
+
+    @Test
+    void damageAtTheSourceIsNotCopied() throws IOException {
+        large[7] ^= 1;
+        Files.write(source.resolve("inner/large"), large);
+        assertThatThrownBy(() -> borrower.fetch("a", "things", "source", target))
+                .isInstanceOf(DamagedFileException.class);
+        assertThat(target).doesNotExist();
+    }
+
+    @Test
+    void aRefusalNamesItsCause() {
+        assertThatThrownBy(() -> borrower.fetch("a", "other", "source", target))
+                .hasMessageContaining("no files of kind other");
+    }
+}
