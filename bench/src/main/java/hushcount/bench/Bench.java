@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
             // One a line.
             ClientBenchmark.class,
             GeneratorBenchmark.class,
+            LedgerBenchmark.class,
         })
 public final class Bench {
     private Bench() {}

@@ -1,0 +1,110 @@
+package hushcount.bench;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Parameters;
+import hushcount.server.cluster.Origin;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.Settings;
+import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Entry;
+import hushcount.server.ledger.state.Image;
+import hushcount.server.ledger.state.Ledger;
+import hushcount.wire.EventBatch;
+import hushcount.wire.HashRange;
+import hushcount.wire.Verdict;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** One ledger replica's state machine on one thread, without Raft or a disk. Only the machine's own time is counted. */
+@Command(name = "ledger", description = "Time and memory per counted event in one ledger replica.")
+final class LedgerBenchmark implements Runnable {
+    private static final int EVENTS_PER_ENTRY = 5_000;
+    private static final int MILLIS_PER_ENTRY = 125;
+    private static final int DAY = 20_517;
+    private static final double TRACKS = 1e7;
+
+    @Option(names = "--events", description = "Events for each kind of listener.")
+    private int events = 60_000_000;
+
+    @Option(names = "--each", split = ",", description = "Counted events per listener, for each kind.")
+    private int[] kinds = {30, 3_000};
+
+    private final Genesis genesis = Genesis.create(List.of(), Settings.DEFAULT, List.of(), null);
+    private final Origin.Shard shard = new Origin.Shard(1, HashRange.ALL);
+    private final Parameters parameters = Parameters.DEFAULT.withCaps(new Caps(Caps.MAX_POINTS, Caps.MAX_PER_KEY, 0));
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Override
+    public void run() {
+        Figures figures = new Figures();
+        for (int each : kinds) {
+            figures.put("each_" + each, measure(events / each));
+        }
+        figures.print();
+    }
+
+    private Figures measure(int listeners) {
+        long time = Minutes.startMillis(Minutes.firstOf(DAY));
+        try (Ledger ledger = Ledger.empty(genesis, new Origin(Minutes.of(time), 0, List.of(shard)), shard)) {
+            DayRules rules = new DayRules(DAY, Calibration.of(parameters), Minutes.MILLIS, Minutes.MILLIS);
+            ledger.apply(new Entry(List.of(rules), time, 0, List.of()));
+            long nanos = 0;
+            long slowest = 0;
+            long counted = 0;
+            for (; counted < events; time += MILLIS_PER_ENTRY) {
+                byte[] entry = new Entry(List.of(), time, 0, List.of(batch(listeners, time))).encode();
+                long start = System.nanoTime();
+                Ledger.Effects effects = ledger.apply(Entry.decode(entry));
+                long took = System.nanoTime() - start;
+                nanos += took;
+                slowest = Math.max(slowest, took);
+                counted += effects.verdicts().getFirst().count(Verdict.COUNTED);
+            }
+            return new Figures()
+                    .put("listeners", listeners)
+                    .put("ns_per_event", (double) nanos / counted)
+                    .put("slowest_entry_ms", slowest / 1e6)
+                    .put("bytes_per_event", (double) ledger.listenerBytes() / counted)
+                    .put("image", copy(ledger, counted));
+        }
+    }
+
+    /** Tracks follow Zipf's law, and have ids of 22 characters. */
+    private EventBatch batch(int listeners, long time) {
+        EventBatch.Writer writer = new EventBatch.Writer(parameters.fields());
+        for (int event = 0; event < EVENTS_PER_ENTRY; event++) {
+            int listener = random.nextInt(listeners);
+            writer.add(new SplittableRandom(listener).nextLong(), listener, random.nextLong(), time)
+                    .value("4uLU6hMCjMI75M" + (10_000_000 + (int) Math.pow(TRACKS, random.nextDouble())))
+                    .value("R" + listener % 50);
+        }
+        return writer.finish();
+    }
+
+    private Figures copy(Ledger ledger, long counted) {
+        long writing = 0;
+        long loading = 0;
+        long bytes = 0;
+        try (Image image = ledger.image();
+                Ledger restored = Ledger.restore(genesis, Objects.requireNonNull(image.next()))) {
+            long start = System.nanoTime();
+            for (byte[] piece = image.next(); piece != null; piece = image.next()) {
+                long written = System.nanoTime();
+                writing += written - start;
+                restored.load(piece);
+                start = System.nanoTime();
+                loading += start - written;
+                bytes += piece.length;
+            }
+        }
+        return new Figures()
+                .put("write_ns_per_event", (double) writing / counted)
+                .put("load_ns_per_event", (double) loading / counted)
+                .put("bytes_per_event", (double) bytes / counted);
+    }
+}

@@ -1,0 +1,112 @@
+package hushcount.server.ledger;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Parameters;
+import hushcount.server.cluster.Origin;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.Settings;
+import hushcount.server.ledger.outbox.Chunk;
+import hushcount.server.ledger.outbox.Slice;
+import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Ledger;
+import hushcount.wire.EventBatch;
+import hushcount.wire.HashRange;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** What the ledger's tests share. */
+public final class Fixtures {
+    public static final int DAY = 20_517;
+    public static final int NOON = Minutes.firstOf(DAY) + 720;
+    public static final List<String> FIELDS = List.of("track", "region");
+    public static final Genesis GENESIS = new Genesis(
+            "test",
+            new Genesis.HashKey(1, 2),
+            new Genesis.HashKey(3, 4),
+            new Genesis.HashKey(5, 6),
+            8,
+            List.of(),
+            Settings.DEFAULT,
+            List.of(),
+            Minutes.startMillis(NOON));
+
+    private Fixtures() {}
+
+    /** An event whose user and id are small numbers. */
+    public record Event(int user, long id, long timeMillis, String track, String region) {
+        public Event(int user, long id, long timeMillis, String track) {
+            this(user, id, timeMillis, track, "US");
+        }
+
+        /** Users come in pairs that differ in the last 32 bits of their hash alone. */
+        public long listenerHash() {
+            return (user / 2 + 1) * 0x9e3779b97f4a7c15L;
+        }
+
+        public String valueOf(String field) {
+            return field.equals("track") ? track : region;
+        }
+    }
+
+    public static int[] allCounterShards() {
+        return IntStream.range(0, GENESIS.counterShards()).toArray();
+    }
+
+    public static EventBatch batch(List<String> fields, List<Event> events) {
+        EventBatch.Writer writer = new EventBatch.Writer(fields);
+        for (Event event : events) {
+            writer.add(event.listenerHash(), event.user(), event.id(), event.timeMillis());
+            fields.forEach(field -> writer.value(event.valueOf(field)));
+        }
+        return writer.finish();
+    }
+
+    public static EventBatch batch(Event... events) {
+        return batch(FIELDS, List.of(events));
+    }
+
+    /** With an hour's lateness and five minutes' earliness. */
+    public static DayRules rules(int day, Caps caps) {
+        return new DayRules(
+                day,
+                Calibration.of(Parameters.DEFAULT.withCaps(caps)),
+                Duration.ofHours(1).toMillis(),
+                Duration.ofMinutes(5).toMillis());
+    }
+
+    public static Origin origin(int firstMinute, long notBeforeMillis) {
+        return new Origin(firstMinute, notBeforeMillis, List.of(new Origin.Shard(1, HashRange.ALL)));
+    }
+
+    public static Ledger emptyLedger(Origin origin) {
+        return Ledger.empty(GENESIS, origin, origin.shards().getFirst());
+    }
+
+    public static List<Slice> slices(Chunk chunk) {
+        return IntStream.range(0, GENESIS.counterShards())
+                .mapToObj(shard -> new Slice(
+                        shard,
+                        chunk.body(),
+                        chunk.header().start(shard),
+                        chunk.header().length(shard)))
+                .toList();
+    }
+
+    /** Sums the rows by key, which is written as its values with slashes between. */
+    public static Map<String, Long> sums(List<Slice> slices) {
+        Map<String, Long> sums = new HashMap<>();
+        for (Slice slice : slices) {
+            while (slice.next()) {
+                List<String> values = KeyCodec.decode(slice.array(), slice.keyOffset(), slice.keyLength());
+                sums.merge(String.join("/", values), slice.delta(), Long::sum);
+            }
+        }
+        return sums;
+    }
+}

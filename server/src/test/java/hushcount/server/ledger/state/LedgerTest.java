@@ -1,0 +1,151 @@
+package hushcount.server.ledger.state;
+
+import static hushcount.server.ledger.Fixtures.DAY;
+import static hushcount.server.ledger.Fixtures.NOON;
+import static hushcount.server.ledger.Fixtures.batch;
+import static hushcount.server.ledger.Fixtures.rules;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.privacy.Caps;
+import hushcount.server.config.Minutes;
+import hushcount.server.ledger.Fixtures;
+import hushcount.server.ledger.Fixtures.Event;
+import hushcount.server.ledger.outbox.Chunk;
+import hushcount.server.ledger.outbox.RowSums;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+    private static final long T0 = Minutes.startMillis(NOON);
+    private static final long MIDNIGHT = Minutes.startMillis(Minutes.firstOf(DAY + 1));
+    private static final long HOUR = 3_600_000;
+    private static final Caps CAPS = new Caps(10, 3, 0);
+    private static final List<DayRules> RULES = List.of(rules(DAY, CAPS), rules(DAY + 1, CAPS));
+
+    private Ledger ledger = Fixtures.emptyLedger(Fixtures.origin(NOON, 0));
+    private final List<Chunk> chunks = new ArrayList<>();
+
+    @AfterEach
+    void close() {
+        ledger.close();
+    }
+
+    @Test
+    void repeatsCostTheirSquare() {
+        List<String> tracks = List.of("a", "a", "a", "a", "b", "b", "c");
+        Event[] events = IntStream.range(0, tracks.size())
+                .mapToObj(id -> new Event(1, id, T0, tracks.get(id)))
+                .toArray(Event[]::new);
+        assertThat(judge(T0, events))
+                .containsExactly(
+                        Verdict.COUNTED,
+                        Verdict.COUNTED,
+                        Verdict.COUNTED,
+                        Verdict.CAPPED_PER_KEY,
+                        Verdict.COUNTED,
+                        Verdict.CAPPED_POINTS,
+                        Verdict.CAPPED_POINTS);
+    }
+
+    @Test
+    void anIdIsRememberedOverMidnightUntilItsDayIsPastTheHorizon() {
+        Event event = new Event(1, 7, MIDNIGHT - 1, "a");
+        assertThat(judge(MIDNIGHT - 1, event)).containsExactly(Verdict.COUNTED);
+        assertThat(judge(MIDNIGHT + HOUR - 1, event)).containsExactly(Verdict.DUPLICATE);
+        assertThat(ledger.apply(new Entry(List.of(), MIDNIGHT + HOUR, 0, List.of()))
+                        .forgotDay())
+                .isTrue();
+        assertThat(ledger.listenerBytes()).isZero();
+        assertThat(judge(MIDNIGHT, event)).containsExactly(Verdict.LATE);
+    }
+
+    @Test
+    void aClockThatGoesBackReopensNothing() {
+        judge(T0 + 5 * Minutes.MILLIS);
+        Verdicts verdicts = apply(T0, new Event(1, 1, T0, "a"));
+        assertThat(verdicts.minute(0)).isEqualTo(NOON + 5);
+    }
+
+    @Test
+    void futureRowsWaitAndEmptyMinutesShareASeal() {
+        judge(T0, new Event(1, 1, T0, "now"), new Event(1, 2, T0 + 3 * Minutes.MILLIS, "later"));
+        judge(T0 + 100 * Minutes.MILLIS);
+        assertThat(chunks)
+                .extracting(chunk -> chunk.header().next().sealedMinute())
+                .containsExactly(NOON + 2, NOON + 99);
+        assertThat(chunks)
+                .extracting(chunk -> Fixtures.sums(Fixtures.slices(chunk)))
+                .containsExactly(Map.of("now/US", 1L), Map.of("later/US", 1L));
+    }
+
+    @Test
+    void aShardMadeAheadOfItsDayWaitsAndThenRefusesWhatItsForerunnersMayHaveCounted() {
+        ledger.close();
+        ledger = Fixtures.emptyLedger(Fixtures.origin(Minutes.of(MIDNIGHT), MIDNIGHT));
+        assertThat(judge(MIDNIGHT - 1, new Event(1, 1, MIDNIGHT, "a"))).containsExactly(Verdict.RETRY);
+        assertThat(judge(MIDNIGHT, new Event(1, 1, MIDNIGHT, "a"), new Event(1, 2, MIDNIGHT - 1, "a")))
+                .containsExactly(Verdict.COUNTED, Verdict.LATE);
+        assertThat(chunks).isEmpty();
+    }
+
+    @Test
+    void aBatchLacksAFieldOnlyIfOneOfItsEventsNeedsIt() {
+        ledger.apply(new Entry(List.of(rules(DAY + 1, CAPS)), MIDNIGHT - 1, 0, List.of()));
+        List<String> fields = List.of("track");
+        assertThat(ledger.standing().lacksField(batch(fields, List.of(new Event(1, 1, MIDNIGHT - 1, "a")))))
+                .isFalse();
+        assertThat(ledger.standing().lacksField(batch(fields, List.of(new Event(1, 1, MIDNIGHT, "a")))))
+                .isTrue();
+    }
+
+    @Test
+    void aFloodOfFutureRowsIsHeldOffAndLeavesInSmallChunks() {
+        long counted = 0;
+        String padding = "x".repeat(1_000);
+        for (int round = 0; round < 50; round++) {
+            Event[] events = IntStream.range(400 * round, 400 * round + 400)
+                    .mapToObj(user -> new Event(user, 1, T0 + Minutes.MILLIS, padding + user))
+                    .toArray(Event[]::new);
+            counted += apply(T0, events).count(Verdict.COUNTED);
+        }
+        assertThat(counted).isBetween(15_000L, 17_000L);
+        assertThat(judge(T0, new Event(-2, 1, T0, "now"))).containsExactly(Verdict.COUNTED);
+        judge(T0 + 2 * Minutes.MILLIS);
+        assertThat(chunks).allSatisfy(chunk -> assertThat(chunk.body().length).isLessThan(RowSums.CHUNK_BYTES + 2_000));
+        assertThat(chunks.stream()
+                        .mapToLong(
+                                chunk -> Fixtures.sums(Fixtures.slices(chunk)).size())
+                        .sum())
+                .isEqualTo(counted + 1);
+    }
+
+    @Test
+    void theHeadCoversTheRows() {
+        judge(T0, new Event(1, 1, T0, "a"));
+        judge(T0 + Minutes.MILLIS);
+        long head = ledger.end().head();
+        ledger.close();
+        ledger = Fixtures.emptyLedger(Fixtures.origin(NOON, 0));
+        judge(T0, new Event(1, 1, T0, "a"), new Event(2, 1, T0, "a"));
+        judge(T0 + Minutes.MILLIS);
+        assertThat(ledger.end().head()).isNotEqualTo(head);
+    }
+
+    private List<Verdict> judge(long timeMillis, Event... events) {
+        return IntStream.range(0, events.length)
+                .mapToObj(apply(timeMillis, events)::verdict)
+                .toList();
+    }
+
+    private Verdicts apply(long timeMillis, Event... events) {
+        Ledger.Effects effects = ledger.apply(new Entry(RULES, timeMillis, 0, List.of(batch(events))));
+        chunks.addAll(effects.chunks());
+        return effects.verdicts().getFirst();
+    }
+}

@@ -1,0 +1,118 @@
+package hushcount.server.ledger.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.HashRange;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ListenerDayTest {
+    private final EventBlock block = new EventBlock(1);
+
+    @Test
+    void aDumpHoldsTheMomentOfItsStartWhileCountingGoesOn() {
+        int before = 300_000;
+        int after = before;
+        try (ListenerDay day = new ListenerDay(1);
+                ListenerDay restored = new ListenerDay(2)) {
+            for (int event = 0; event < before; event++) {
+                count(day, event);
+            }
+            try (ListenerDay.Dump dump = day.dump(HashRange.ALL)) {
+                for (boolean more = true; more; ) {
+                    for (int stop = after + 1_000; after < stop; after++) {
+                        count(day, after);
+                    }
+                    ByteWriter piece = new ByteWriter();
+                    more = dump.step(piece);
+                    restored.load(new ByteReader(piece.toByteArray()));
+                }
+            }
+            assertThat(after).isGreaterThan(before + 20_000);
+            for (int event = 0; event < after; event++) {
+                assertThat(minuteOf(restored, event)).isEqualTo(event < before ? event % 1440 : -1);
+            }
+            for (int event = before; event < after; event++) {
+                count(restored, event);
+            }
+            for (int event = 0; event < after; event++) {
+                assertThat(minuteOf(day, event)).isEqualTo(event % 1440).isEqualTo(minuteOf(restored, event));
+                assertThat(statesOf(restored, event)).isEqualTo(statesOf(day, event));
+            }
+        }
+    }
+
+    @Test
+    void everyBitOfAnIdCounts() {
+        try (ListenerDay day = new ListenerDay(1)) {
+            day.count(ListenerDay.NONE, load(5, 0, 0), 0, 9, 1, new int[] {1});
+            for (int bit = 0; bit < Long.SIZE; bit++) {
+                assertThat(day.countedMinute(0, load(5, 1L << bit, 0), 0)).isEqualTo(-1);
+            }
+            assertThat(day.countedMinute(0, load(5, 0, 0), 0)).isEqualTo(9);
+        }
+    }
+
+    /** The hard case for memory: every event has a new key, and all listeners outgrow each size together. */
+    @Test
+    void memoryFollowsTheEvents() {
+        int events = 1_500_000;
+        for (int each : new int[] {30, 3_000}) {
+            try (ListenerDay day = new ListenerDay(1)) {
+                for (int event = 0; event < events; event++) {
+                    load(event % (events / each), event, event);
+                    day.count(day.find(block, 0), block, 0, 0, 1, new int[] {1});
+                }
+                assertThat(day.bytes()).isLessThan(18L * events + 64L * events / each + (2 << 20));
+            }
+        }
+    }
+
+    @Test
+    void aDumpOutlivesItsDay() {
+        ListenerDay day = new ListenerDay(1);
+        count(day, 1);
+        try (ListenerDay.Dump dump = day.dump(HashRange.ALL);
+                ListenerDay restored = new ListenerDay(1)) {
+            day.close();
+            ByteWriter piece = new ByteWriter();
+            assertThat(dump.step(piece)).isFalse();
+            restored.load(new ByteReader(piece.toByteArray()));
+            assertThat(minuteOf(restored, 1)).isEqualTo(1);
+        }
+    }
+
+    /** Listeners have from one event to tens of thousands, and their ids are as regular as can be. */
+    private EventBlock load(int event) {
+        SplittableRandom random = new SplittableRandom(event);
+        return load(random.nextInt(1 << random.nextInt(16)), (long) event << 16, random.nextInt(2_000));
+    }
+
+    private EventBlock load(long listener, long id, long key) {
+        block.clear();
+        block.setKey(block.add(listener, 0, id), 0, Scramble.of(key));
+        return block;
+    }
+
+    private void count(ListenerDay day, int event) {
+        day.prefetch(load(event), 1);
+        int listener = day.find(block, 0);
+        int[] states = new int[1];
+        day.keyStates(listener, block, 0, states);
+        states[0]++;
+        day.count(listener, block, 0, event % 1440, day.capState(listener) + 1, states);
+    }
+
+    private int minuteOf(ListenerDay day, int event) {
+        return day.countedMinute(day.find(load(event), 0), block, 0);
+    }
+
+    private long statesOf(ListenerDay day, int event) {
+        int listener = day.find(load(event), 0);
+        int[] states = new int[1];
+        day.keyStates(listener, block, 0, states);
+        return (day.capState(listener) << Character.SIZE) + states[0];
+    }
+}
