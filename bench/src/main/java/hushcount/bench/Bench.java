@@ -1,6 +1,7 @@
 package hushcount.bench;
 
 import hushcount.bench.client.ClientBenchmark;
+import hushcount.bench.accuracy.AccuracyBenchmark;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -15,6 +16,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             // One a line.
             ClientBenchmark.class,
+            AccuracyBenchmark.class,
             GeneratorBenchmark.class,
             LedgerBenchmark.class,
         })

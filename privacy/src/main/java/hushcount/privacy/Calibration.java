@@ -9,58 +9,65 @@ import java.util.Objects;
  *
  * @param levelShares each tree level's share of the budget, the total first
  * @param z how many standard deviations the listing threshold lies above the counts that could betray a listener
- * @param keys in the order of the parameters' keys
+ * @param anchorZ the same for the minutes that end a span of 32
+ * @param scales the noise that a single release would have: for each of the parameters' keys, then for any tallies
+ * @param floors for each of the parameters' keys, the least exact count at which it can be listed
  */
-public record Calibration(Parameters parameters, List<Double> levelShares, double z, List<Key> keys) {
-    private static final double GAUSSIAN_DELTA = 0.9;
-    private static final double LISTING_DELTA = 0.09;
+public record Calibration(
+        Parameters parameters,
+        List<Double> levelShares,
+        double z,
+        double anchorZ,
+        List<Double> scales,
+        List<Long> floors) {
     private static final double HUNTED_KEYS = 0x1p48;
-    private static final double FLOOR_PER_SCALE = 1;
-    private static final double EXACT_SCALE = 0.001;
 
-    /**
-     * One key's or rollup's calibration.
-     *
-     * @param scale the noise that a single release with this key's budget would have
-     * @param floor the least exact count at which a key can be listed
-     */
-    public record Key(double scale, long floor) {
-        public Key {
-            Require.range("the noise scale", scale, 1e-12, 1e12);
-            Require.range("the floor", floor, 1, Long.MAX_VALUE);
-        }
-    }
+    /** Estimates start from the anchor minutes, whose noise has none of the finest levels, so those get less. */
+    private static final double FINE_LEVELS_WITH_ESTIMATES = 0.25;
+
+    /** Nearly all keys are then listed at an anchor minute, so those minutes get most of listing's delta. */
+    private static final double ANCHOR_DELTA_WITH_ESTIMATES = 0.9;
 
     public Calibration {
         levelShares = List.copyOf(levelShares);
-        keys = List.copyOf(keys);
+        scales = List.copyOf(scales);
+        floors = List.copyOf(floors);
         Require.that(levelShares.size() == Tree.LEVELS, "a calibration needs a share for each level of the tree");
-        Require.that(keys.size() == parameters.keys().size(), "a calibration needs an entry for each key");
+        Require.that(floors.size() == parameters.keys().size(), "a calibration needs a floor for each key");
+        Require.that(scales.size() >= floors.size(), "a calibration needs a noise scale for each key");
+        levelShares.forEach(share -> Require.range("a level's share", share, 1e-6, 1));
+        scales.forEach(scale -> Require.range("a noise scale", scale, 1e-12, 1e12));
+        floors.forEach(floor -> Require.range("a floor", floor, 1, Long.MAX_VALUE));
+        Require.range("z", z, 1, 40);
+        Require.range("anchorZ", anchorZ, 1, 40);
     }
 
     public static Calibration of(Parameters parameters) {
-        double multiplier =
-                Accountant.multiplier(parameters.epsilon() * (1 - 1e-4), GAUSSIAN_DELTA * parameters.delta());
+        int keys = parameters.keys().size();
         double keysAtRisk = parameters.lookups() == Lookups.ANY
                 ? HUNTED_KEYS
-                : (double) parameters.caps().points() * parameters.keys().size();
-        double z = Normal.inverseTail(LISTING_DELTA * parameters.delta() / (keysAtRisk * Tree.MINUTES));
-        List<Key> keys = parameters.keys().stream()
-                .map(key -> {
-                    double scale = multiplier * Math.sqrt(parameters.caps().points() / key.share());
-                    if (parameters.epsilon() >= Parameters.EXACT_EPSILON) {
-                        scale = Math.min(scale, EXACT_SCALE);
-                    }
-                    return new Key(scale, (long) Math.ceil(FLOOR_PER_SCALE * scale));
-                })
-                .toList();
-        return new Calibration(parameters, Tree.bestShares(), z, keys);
+                : (double) parameters.caps().points() * keys;
+        List<Double> scales = Budget.of(parameters).scales();
+        boolean estimates = parameters.estimation().enabled();
+        double deltaPerKey = Budget.LISTING_DELTA * parameters.delta() / keysAtRisk;
+        int anchors = Tree.MINUTES / Tree.ANCHOR_SPAN;
+        double onAnchors = estimates ? ANCHOR_DELTA_WITH_ESTIMATES : 1.0 / Tree.ANCHOR_SPAN;
+        return new Calibration(
+                parameters,
+                Tree.bestShares(estimates ? FINE_LEVELS_WITH_ESTIMATES : 1),
+                Normal.inverseTail(deltaPerKey * (1 - onAnchors) / (Tree.MINUTES - anchors)),
+                Normal.inverseTail(deltaPerKey * onAnchors / anchors),
+                scales,
+                scales.stream()
+                        .limit(keys)
+                        .map(scale -> (long) Math.ceil(scale))
+                        .toList());
     }
 
     /** The standard deviation of a key's noise. */
     public double stddev(int keyIndex, int minute) {
         Objects.checkIndex(minute, Tree.MINUTES);
-        return keys.get(keyIndex).scale * Math.sqrt(Tree.covariance(levelShares, minute, minute));
+        return scale(keyIndex) * Math.sqrt(Tree.covariance(levelShares, minute, minute));
     }
 
     /** The standard deviation of the difference between one key's noise at two minutes of the day. */
@@ -68,16 +75,34 @@ public record Calibration(Parameters parameters, List<Double> levelShares, doubl
         double variance = Tree.covariance(levelShares, from, from)
                 + Tree.covariance(levelShares, to, to)
                 - 2 * Tree.covariance(levelShares, from, to);
-        return keys.get(keyIndex).scale * Math.sqrt(variance);
+        return scale(keyIndex) * Math.sqrt(variance);
     }
 
-    /** The least exact count at which a key can be listed. */
+    /** The least exact count at which a key can be listed. No count reaches a tally's. */
     public long floor(int keyIndex) {
-        return keys.get(keyIndex).floor;
+        return Tallies.isTally(keyIndex) ? Long.MAX_VALUE : floors.get(keyIndex);
     }
 
-    /** The least published count at which a key becomes listed. */
+    /** The least published count at which a key, not a tally, becomes listed. */
     public long threshold(int keyIndex, int minute) {
-        return floor(keyIndex) + parameters.caps().perKey() + (long) Math.ceil(z * stddev(keyIndex, minute));
+        double deviations = (minute + 1) % Tree.ANCHOR_SPAN == 0 ? anchorZ : z;
+        return floors.get(keyIndex) + mostOnOneKey(keyIndex) + (long) Math.ceil(deviations * stddev(keyIndex, minute));
+    }
+
+    /** The most that one listener can add to one key. */
+    int mostOnOneKey(int keyIndex) {
+        Caps caps = parameters.caps();
+        long affordable = caps.repeats() == Repeats.SQUARED
+                ? (long) Math.sqrt((double) caps.points()
+                        * KeySpec.UNITS
+                        / parameters.keys().get(keyIndex).shareUnits())
+                : caps.points();
+        return (int) Math.min(caps.perKey(), affordable);
+    }
+
+    double scale(int keyIndex) {
+        return Tallies.isTally(keyIndex)
+                ? scales.get(floors.size() + (keyIndex - Tallies.ALL_COUNTED) / 2)
+                : scales.get(Objects.checkIndex(keyIndex, floors.size()));
     }
 }

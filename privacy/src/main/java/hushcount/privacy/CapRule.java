@@ -18,12 +18,14 @@ public final class CapRule {
     }
 
     // A listener's state, low bits first: thousandths of points spent, events in the latest hour, events in the hour
-    // before it, and the latest hour. Two hours are kept because an early event counts in a minute still to come.
+    // before it, the latest hour, and events tallied. Two hours are kept because an early event counts in a minute
+    // still to come.
     private static final long SPENT_MASK = (1L << 30) - 1;
     private static final int LATEST_SHIFT = 30;
     private static final int PREVIOUS_SHIFT = 41;
     private static final int HOUR_SHIFT = 52;
-    private static final long HOURS_MASK = ((1L << 57) - 1) & ~SPENT_MASK;
+    private static final int TALLIED_SHIFT = 57;
+    private static final long HOURS_MASK = ((1L << TALLIED_SHIFT) - 1) & ~SPENT_MASK;
 
     // With spaced repeats a key's state is its count above its latest minute; otherwise it is just the count.
     private static final int MINUTE_BITS = 11;
@@ -33,6 +35,9 @@ public final class CapRule {
     private final int perKey;
     private final int perHour;
     private final boolean spaced;
+    /** One in this many of all 32-bit numbers lies below this; 0 without estimates. */
+    private final long tallyBelow;
+
     private final int[] shares;
     /** By parting level: in thousandths, at least the overlap of any two events that part there or higher up. */
     private final int[] overlaps = new int[Tree.LEVELS + 1];
@@ -46,6 +51,7 @@ public final class CapRule {
         shares = calibration.parameters().keys().stream()
                 .mapToInt(KeySpec::shareUnits)
                 .toArray();
+        tallyBelow = calibration.parameters().estimation().enabled() ? (1L << 32) / Tallies.stride(caps) : 0;
         for (int level = 1; level <= Tree.LEVELS; level++) {
             int overlap = (int) Math.ceil(KeySpec.UNITS * Tree.overlap(calibration.levelShares(), level));
             overlaps[level] = Math.max(overlaps[level - 1], overlap);
@@ -73,6 +79,19 @@ public final class CapRule {
     /** A key's state after an event that fits. Never 0. */
     public int nextKeyState(int keyState, int minute) {
         return spaced ? (plays(keyState) + 1) << MINUTE_BITS | Math.max(keyState & MINUTE_MASK, minute) : keyState + 1;
+    }
+
+    /**
+     * Whether a counted or capped event also adds 1 to its {@link Tallies}. If so, the caller stores {@link #afterTally}.
+     *
+     * @param fingerprint evenly spread bits of the event's id
+     */
+    public boolean tallies(long listener, long fingerprint) {
+        return fingerprint >>> 32 < tallyBelow && listener >>> TALLIED_SHIFT < Tallies.PER_LISTENER;
+    }
+
+    public long afterTally(long listener) {
+        return listener + (1L << TALLIED_SHIFT);
     }
 
     private int plays(int keyState) {

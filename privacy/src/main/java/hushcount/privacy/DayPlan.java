@@ -13,10 +13,14 @@ public record DayPlan(int day, Calibration calibration, DaySecret secret) {
         ByteBuffer numbers = ByteBuffer.allocate(1024).put(FINGERPRINT_DOMAIN).putInt(day);
         Parameters parameters = calibration.parameters();
         Caps caps = parameters.caps();
-        numbers.putDouble(parameters.epsilon()).putDouble(parameters.delta()).putDouble(calibration.z());
+        numbers.putDouble(parameters.epsilon())
+                .putDouble(parameters.delta())
+                .putDouble(calibration.z())
+                .putDouble(calibration.anchorZ());
         numbers.putInt(caps.points()).putInt(caps.perKey()).putInt(caps.perHour());
         calibration.levelShares().forEach(numbers::putDouble);
-        calibration.keys().forEach(key -> numbers.putDouble(key.scale()).putLong(key.floor()));
+        calibration.scales().forEach(numbers::putDouble);
+        calibration.floors().forEach(numbers::putLong);
         StringBuilder names = new StringBuilder(parameters.lookups() + " " + caps.repeats());
         for (KeySpec key : parameters.keys()) {
             names.append(';').append(key.shareUnits());
@@ -24,6 +28,10 @@ public record DayPlan(int day, Calibration calibration, DaySecret secret) {
                     .forEach(field ->
                             names.append(',').append(field.length()).append(':').append(field));
         }
+        parameters
+                .estimation()
+                .by()
+                .forEach(field -> names.append('/').append(parameters.fields().indexOf(field)));
         Mac mac = secret.mac();
         mac.update(numbers.flip());
         return ByteBuffer.wrap(mac.doFinal(names.toString().getBytes(StandardCharsets.UTF_8)))

@@ -10,7 +10,8 @@ import java.util.Set;
  *
  * @param keys the main key, then the rollups; their shares add up to 1
  */
-public record Parameters(double epsilon, double delta, Lookups lookups, Caps caps, List<KeySpec> keys) {
+public record Parameters(
+        double epsilon, double delta, Lookups lookups, Caps caps, List<KeySpec> keys, Estimation estimation) {
     public static final int MAX_KEYS = 8;
 
     /** Only a test cluster may go above this epsilon. */
@@ -19,12 +20,14 @@ public record Parameters(double epsilon, double delta, Lookups lookups, Caps cap
     /** From this epsilon on there is no guarantee to keep, and the noise rounds to zero whatever the caps. */
     public static final double EXACT_EPSILON = 1e7;
 
-    public static final Parameters DEFAULT =
-            of(2, 1e-9, Lookups.ANY, Caps.DEFAULT, List.of("track", "region"), List.of());
+    private static final List<String> DEFAULT_KEY = List.of("track", "region");
+
+    public static final Parameters DEFAULT = of(2, 1e-9, Lookups.ANY, Caps.DEFAULT, DEFAULT_KEY, List.of())
+            .withEstimation(Estimation.withDefaults(null, null, DEFAULT_KEY, false));
 
     public Parameters {
         Require.range("privacy.epsilon", epsilon, 0.01, 1e12);
-        Require.range("privacy.delta", delta, 1e-15, 0.1);
+        Require.range("privacy.delta", delta, 1e-14, 0.1);
         Objects.requireNonNull(lookups, "privacy.lookups");
         keys = List.copyOf(keys);
         Require.range("the number of rollups", keys.size() - 1, 0, MAX_KEYS - 1);
@@ -34,9 +37,14 @@ public record Parameters(double epsilon, double delta, Lookups lookups, Caps cap
         Require.that(
                 keys.stream().map(key -> Set.copyOf(key.fields())).distinct().count() == keys.size(),
                 "rollups must differ in their fields from the key and from each other");
+        Require.that(
+                keys.getFirst().fields().containsAll(estimation.by())
+                        && Set.copyOf(estimation.by()).size() == estimation.by().size(),
+                "estimate.by may only name fields of the key, each once");
+        var _ = Budget.of(epsilon, delta, caps, keys, estimation); // Refuses what cannot be calibrated.
     }
 
-    /** Parameters whose main key gets the share that the rollups leave. */
+    /** Parameters whose main key gets the share that the rollups leave, without estimates. */
     public static Parameters of(
             double epsilon, double delta, Lookups lookups, Caps caps, List<String> key, List<KeySpec> rollups) {
         int left =
@@ -44,15 +52,19 @@ public record Parameters(double epsilon, double delta, Lookups lookups, Caps cap
         Require.that(left > 0, "each rollups.share must leave some budget for the key: together they must be under 1");
         List<KeySpec> keys = new ArrayList<>(rollups);
         keys.addFirst(new KeySpec(key, (double) left / KeySpec.UNITS));
-        return new Parameters(epsilon, delta, lookups, caps, keys);
+        return new Parameters(epsilon, delta, lookups, caps, keys, Estimation.NONE);
     }
 
     public Parameters withEpsilon(double newEpsilon) {
-        return new Parameters(newEpsilon, delta, lookups, caps, keys);
+        return new Parameters(newEpsilon, delta, lookups, caps, keys, estimation);
     }
 
     public Parameters withCaps(Caps newCaps) {
-        return new Parameters(epsilon, delta, lookups, newCaps, keys);
+        return new Parameters(epsilon, delta, lookups, newCaps, keys, estimation);
+    }
+
+    public Parameters withEstimation(Estimation newEstimation) {
+        return new Parameters(epsilon, delta, lookups, caps, keys, newEstimation);
     }
 
     /** Every field that some key needs, once, in the order of first use. */

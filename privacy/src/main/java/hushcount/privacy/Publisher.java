@@ -26,7 +26,7 @@ public final class Publisher {
     public Publisher(DayPlan plan) {
         calibration = plan.calibration();
         gaussians = new Gaussians(plan.secret(), plan.day());
-        thresholds = new long[calibration.keys().size()][Tree.MINUTES];
+        thresholds = new long[calibration.floors().size()][Tree.MINUTES];
         double heaviest = 0;
         for (int minute = 0; minute < Tree.MINUTES; minute++) {
             double sum = 0;
@@ -40,8 +40,8 @@ public final class Publisher {
             }
         }
         double reach = heaviest * Gaussians.LIMIT;
-        largestNoise = calibration.keys().stream()
-                .mapToLong(key -> Math.round(key.scale() * reach))
+        largestNoise = calibration.scales().stream()
+                .mapToLong(scale -> Math.round(scale * reach))
                 .toArray();
     }
 
@@ -64,8 +64,7 @@ public final class Publisher {
         int keyIndex = KeyCodec.keyIndex(key, offset);
         if (exactCount < calibration.floor(keyIndex)
                 || exactCount + largestNoise[keyIndex]
-                        <= calibration.floor(keyIndex)
-                                + calibration.parameters().caps().perKey()) {
+                        <= calibration.floor(keyIndex) + calibration.mostOnOneKey(keyIndex)) {
             return NOT_LISTED;
         }
         deriveNoise(key, offset, length, first, last);
@@ -84,6 +83,9 @@ public final class Publisher {
      */
     public long listingBar(byte[] key, int offset, int length, int first, int last) {
         int keyIndex = KeyCodec.keyIndex(key, offset);
+        if (Tallies.isTally(keyIndex)) {
+            return Long.MAX_VALUE;
+        }
         boolean noisy = largestNoise[keyIndex] > 0;
         if (noisy) {
             deriveNoise(key, offset, length, first, last);
@@ -104,7 +106,7 @@ public final class Publisher {
             }
         }
         gaussians.derive(key, offset, length, nodes, count, byNode);
-        double scale = calibration.keys().get(KeyCodec.keyIndex(key, offset)).scale();
+        double scale = calibration.scale(KeyCodec.keyIndex(key, offset));
         for (int minute = first; minute <= last; minute++) {
             double sum = 0;
             for (int level = 0; level < Tree.LEVELS; level++) {

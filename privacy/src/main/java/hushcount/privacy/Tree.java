@@ -16,6 +16,9 @@ public final class Tree {
     static final int LEVELS = 12;
     static final int LEAVES = 1 << (LEVELS - 1);
 
+    /** At the end of each span of this many minutes, the levels within the span add no noise. */
+    static final int ANCHOR_SPAN = 32;
+
     private Tree() {}
 
     /** The node of this level that lies above the minute. */
@@ -38,14 +41,15 @@ public final class Tree {
         return coefficient(level, minute) / Math.sqrt(shares.get(level));
     }
 
-    /** The shares that make the day's mean squared error least. */
-    static List<Double> bestShares() {
+    /** The shares that make the day's mean squared error least, with the levels within an anchor span weighted. */
+    static List<Double> bestShares(double fineWeight) {
         double[] error = new double[LEVELS];
         for (int level = 0; level < LEVELS; level++) {
             for (int minute = 0; minute < MINUTES; minute++) {
                 error[level] += coefficient(level, minute) * coefficient(level, minute);
             }
-            error[level] = Math.sqrt(error[level]);
+            boolean fine = level > 0 && LEAVES >> (level - 1) <= ANCHOR_SPAN;
+            error[level] = Math.sqrt(error[level]) * (fine ? fineWeight : 1);
         }
         double total = Arrays.stream(error).reduce(0, Double::sum);
         List<Double> shares = new ArrayList<>();

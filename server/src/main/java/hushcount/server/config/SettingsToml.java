@@ -3,6 +3,7 @@ package hushcount.server.config;
 import static java.util.Objects.requireNonNullElse;
 
 import hushcount.privacy.Caps;
+import hushcount.privacy.Estimation;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
@@ -26,6 +27,8 @@ public final class SettingsToml {
             "caps.per_key",
             "caps.per_hour",
             "caps.repeats",
+            "estimate.share",
+            "estimate.by",
             "time.lateness",
             "time.earliness",
             "rollups.key",
@@ -49,7 +52,7 @@ public final class SettingsToml {
         Parameters privacy = settings.privacy();
         Caps caps = privacy.caps();
         List<String> lines = new ArrayList<>();
-        lines.add(keyLine(privacy.keys().getFirst()));
+        lines.add(fieldsLine("key", privacy.keys().getFirst().fields()));
         lines.add("\n[privacy]");
         lines.add("epsilon = " + privacy.epsilon());
         lines.add("delta = " + privacy.delta());
@@ -61,11 +64,16 @@ public final class SettingsToml {
             lines.add("per_hour = " + caps.perHour());
         }
         lines.add("repeats = " + quoted(caps.repeats()));
+        lines.add("\n[estimate]");
+        lines.add("share = " + privacy.estimation().share());
+        if (privacy.estimation().enabled()) {
+            lines.add(fieldsLine("by", privacy.estimation().by()));
+        }
         lines.add("\n[time]");
         lines.add("lateness = \"" + Durations.format(settings.lateness()) + "\"");
         lines.add("earliness = \"" + Durations.format(settings.earliness()) + "\"");
         for (KeySpec rollup : privacy.keys().subList(1, privacy.keys().size())) {
-            lines.addAll(List.of("\n[[rollups]]", keyLine(rollup), "share = " + rollup.share()));
+            lines.addAll(List.of("\n[[rollups]]", fieldsLine("key", rollup.fields()), "share = " + rollup.share()));
         }
         if (settings.retentionDays() > 0) {
             lines.addAll(List.of("\n[retention]", "days = " + settings.retentionDays()));
@@ -92,18 +100,24 @@ public final class SettingsToml {
         Parameters defaults = Settings.DEFAULT.privacy();
         TomlTable privacy = root.table("privacy");
         TomlTable caps = root.table("caps");
+        TomlTable estimate = root.table("estimate");
+        List<String> key = requireNonNullElse(
+                root.strings("key"), defaults.keys().getFirst().fields());
         return Parameters.of(
-                requireNonNullElse(privacy.number("epsilon"), defaults.epsilon()),
-                requireNonNullElse(privacy.number("delta"), defaults.delta()),
-                requireNonNullElse(privacy.choice("lookups", Lookups.class), defaults.lookups()),
-                Caps.withDefaults(
-                        caps.positiveInteger("points"),
-                        caps.positiveInteger("per_key"),
-                        caps.positiveInteger("per_hour"),
-                        caps.choice("repeats", Repeats.class)),
-                requireNonNullElse(
-                        root.strings("key"), defaults.keys().getFirst().fields()),
-                root.tables("rollups").stream().map(SettingsToml::rollup).toList());
+                        requireNonNullElse(privacy.number("epsilon"), defaults.epsilon()),
+                        requireNonNullElse(privacy.number("delta"), defaults.delta()),
+                        requireNonNullElse(privacy.choice("lookups", Lookups.class), defaults.lookups()),
+                        Caps.withDefaults(
+                                caps.positiveInteger("points"),
+                                caps.positiveInteger("per_key"),
+                                caps.positiveInteger("per_hour"),
+                                caps.choice("repeats", Repeats.class)),
+                        key,
+                        root.tables("rollups").stream()
+                                .map(SettingsToml::rollup)
+                                .toList())
+                .withEstimation(Estimation.withDefaults(
+                        estimate.number("share"), estimate.strings("by"), key, caps.positiveInteger("points") != null));
     }
 
     private static KeySpec rollup(TomlTable table) {
@@ -120,8 +134,8 @@ public final class SettingsToml {
         }
     }
 
-    private static String keyLine(KeySpec key) {
-        return "key = " + Json.MAPPER.writeValueAsString(key.fields()).replace("\",\"", "\", \"");
+    private static String fieldsLine(String name, List<String> fields) {
+        return name + " = " + Json.MAPPER.writeValueAsString(fields).replace("\",\"", "\", \"");
     }
 
     private static String quoted(Enum<?> choice) {

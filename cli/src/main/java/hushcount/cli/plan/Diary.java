@@ -1,0 +1,74 @@
+package hushcount.cli.plan;
+
+import java.util.Arrays;
+
+/** One listener's day: for each event its minute and its main key, as a number that stands for the key. */
+public final class Diary {
+    private int listener;
+    private int size;
+    private int[] minutes = new int[256];
+    private long[] keys = new long[256];
+    private int[] firstOnKey = new int[256];
+    private int[] table = new int[1024];
+
+    public void add(int minute, long key) {
+        if (size == keys.length) {
+            minutes = Arrays.copyOf(minutes, 2 * size);
+            keys = Arrays.copyOf(keys, 2 * size);
+            firstOnKey = new int[2 * size];
+            table = new int[8 * size];
+        }
+        minutes[size] = minute;
+        keys[size++] = key;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public int minute(int event) {
+        return minutes[event];
+    }
+
+    public long key(int event) {
+        return keys[event];
+    }
+
+    /** The listener's first event on the same key, which may be this one. */
+    public int firstOnKey(int event) {
+        return firstOnKey[event];
+    }
+
+    /** Stands for the fingerprint of the event's id. */
+    long fingerprint(int event) {
+        return mix((long) listener << 32 | event);
+    }
+
+    void load(Population.Reader reader, int number) {
+        listener = number;
+        size = 0;
+        reader.read(number, this);
+    }
+
+    /** Prepares {@link #firstOnKey}. */
+    void findRepeats() {
+        int mask = 4 * Integer.highestOneBit(size | 1) - 1;
+        Arrays.fill(table, 0, mask + 1, -1);
+        for (int event = 0; event < size; event++) {
+            int slot = (int) mix(keys[event]) & mask;
+            while (table[slot] >= 0 && keys[table[slot]] != keys[event]) {
+                slot = (slot + 1) & mask;
+            }
+            if (table[slot] < 0) {
+                table[slot] = event;
+            }
+            firstOnKey[event] = table[slot];
+        }
+    }
+
+    static long mix(long value) {
+        long bits = (value + 1) * 0x9E37_79B9_7F4A_7C15L;
+        bits = (bits ^ bits >>> 32) * 0xD6E8_FEB8_6659_FD93L;
+        return bits ^ bits >>> 32;
+    }
+}

@@ -1,0 +1,90 @@
+package hushcount.cli.plan;
+
+import static hushcount.privacy.Tree.MINUTES;
+
+import hushcount.privacy.Parameters;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What one setting gives on one simulated day.
+ *
+ * @param usefulShare the useful share of rows' estimates, or of their counts where the setting has no estimates
+ * @param usefulShareOfCounts the useful share of rows' counts
+ * @param keysListed by the end of the day
+ * @param cappedByHour the share of each UTC hour's events that the caps refuse
+ */
+public record Forecast(
+        Parameters parameters,
+        double usefulShare,
+        double usefulShareOfCounts,
+        long keysListed,
+        double cappedShare,
+        List<Double> cappedByHour) {
+    /** Keys with fewer events are far from being listed at any usual budget, so a sample of them will do. */
+    public static final int HEAVY = 128;
+
+    /**
+     * Simulates up to {@link Simulation#MAX_BOUNDINGS} settings on one day.
+     *
+     * @param scale how many real listeners each of the population's stands for
+     */
+    public static List<Forecast> of(Population population, double scale, List<Parameters> settings, long seed) {
+        List<Trial> trials = settings.stream()
+                .map(setting -> new Trial(setting, population, seed))
+                .toList();
+        Simulation simulation = new Simulation(population, scale, (int) Math.ceil(HEAVY / scale), trials);
+        return trials.stream().map(trial -> of(simulation, trial)).toList();
+    }
+
+    /** Scores a trial that was among the simulation's boundings. */
+    public static Forecast of(Simulation simulation, Trial trial) {
+        Score total = simulation.forEachKey(() -> new Score(new Releases(simulation, trial)), Score::add).stream()
+                .reduce(Score::merge)
+                .orElseThrow();
+        long[] raw = simulation.raw();
+        long[] counted = simulation.counted(simulation.indexOf(trial));
+        return new Forecast(
+                trial.plan().calibration().parameters(),
+                total.estimates.of(simulation),
+                total.counts.of(simulation),
+                total.listed,
+                capped(raw, counted, 0, MINUTES),
+                IntStream.range(0, 24)
+                        .mapToObj(hour -> capped(raw, counted, 60 * hour, 60 * hour + 60))
+                        .toList());
+    }
+
+    private static double capped(long[] raw, long[] counted, int first, int end) {
+        long events = raw[end - 1] - (first == 0 ? 0 : raw[first - 1]);
+        long kept = counted[end - 1] - (first == 0 ? 0 : counted[first - 1]);
+        return events == 0 ? 0 : 1 - (double) kept / events;
+    }
+
+    private static final class Score {
+        private final Releases releases;
+        private final UsefulShare estimates = new UsefulShare();
+        private final UsefulShare counts = new UsefulShare();
+        private long listed;
+
+        Score(Releases releases) {
+            this.releases = releases;
+        }
+
+        void add(KeyDay key) {
+            int first = releases.mayList(key) ? releases.publish(key) : MINUTES;
+            if (first < MINUTES) {
+                listed += key.weight();
+                counts.add(key, first, releases.counts());
+                estimates.add(key, first, releases.estimates(key, first));
+            }
+        }
+
+        Score merge(Score other) {
+            estimates.merge(other.estimates);
+            counts.merge(other.counts);
+            listed += other.listed;
+            return this;
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package hushcount.cli.plan;
+
+import static hushcount.privacy.Tree.MINUTES;
+
+/** Sums, minute by minute, the raw events of the keys whose reported value is within 10% of their raw count. */
+public final class UsefulShare {
+    private final long[] useful = new long[MINUTES];
+
+    /** Adds a key that can be read from {@code firstMinute} on. */
+    public void add(KeyDay key, int firstMinute, long[] reported) {
+        long[] raw = key.raw();
+        long weight = key.weight();
+        for (int minute = firstMinute; minute < MINUTES; minute++) {
+            useful[minute] += 10 * Math.abs(reported[minute] - raw[minute]) <= raw[minute] ? weight * raw[minute] : 0;
+        }
+    }
+
+    public UsefulShare merge(UsefulShare other) {
+        for (int minute = 0; minute < MINUTES; minute++) {
+            useful[minute] += other.useful[minute];
+        }
+        return this;
+    }
+
+    /** The mean over the minutes by which there has been an event. */
+    public double of(Simulation simulation) {
+        long[] raw = simulation.raw();
+        double sum = 0;
+        int minutes = 0;
+        for (int minute = 0; minute < MINUTES; minute++) {
+            if (raw[minute] > 0) {
+                sum += (double) useful[minute] / raw[minute];
+                minutes++;
+            }
+        }
+        return minutes == 0 ? 0 : sum / minutes;
+    }
+}

@@ -1,0 +1,91 @@
+package hushcount.privacy;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How a day's epsilon and delta are spent.
+ *
+ * @param multiplier the noise of the one Gaussian mechanism that the whole day is, at a sensitivity of 1
+ * @param samplerEpsilon the part of epsilon that pays for computing noise in doubles
+ * @param scales the noise of a single release: for each key, then for the tallies over everyone and by group, if any
+ */
+record Budget(double multiplier, double samplerEpsilon, List<Double> scales) {
+    static final double GAUSSIAN_DELTA = 0.9;
+    static final double LISTING_DELTA = 0.09;
+
+    /** The most by which computed noise differs from the real-valued noise, as a multiple of its scale. */
+    static final double NOISE_ERROR = 5e-13;
+
+    /** Noise of this scale always rounds to zero. */
+    private static final double EXACT_SCALE = 0.001;
+
+    /** Taking up to a third of epsilon raises the noise, and so the sampler's cost, by at most this factor. */
+    private static final double HEADROOM = 1.5;
+
+    static Budget of(Parameters parameters) {
+        return of(
+                parameters.epsilon(),
+                parameters.delta(),
+                parameters.caps(),
+                parameters.keys(),
+                parameters.estimation());
+    }
+
+    static Budget of(double epsilon, double delta, Caps caps, List<KeySpec> keys, Estimation estimation) {
+        List<Double> sensitivities = sensitivities(caps, keys, estimation);
+        double ideal = Accountant.multiplier(epsilon, GAUSSIAN_DELTA * delta);
+        if (epsilon >= Parameters.EXACT_EPSILON) {
+            return new Budget(
+                    ideal,
+                    0,
+                    sensitivities.stream()
+                            .map(each -> Math.min(ideal * each, EXACT_SCALE))
+                            .toList());
+        }
+        double reserve = HEADROOM * samplerCost(times(ideal, sensitivities), caps, keys.size());
+        Require.that(
+                reserve <= epsilon / 3,
+                "caps.points = " + caps.points() + " is too large for privacy.epsilon = " + epsilon
+                        + ": noise that large cannot be computed precisely enough to keep the guarantee");
+        double multiplier = Accountant.multiplier(epsilon - reserve, gaussianDelta(delta, reserve));
+        return new Budget(multiplier, reserve, times(multiplier, sensitivities));
+    }
+
+    /** The sampler scales all probabilities a little, those that make up delta too. */
+    static double gaussianDelta(double delta, double samplerEpsilon) {
+        return GAUSSIAN_DELTA * delta * StrictMath.exp(-samplerEpsilon / 2);
+    }
+
+    /** The epsilon that the arithmetic's error can add over all the keys of one listener; see docs/privacy.md. */
+    static double samplerCost(List<Double> scales, Caps caps, int keys) {
+        double cost = 0;
+        for (int index = 0; index < scales.size(); index++) {
+            double scale = scales.get(index);
+            double perKey = 2 * Tree.MINUTES * NOISE_ERROR * (scale + 16 + 4 * Tree.MINUTES / scale);
+            int talliesTouched = index == keys ? 2 : Tallies.PER_LISTENER;
+            cost += 4 * perKey * (index < keys ? caps.points() : talliesTouched);
+        }
+        return cost;
+    }
+
+    /** Each part's largest L2 norm, over the square root of its share of the budget. */
+    private static List<Double> sensitivities(Caps caps, List<KeySpec> keys, Estimation estimation) {
+        List<Double> sensitivities = new ArrayList<>();
+        for (KeySpec key : keys) {
+            sensitivities.add(Math.sqrt(caps.points() / (key.share() * (1 - estimation.share()))));
+        }
+        double ofAll = Tallies.shareOfAll(estimation);
+        if (estimation.enabled()) {
+            sensitivities.add(Tallies.PER_LISTENER / Math.sqrt(estimation.share() * ofAll));
+        }
+        if (!estimation.by().isEmpty()) {
+            sensitivities.add(Tallies.PER_LISTENER / Math.sqrt(estimation.share() * (1 - ofAll)));
+        }
+        return sensitivities;
+    }
+
+    private static List<Double> times(double multiplier, List<Double> sensitivities) {
+        return sensitivities.stream().map(each -> multiplier * each).toList();
+    }
+}

@@ -1,0 +1,44 @@
+package hushcount.privacy;
+
+import java.util.List;
+
+/**
+ * Reserved keys that count a sample of the counted and of the capped events, over everyone and by group. They are
+ * stored and noised like any key and never listed. {@link Estimator} reads them.
+ */
+public final class Tallies {
+    /** The key indexes of counted and capped events over everyone. Such a key has no fields. */
+    public static final int ALL_COUNTED = Parameters.MAX_KEYS;
+
+    public static final int ALL_CAPPED = ALL_COUNTED + 1;
+
+    /** The key indexes of counted and capped events in a group. Their fields are {@link Estimation#by}. */
+    public static final int GROUP_COUNTED = ALL_COUNTED + 2;
+
+    public static final int GROUP_CAPPED = ALL_COUNTED + 3;
+
+    /** The most events of one listener and day that are tallied. */
+    static final int PER_LISTENER = 32;
+
+    private Tallies() {}
+
+    public static boolean isTally(int keyIndex) {
+        return keyIndex >= ALL_COUNTED;
+    }
+
+    /** One event in this many is tallied, so that the tallies follow a listener to about four times the points. */
+    static int stride(Caps caps) {
+        return Math.ceilDiv(4 * Math.max(caps.points(), 128), PER_LISTENER);
+    }
+
+    /** The part of the estimation's share that goes to the tallies over everyone, which are large and need little. */
+    static double shareOfAll(Estimation estimation) {
+        return estimation.by().isEmpty() ? 1 : 0.1;
+    }
+
+    /** The counted and the capped tally of a group, or of everyone if no values are given. */
+    public static List<byte[]> keys(List<String> group) {
+        int counted = group.isEmpty() ? ALL_COUNTED : GROUP_COUNTED;
+        return List.of(KeyCodec.encode(counted, group), KeyCodec.encode(counted + 1, group));
+    }
+}

@@ -1,0 +1,70 @@
+package hushcount.privacy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AccountantTest {
+    /** Known answers from the tests of Google's differential-privacy library. */
+    @ParameterizedTest
+    @CsvSource({
+        "10, 0.1, 0.008751768145810",
+        "1, 1.0986122886681098, 0.10985556344445052",
+        "2, 1.0986122886681098, 0.004159742234000802",
+        "14, 1, 6.486452831e-47"
+    })
+    void agreesWithKnownAnswersInBothDirections(double sigma, double epsilon, double delta) {
+        assertThat(Accountant.delta(sigma, epsilon)).isCloseTo(delta, withinPercentage(1e-6));
+        assertThat(Accountant.multiplier(epsilon, delta)).isCloseTo(sigma, withinPercentage(1e-6));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.01, 1e-14", "0.5, 0.1", "2, 1e-9", "20, 1e-14", "1e7, 1e-9", "1e12, 1e-9"})
+    void multiplierIsTheLeastThatIsEnough(double epsilon, double delta) {
+        double sigma = Accountant.multiplier(epsilon, delta);
+        assertThat(Accountant.delta(sigma, epsilon)).isLessThanOrEqualTo(delta);
+        assertThat(Accountant.delta(sigma * 0.999_999, epsilon)).isGreaterThan(delta);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.1, 1", "0.1, 256", "2, 144", "2, 8192", "2, 50000", "20, 1", "20, 500000"})
+    void theSamplersReserveCoversItsCostAtTheFinalScales(double epsilon, int points) {
+        Parameters parameters = Parameters.DEFAULT.withEpsilon(epsilon).withCaps(new Caps(points, 4, 0));
+        Budget budget = Budget.of(parameters);
+        double cost = Budget.samplerCost(budget.scales(), parameters.caps(), 1);
+        assertThat(cost).isPositive().isLessThanOrEqualTo(budget.samplerEpsilon());
+        assertThat(Accountant.delta(budget.multiplier(), epsilon - cost) * Math.exp(cost / 2))
+                .isLessThanOrEqualTo(0.9e-9);
+    }
+
+    @Test
+    void keysRollupsAndTalliesTogetherSpendExactlyTheBudget() {
+        Parameters parameters = Fixtures.plain(new Caps(100, 4, 0), new KeySpec(List.of("track"), 0.2))
+                .withEstimation(new Estimation(0.05, List.of("region")));
+        Calibration calibration = Calibration.of(parameters);
+        double spent = 100 / (0.8 * Math.pow(calibration.scale(0), 2));
+        // A point buys the same privacy loss whichever key it is spent on.
+        assertThat(0.2 * Math.pow(calibration.scale(1), 2))
+                .isCloseTo(0.8 * Math.pow(calibration.scale(0), 2), within(1e-9));
+        spent += Math.pow(Tallies.PER_LISTENER / calibration.scale(Tallies.ALL_CAPPED), 2);
+        spent += Math.pow(Tallies.PER_LISTENER / calibration.scale(Tallies.GROUP_COUNTED), 2);
+        assertThat(1 / Math.sqrt(spent)).isCloseTo(Budget.of(parameters).multiplier(), within(1e-12));
+    }
+
+    @Test
+    void daysComposeIntoOneGaussianMechanism() {
+        assertThat(Guarantee.ofDays(List.of())).isEqualTo(new Guarantee(0, 0));
+        assertThat(Guarantee.ofDays(List.of(Parameters.DEFAULT)).epsilon()).isCloseTo(2, within(1e-9));
+        Guarantee month = Guarantee.ofDays(Collections.nCopies(30, Parameters.DEFAULT));
+        assertThat(month.delta()).isCloseTo(3e-8, within(1e-20));
+        // SciPy gives 11.809 without the sampler's reserve.
+        assertThat(month.epsilon())
+                .isBetween(11.809, 11.809 + 30 * Budget.of(Parameters.DEFAULT).samplerEpsilon());
+    }
+}

@@ -1,0 +1,51 @@
+package hushcount.privacy;
+
+import static hushcount.privacy.Tree.MINUTES;
+
+import java.util.Arrays;
+import java.util.List;
+
+final class Fixtures {
+    static final DaySecret SECRET = new DaySecret("000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f");
+    static final int DAY = 20_518;
+
+    private Fixtures() {}
+
+    static Parameters plain(Caps caps, KeySpec... rollups) {
+        return Parameters.of(2, 1e-9, Lookups.ANY, caps, List.of("track", "region"), List.of(rollups));
+    }
+
+    static Parameters plain() {
+        return plain(new Caps(256, 4, 0));
+    }
+
+    static Publisher publisher(Calibration calibration) {
+        return new Publisher(new DayPlan(DAY, calibration, SECRET));
+    }
+
+    static byte[] key(int number) {
+        return KeyCodec.encode(0, List.of("trk:" + number, "US"));
+    }
+
+    static long[] noise(Publisher publisher, byte[] key) {
+        long[] series = new long[MINUTES];
+        publisher.publishSeries(key, 0, key.length, 0, MINUTES - 1, series);
+        return series;
+    }
+
+    /** The squared norm of the tree's measurements of counts by minute, from their definition. */
+    static double squaredNorm(List<Double> shares, int[] counts) {
+        double total = Arrays.stream(counts).sum();
+        double sum = shares.getFirst() * total * total;
+        for (int level = 1, width = 2048; width > 1; level++, width /= 2) {
+            for (int start = 0; start < MINUTES; start += width) {
+                double difference = 0;
+                for (int minute = start; minute < Math.min(start + width, MINUTES); minute++) {
+                    difference += minute < start + width / 2 ? counts[minute] : -counts[minute];
+                }
+                sum += shares.get(level) * difference * difference;
+            }
+        }
+        return sum;
+    }
+}
