@@ -1,7 +1,7 @@
 package hushcount.bench;
 
-import hushcount.bench.client.ClientBenchmark;
 import hushcount.bench.accuracy.AccuracyBenchmark;
+import hushcount.bench.client.ClientBenchmark;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import hushcount.privacy.Caps;
+import hushcount.privacy.Estimation;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
@@ -42,7 +43,7 @@ class SettingsTomlTest {
     @Test
     void readsEverySetting() {
         List<KeySpec> keys = List.of(new KeySpec(List.of("song", "país"), 0.8), new KeySpec(List.of("song"), 0.2));
-        Parameters privacy = new Parameters(1, 1e-8, Lookups.LISTED, new Caps(100, 3, 40), keys);
+        Parameters privacy = new Parameters(1, 1e-8, Lookups.LISTED, new Caps(100, 3, 40), keys, Estimation.NONE);
         assertThat(SettingsToml.parse(EVERYTHING))
                 .isEqualTo(new Settings(privacy, Duration.ofMinutes(90), Duration.ZERO, 400));
     }

@@ -63,8 +63,8 @@ final class OpenMinute {
 
     /** Takes the counts that a log had reached. */
     void restore(Audit audit) {
-        long lowestFloor = plan.calibration().keys().stream()
-                .mapToLong(key -> key.floor())
+        long lowestFloor = plan.calibration().floors().stream()
+                .mapToLong(Long::longValue)
                 .min()
                 .orElseThrow();
         for (int ordinal = 0; ordinal < audit.counts.length; ordinal++) {
