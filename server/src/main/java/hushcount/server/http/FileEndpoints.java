@@ -18,7 +18,7 @@ final class FileEndpoints {
             "js", "text/javascript; charset=utf-8",
             "css", "text/css; charset=utf-8",
             "svg", "image/svg+xml",
-            "json", "application/json");
+            "yaml", "application/yaml");
 
     List<Route> routes() {
         return List.of(
@@ -30,7 +30,7 @@ final class FileEndpoints {
                                 exchange,
                                 exchange.segment().startsWith("uPlot.") ? UPLOT : DASHBOARD,
                                 exchange.segment())),
-                Route.get("/v1/openapi.json", Lane.READ, exchange -> send(exchange, "/", "openapi.json")));
+                Route.get("/v1/openapi.yaml", Lane.READ, exchange -> send(exchange, "/", "openapi.yaml")));
     }
 
     private static void send(Exchange exchange, String folder, String name) throws IOException {

@@ -143,7 +143,7 @@ final class OperatorEndpoints {
                     .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
                     .readValue(members.put("action", action));
         } catch (InvalidTypeIdException e) {
-            throw new Refusal(404, "There is no such action. /v1/openapi.json lists the actions.");
+            throw new Refusal(404, "There is no such action. /v1/openapi.yaml lists the actions.");
         } catch (JacksonException e) {
             Throwable cause = e instanceof ValueInstantiationException ? e.getCause() : null;
             throw new Refusal(

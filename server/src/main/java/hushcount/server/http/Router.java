@@ -84,7 +84,7 @@ final class Router extends Handler.Abstract {
         List<Route> atPath =
                 routes.stream().filter(route -> route.match(path) != null).toList();
         if (atPath.isEmpty()) {
-            throw new Refusal(404, "There is nothing at this path. /v1/openapi.json lists the paths.");
+            throw new Refusal(404, "There is nothing at this path. /v1/openapi.yaml lists the paths.");
         }
         for (Route route : atPath) {
             if (route.method().equals(method) || (route.lane() == null && method.equals("HEAD"))) {

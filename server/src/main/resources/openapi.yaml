@@ -1,0 +1,445 @@
+openapi: 3.1.0
+info:
+  title: hushcount
+  version: "1"
+  description: >-
+    Differentially private running counts over a live event stream. Any node answers any request.
+    The fields of a key are the cluster's own; this document shows the default key, track and region.
+security:
+  - token: []
+paths:
+  /v1/events:
+    post:
+      summary: Send events and get a verdict for each (role ingest)
+      description: Up to 100,000 events and 16 MiB. The body may have Content-Encoding gzip.
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson: {schema: {$ref: "#/components/schemas/Event"}}
+          application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Event"}}}
+          text/csv: {schema: {type: string}}
+      responses:
+        "200":
+          description: Every event is acknowledged.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "207":
+          description: Some events are refused.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/ingest/route:
+    get:
+      summary: The route table of the binary protocol (role ingest)
+      responses:
+        "200":
+          description: For the Java client.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/releases/latest:
+    get:
+      summary: The newest published minute (role analyst)
+      responses:
+        "200":
+          description: The minute.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [minute]
+                additionalProperties: false
+                properties: {minute: {$ref: "#/components/schemas/Time"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/releases/{minute}/counts:
+    get:
+      summary: Every listed key's row, in a fixed order (role analyst)
+      description: NDJSON unless another format is asked for.
+      parameters:
+        - {name: minute, in: path, required: true, schema: {type: string}, example: latest}
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/fields"
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200": {$ref: "#/components/responses/Rows"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/releases/stream:
+    get:
+      summary: Releases as they are published, without gaps (role analyst)
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - {name: rows, in: query, description: Send each release's rows before its marker., schema: {type: boolean}, example: true}
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/fields"
+      responses:
+        "200":
+          description: Rows and markers. Blank lines are heartbeats.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf: [{$ref: "#/components/schemas/Row"}, {$ref: "#/components/schemas/Marker"}]
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/counts:
+    get:
+      summary: One row, for any key at all (role analyst)
+      parameters:
+        - $ref: "#/components/parameters/minute"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/fields"
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200":
+          description: The row.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Row"}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Row"}}
+            text/csv: {}
+            application/vnd.apache.parquet: {}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      summary: Rows, groups and the sum of up to 250,000 keys (role analyst)
+      parameters:
+        - $ref: "#/components/parameters/format"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [keys]
+              additionalProperties: false
+              properties:
+                minute: {type: string, default: latest}
+                since: {$ref: "#/components/schemas/Time"}
+                group_by:
+                  description: Key fields, or labels that each key carries. The rows are then the groups.
+                  type: array
+                  maxItems: 8
+                  items: {type: string}
+                keys: {type: array, maxItems: 250000, items: {type: object, additionalProperties: {$ref: "#/components/schemas/Text"}}}
+            example: {minute: latest, since: "2026-03-06T04:00:00Z", group_by: [album], keys: [{track: hit, region: US, album: First}]}
+      responses:
+        "200": {$ref: "#/components/responses/Rows"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/series:
+    get:
+      summary: One key's rows through time (role analyst)
+      parameters:
+        - $ref: "#/components/parameters/day"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - {name: step, in: query, description: "Minutes, hours or days.", schema: {type: string, default: 1m}, example: 15m}
+        - $ref: "#/components/parameters/fields"
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200": {$ref: "#/components/responses/Rows"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/top:
+    get:
+      summary: The largest listed keys (role analyst)
+      parameters:
+        - $ref: "#/components/parameters/minute"
+        - $ref: "#/components/parameters/n"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/fields"
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200": {$ref: "#/components/responses/Rows"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/risers:
+    get:
+      summary: The listed keys that rose most since an earlier minute of the day (role analyst)
+      parameters:
+        - $ref: "#/components/parameters/minute"
+        - {name: since, in: query, required: true, schema: {$ref: "#/components/schemas/Time"}, example: "2026-03-06T04:00:00Z"}
+        - $ref: "#/components/parameters/n"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/fields"
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200": {$ref: "#/components/responses/Rows"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/privacy:
+    get:
+      summary: A day's public parameters (role analyst)
+      parameters:
+        - $ref: "#/components/parameters/day"
+      responses:
+        "200":
+          description: The budget, the caps and the noise.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Privacy"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/privacy/budget:
+    get:
+      summary: The guarantee over a range of days (role analyst)
+      parameters:
+        - {name: from, in: query, schema: {type: string, format: date}, example: "2026-03-05"}
+        - {name: to, in: query, schema: {type: string, format: date}, example: "2026-03-06"}
+      responses:
+        "200":
+          description: For a listener who was active on each day.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Budget"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/openapi.yaml:
+    get:
+      summary: This document (role analyst)
+      responses:
+        "200": {description: This document., content: {application/yaml: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      summary: The published minute, the lag, the nodes, and why a release is withheld (role operator)
+      responses:
+        "200":
+          description: The cluster as its controller sees it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/verdicts:
+    get:
+      summary: A day's verdicts for each ingest token (role operator)
+      parameters:
+        - $ref: "#/components/parameters/day"
+      responses:
+        "200":
+          description: Exact totals, which are not private.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Verdicts"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/{action}:
+    post:
+      summary: Change or inspect the cluster (role operator)
+      description: The command hushcount admin makes these requests.
+      parameters:
+        - name: action
+          in: path
+          required: true
+          schema:
+            enum: [clock, add-node, drain, declare-lost, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+          example: clock
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                now: {description: clock, $ref: "#/components/schemas/Time"}
+                node: {description: "add-node: its id, host, port and zone. drain: its id.", type: [object, string]}
+                shard: {description: declare-lost, type: integer}
+                survivor: {description: declare-lost, type: string}
+                day: {description: abandon-day, type: string, format: date}
+                token: {description: "create-token: its name, role and the sha256 of its secret.", type: object}
+                name: {description: revoke-token, type: string}
+                settings: {description: "apply-config: as show-config gives them.", type: object}
+            example: {now: "2026-03-06T05:01:00Z"}
+      responses:
+        "200": {description: What was done., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      summary: This node's metrics (role operator)
+      responses:
+        "200": {description: Prometheus's text format., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /healthz:
+    get:
+      summary: Whether the process answers
+      security: []
+      responses:
+        "200": {description: It does., content: {application/json: {}}}
+  /readyz:
+    get:
+      summary: Whether this node has reached the cluster
+      security: []
+      responses:
+        "200": {description: It has., content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /:
+    get:
+      summary: The dashboard
+      security: []
+      responses:
+        "200": {description: Its page., content: {text/html: {}}}
+  /assets/{file}:
+    get:
+      summary: The dashboard's files
+      security: []
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}, example: uPlot.min.css}
+      responses:
+        "200": {description: The file., content: {text/css: {}, text/javascript: {}, image/svg+xml: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    minute: {name: minute, in: query, description: "A minute's start, or latest.", schema: {type: string, default: latest}, example: "2026-03-06T05:00:00Z"}
+    since: {name: since, in: query, description: Adds the change since this earlier minute., schema: {$ref: "#/components/schemas/Time"}, example: "2026-03-06T04:00:00Z"}
+    day: {name: day, in: query, description: A UTC day., schema: {type: string, format: date}, example: "2026-03-06"}
+    from: {name: from, in: query, description: A time in the first minute., schema: {type: string}, example: "2026-03-06T04:00:00Z"}
+    to: {name: to, in: query, description: "A time in the last minute, or latest.", schema: {type: string}, example: latest}
+    n: {name: n, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10}, example: 5}
+    key: {name: key, in: query, description: "The fields of a rollup, with commas between.", schema: {type: string}, example: "track,region"}
+    search: {name: search, in: query, description: "Text that some field must contain, in any case.", schema: {type: string}, example: hit}
+    format: {name: format, in: query, schema: {enum: [json, ndjson, csv, parquet]}}
+    fields:
+      name: fields
+      in: query
+      description: A value for each field of a key in a look-up, and for any of them in a listing.
+      style: form
+      explode: true
+      schema: {type: object, additionalProperties: {type: string}}
+      example: {track: hit, region: US}
+  responses:
+    Problem:
+      description: An RFC 9457 problem. With 429 and 503 comes Retry-After.
+      content:
+        application/problem+json:
+          schema:
+            type: object
+            required: [type, title, status, detail]
+            additionalProperties: false
+            properties:
+              type: {type: string}
+              title: {type: string}
+              status: {type: integer}
+              detail: {type: string}
+              results: {description: Of a request with events to send again., type: array, items: {$ref: "#/components/schemas/Result"}}
+    Rows:
+      description: Rows. Only JSON has the members beside them.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [rows]
+            additionalProperties: false
+            properties:
+              minute: {$ref: "#/components/schemas/Time"}
+              sum: {$ref: "#/components/schemas/Row"}
+              rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        application/x-ndjson: {schema: {$ref: "#/components/schemas/Row"}}
+        text/csv: {}
+        application/vnd.apache.parquet: {}
+  schemas:
+    Time: {type: string, format: date-time}
+    Text: {description: "Up to 1,024 bytes. An integer means its digits.", type: [string, integer], minLength: 1}
+    Event:
+      type: object
+      required: [event_id, user, time]
+      properties:
+        event_id: {$ref: "#/components/schemas/Text"}
+        user: {$ref: "#/components/schemas/Text"}
+        time: {$ref: "#/components/schemas/Time"}
+        track: {$ref: "#/components/schemas/Text"}
+        region: {$ref: "#/components/schemas/Text"}
+    Results:
+      type: object
+      required: [results]
+      additionalProperties: false
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+    Result:
+      type: object
+      required: [status]
+      additionalProperties: false
+      properties:
+        status: {enum: [invalid, duplicate, late, early, capped, counted, retry]}
+        minute: {$ref: "#/components/schemas/Time"}
+        reason: {type: string}
+    Row:
+      description: The key's fields, and its published count. Numbers are null only for unlisted keys under lookups = "listed".
+      type: object
+      required: [count, stddev, low, high]
+      additionalProperties: {type: string}
+      properties:
+        minute: {$ref: "#/components/schemas/Time"}
+        count: {description: It may be negative., type: [integer, "null"]}
+        stddev: {type: [number, "null"]}
+        low: {description: "With high, a 95% interval for the capped count.", type: [integer, "null"]}
+        high: {type: [integer, "null"]}
+        change: {type: [integer, "null"]}
+        change_stddev: {type: [number, "null"]}
+        change_low: {type: [integer, "null"]}
+        change_high: {type: [integer, "null"]}
+        listed: {type: boolean}
+        keys: {description: How many counts a sum or group adds up., type: integer}
+    Marker:
+      description: Ends a minute of the stream.
+      type: object
+      required: [release, published]
+      additionalProperties: false
+      properties:
+        release: {$ref: "#/components/schemas/Time"}
+        published: {description: False for a minute that will never have a release., type: boolean}
+        rows: {type: integer}
+    KeyNoise:
+      type: object
+      required: [key, share, floor, min_stddev, max_stddev, min_threshold, max_threshold]
+      properties:
+        key: {type: array, items: {type: string}}
+        share: {type: number}
+        floor: {type: integer}
+        min_stddev: {description: Over the day's minutes., type: number}
+        max_stddev: {type: number}
+        min_threshold: {description: The published count at which a key becomes listed., type: integer}
+        max_threshold: {type: integer}
+    Privacy:
+      $ref: "#/components/schemas/KeyNoise"
+      required: [day, epsilon, delta, lookups, caps, rollups]
+      unevaluatedProperties: false
+      properties:
+        day: {type: string, format: date}
+        epsilon: {type: number}
+        delta: {type: number}
+        lookups: {enum: [any, listed]}
+        caps:
+          type: object
+          additionalProperties: false
+          properties:
+            points: {type: integer}
+            per_key: {type: integer}
+            per_hour: {type: [integer, "null"]}
+            repeats: {enum: [squared, spaced]}
+        rollups: {type: array, items: {$ref: "#/components/schemas/KeyNoise"}}
+        lateness_seconds: {type: integer}
+        earliness_seconds: {type: integer}
+    Budget:
+      type: object
+      required: [from, to, days, epsilon, delta]
+      additionalProperties: false
+      properties:
+        from: {type: string, format: date}
+        to: {type: string, format: date}
+        days: {type: integer}
+        epsilon: {type: number}
+        delta: {type: number}
+    Status:
+      type: object
+      required: [published_minute, lag_seconds, withheld, nodes, problems]
+      properties:
+        published_minute: {type: [string, "null"], format: date-time}
+        lag_seconds: {description: Since the end of the oldest unpublished minute., type: number}
+        withheld:
+          type: [object, "null"]
+          required: [minute, reason, shards, remedy]
+          properties:
+            minute: {$ref: "#/components/schemas/Time"}
+            reason: {type: string}
+            shards: {type: array, items: {type: string}}
+            remedy: {type: string}
+        nodes: {type: array, items: {type: object, required: [id, state]}}
+        problems: {type: array, items: {type: string}}
+    Verdicts:
+      type: object
+      required: [day, rows, missing_nodes]
+      additionalProperties: false
+      properties:
+        day: {type: string, format: date}
+        missing_nodes: {description: "Nodes that did not answer, whose verdicts are left out.", type: array, items: {type: string}}
+        rows:
+          type: array
+          items:
+            type: object
+            required: [source, invalid, duplicate, late, early, capped, counted, retry]
+            properties: {source: {type: string}}
+            additionalProperties: {type: integer}

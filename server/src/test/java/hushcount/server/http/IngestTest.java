@@ -1,0 +1,176 @@
+package hushcount.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import hushcount.client.Event;
+import hushcount.client.HushcountClient;
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.config.Role;
+import hushcount.server.config.Token;
+import hushcount.wire.Verdict;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.net.Socket;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class IngestTest extends WithStagedNode {
+    static final String NDJSON = "application/x-ndjson";
+    private static final String TIME = "2026-03-06T05:00:07.120Z";
+
+    static String event(String id) {
+        return "{\"event_id\":\"" + id + "\",\"user\":\"u\",\"track\":\"t\",\"region\":\"US\",\"time\":\"" + TIME
+                + "\"}\n";
+    }
+
+    private StagedNode.Answer post(String mediaType, String body) throws Exception {
+        return node.post("ingest", "/v1/events", mediaType, body);
+    }
+
+    private StagedNode.Answer postGzipped(String body) throws Exception {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (GZIPOutputStream gzip = new GZIPOutputStream(bytes)) {
+            gzip.write(body.getBytes(UTF_8));
+        }
+        return node.send(node.request("ingest", "/v1/events")
+                .headers("Content-Type", NDJSON, "Content-Encoding", "gzip")
+                .POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(bytes.toByteArray()))));
+    }
+
+    private static List<String> statuses(StagedNode.Answer answer) {
+        return answer.json()
+                .required("results")
+                .valueStream()
+                .map(result -> result.get("status").asString())
+                .toList();
+    }
+
+    @Test
+    void eachEventHasAResultInOrder() throws Exception {
+        assertThat(post(NDJSON, event("1")).text())
+                .isEqualTo("{\"results\":[{\"status\":\"counted\",\"minute\":\"2026-03-06T05:00:00Z\"}]}\n");
+        StagedNode.Answer answer = post(
+                NDJSON,
+                event("1") + "\n{oops\n[]\n" + event("2").replace("2026", "2025")
+                        + event("3").replace("05:00", "05:02"));
+        assertThat(answer.status()).isEqualTo(207);
+        assertThat(statuses(answer)).containsExactly("duplicate", "invalid", "invalid", "late", "counted");
+        assertThat(answer.json().at("/results/2/reason").asString()).startsWith("line 4: ");
+        assertThat(answer.json().at("/results/4/minute").asString()).isEqualTo("2026-03-06T05:02:00Z");
+    }
+
+    @Test
+    void everyFormatGivesTheSameEvent() throws Exception {
+        assertThat(statuses(post("Application/JSON; charset=UTF-8", "[" + event("1") + "]")))
+                .containsExactly("counted");
+        assertThat(statuses(post("text/csv", "time;region;track;user;event_id\r\n" + TIME + ";US;t;u;1\r\n")))
+                .containsExactly("duplicate");
+        assertThat(statuses(postGzipped(event("1")))).containsExactly("duplicate");
+        assertThat(statuses(post(NDJSON, ""))).isEmpty();
+    }
+
+    @Test
+    void thePromisedSizeIsTaken() throws Exception {
+        String body = IntStream.range(0, 10_000)
+                .mapToObj(i -> event(i + "x".repeat(760)))
+                .collect(Collectors.joining());
+        assertThat(body.length()).isGreaterThan(8 << 20);
+        assertThat(statuses(post(NDJSON, body))).hasSize(10_000).containsOnly("counted");
+    }
+
+    @Test
+    void aRefusedBodyCountsNothing() throws Exception {
+        String tooLarge = event("1") + " ".repeat(17 << 20);
+        assertThat(post(NDJSON, tooLarge).refusal()).startsWith("413").contains("16 MiB");
+        assertThat(postGzipped(tooLarge).refusal()).startsWith("413").contains("16 MiB");
+        assertThat(post(NDJSON, event("1").repeat(100_001)).refusal())
+                .startsWith("413")
+                .contains("100,000");
+        assertThat(post("application/json", "[" + event("1") + ",{").refusal()).startsWith("400");
+        assertThat(post("text/csv", "a,b\n1,2").refusal()).startsWith("400").contains("event_id");
+        assertThat(post("text/plain", event("1")).refusal()).startsWith("415");
+        assertThat(post("text/csv; charset=latin1", "").refusal()).startsWith("415");
+        assertThat(node.countedIds).isEmpty();
+    }
+
+    @Test
+    void aClientThatSendsEverythingFirstStillReadsTheRefusal() throws Exception {
+        try (Socket socket = new Socket(node.address.host(), node.address.port())) {
+            String head =
+                    "POST /v1/events HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer ingest\r\nConnection: close\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n"
+                            .formatted(NDJSON, 40 << 20);
+            socket.getOutputStream().write(head.getBytes(UTF_8));
+            socket.getOutputStream().write(new byte[40 << 20]);
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 413");
+        }
+    }
+
+    @Test
+    void eventsWithoutAVerdictAreToBeSentAgain() throws Exception {
+        node.ledgerBusy = true;
+        StagedNode.Answer answer = post(NDJSON, event("1") + "oops");
+        assertThat(answer.status() + " " + answer.header("Retry-After")).isEqualTo("503 1");
+        assertThat(statuses(answer)).containsExactly("retry", "invalid");
+    }
+
+    @Test
+    void totalsCoverBothProtocolsOverTlsAndSurviveARestart() throws Exception {
+        restart(StagedNode.WITH_ROLLUP, false);
+        node.controller.tokens.add(Token.of("fleet", Role.INGEST, "made-a-moment-ago"));
+        post(NDJSON, event("1") + "oops");
+        HushcountClient.Builder builder =
+                HushcountClient.builder().url(node.url).trust(directory.resolve("tls/ca.pem"));
+        try (HushcountClient client = builder.token("made-a-moment-ago").connect()) {
+            Event event = new Event("1", "u", Instant.parse(TIME), Map.of("track", "t", "region", "US"));
+            assertThat(client.send(List.of(event)).join().verdict(0)).isEqualTo(Verdict.DUPLICATE);
+        }
+        assertThatIOException().isThrownBy(() -> builder.token("analyst").connect());
+        assertThat(node.send(node.request("operator", "/metrics")).text())
+                .contains("hushcount_ingest_events_total{protocol=\"binary\",status=\"duplicate\"} 1");
+
+        restart(StagedNode.WITH_ROLLUP, true);
+        post(NDJSON, event("2"));
+        JsonNode rows = node.send(node.request("operator", "/v1/verdicts?day=2026-03-06"))
+                .json()
+                .get("rows");
+        assertThat(rows.valueStream()
+                        .map(row -> row.get("source").asString()
+                                + row.get("counted")
+                                + row.get("duplicate")
+                                + row.get("invalid")))
+                .containsExactly("fleet010", "ingest201");
+    }
+
+    @Test
+    void theClockAnswersOnceTheLedgersHaveFollowed() throws Exception {
+        assertThat(admin("clock", "{\"now\":\"2026-03-06T07:00:00+01:00\"}")
+                        .json()
+                        .get("by")
+                        .asString())
+                .isEqualTo("operator");
+        Instant now = Instant.parse("2026-03-06T06:00:00Z");
+        assertThat(node.awaitedTimes).containsExactly(now.toEpochMilli());
+        for (String body : List.of(
+                "", "[]", "{\"now\":17}", "{\"now\":\"2026-03-06T07:00:00\"}", "{\"now\":{}}", "{\"when\":1}", "{")) {
+            assertThat(admin("clock", body).status()).as(body).isEqualTo(400);
+        }
+        assertThat(admin("explode", "").status()).isEqualTo(404);
+        assertThat(admin("list-tokens", "").status()).isEqualTo(200);
+        assertThat(node.controller.requests)
+                .containsExactly(new AdminRequest.SetClock(now), new AdminRequest.ListTokens());
+    }
+
+    private StagedNode.Answer admin(String action, String body) throws Exception {
+        return node.post("operator", "/v1/admin/" + action, "application/json", body);
+    }
+}

@@ -1,0 +1,142 @@
+package hushcount.server.http;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.DaySecret;
+import hushcount.privacy.Parameters;
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.ControllerClient;
+import hushcount.server.cluster.Day;
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.Origin;
+import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.Progress;
+import hushcount.server.cluster.Publication;
+import hushcount.server.cluster.Roster;
+import hushcount.server.cluster.Schedule;
+import hushcount.server.cluster.Status;
+import hushcount.server.cluster.Topology;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Json;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.config.Token;
+import hushcount.wire.HashRange;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import tools.jackson.databind.JsonNode;
+
+/** A controller that says what a test sets. Its cluster began at 23:00 on 5 March and has published 05:00 on the 6th. */
+final class StagedController implements ClusterView, ControllerClient {
+    static final int FIRST = minute("2026-03-05T23:00:00Z");
+    static final int LATEST = minute("2026-03-06T05:00:00Z");
+
+    final List<Token> tokens = new CopyOnWriteArrayList<>();
+    final List<AdminRequest> requests = new CopyOnWriteArrayList<>();
+    final List<DayPlan> plans = new ArrayList<>();
+    volatile int published = LATEST;
+    volatile int firstRetainedDay;
+    volatile int lostThrough;
+    volatile boolean reachable = true;
+    private final NodeAddress self;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private volatile View known;
+    private long version;
+
+    StagedController(NodeAddress self, Parameters parameters) throws GeneralSecurityException {
+        this.self = self;
+        SecureRandom seeded = SecureRandom.getInstance("SHA1PRNG");
+        seeded.setSeed(1);
+        for (int day = Minutes.day(FIRST); day <= Minutes.day(LATEST); day++) {
+            plans.add(new DayPlan(day, Calibration.of(parameters), DaySecret.generate(seeded)));
+        }
+    }
+
+    static int minute(String time) {
+        return Minutes.of(Instant.parse(time).toEpochMilli());
+    }
+
+    /** Lets the node hear of what was set. */
+    synchronized View announce() {
+        Placement here = Placement.on(List.of(self.id()));
+        List<Day> days = new ArrayList<>();
+        for (DayPlan plan : plans) {
+            boolean closed = Minutes.lastOf(plan.day()) <= published;
+            days.add(new Day(
+                    plan,
+                    Duration.ofHours(1),
+                    Duration.ofMinutes(5),
+                    closed,
+                    closed ? new Publication(Minutes.lastOf(plan.day()), List.of()) : null));
+        }
+        version++;
+        known = new View(
+                version,
+                new Topology(
+                        version,
+                        new Roster(1, List.of(self), here),
+                        new Origin(FIRST, 0, List.of()),
+                        List.of(new LedgerShard(1, HashRange.ALL, here, 0, 0, null)),
+                        List.of(here),
+                        List.copyOf(tokens)),
+                new Schedule(version, FIRST, firstRetainedDay, days),
+                new Progress(
+                        published < FIRST ? null : new Publication(published, List.of()),
+                        published + 1,
+                        0,
+                        Minutes.startMillis(published + 1),
+                        lostThrough));
+        listeners.forEach(Runnable::run);
+        return known;
+    }
+
+    @Override
+    public View current() {
+        return known;
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public void reportSoon() {}
+
+    @Override
+    public CompletableFuture<View> freshView() {
+        return reachable
+                ? CompletableFuture.completedFuture(announce())
+                : CompletableFuture.failedFuture(new IOException("no leader"));
+    }
+
+    @Override
+    public CompletableFuture<Status> status() {
+        return freshView()
+                .thenApply(_ -> new Status(
+                        "c",
+                        self.id(),
+                        null,
+                        Instant.ofEpochMilli(Minutes.startMillis(published)),
+                        0,
+                        null,
+                        null,
+                        List.of(),
+                        0,
+                        List.of()));
+    }
+
+    @Override
+    public CompletableFuture<JsonNode> admin(String operator, AdminRequest request) {
+        requests.add(request);
+        return CompletableFuture.completedFuture(Json.MAPPER.createObjectNode().put("by", operator));
+    }
+}

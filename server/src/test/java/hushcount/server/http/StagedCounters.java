@@ -1,0 +1,95 @@
+package hushcount.server.http;
+
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Lookups;
+import hushcount.privacy.Publisher;
+import hushcount.server.cluster.Topology;
+import hushcount.server.cluster.View.Published;
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.counter.query.KeyCounts;
+import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.counter.query.Page;
+import hushcount.server.counter.query.Row;
+import hushcount.server.counter.query.UnavailableException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Keys that are played at a steady rate and always listed, under the real noise. */
+final class StagedCounters implements CounterReader {
+    private static final int PAGE_ROWS = 1000;
+
+    final AtomicInteger callsUntilFailure = new AtomicInteger(Integer.MAX_VALUE);
+    private final NavigableMap<byte[], Long> playsAMinute = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+
+    void play(long perMinute, int keyIndex, String... values) {
+        playsAMinute.put(KeyCodec.encode(keyIndex, List.of(values)), perMinute);
+    }
+
+    private <T> CompletableFuture<T> answer(Supplier<T> answer) {
+        return callsUntilFailure.getAndDecrement() > 0
+                ? CompletableFuture.completedFuture(answer.get())
+                : CompletableFuture.failedFuture(new UnavailableException("counter 17 has another digest"));
+    }
+
+    private long count(Publisher publisher, byte[] key, int minute) {
+        int ofDay = Minutes.ofDay(minute);
+        return publisher.publish(key, 0, key.length, ofDay, playsAMinute.getOrDefault(key, 0L) * (ofDay + 1));
+    }
+
+    @Override
+    public CompletableFuture<List<KeyCounts>> lookUp(
+            Topology topology, Published day, List<byte[]> keys, int[] minutes) {
+        Publisher publisher = new Publisher(day.day().plan());
+        boolean any = day.day().plan().calibration().parameters().lookups() == Lookups.ANY;
+        return answer(() -> keys.stream()
+                .map(key -> {
+                    int firstListed = playsAMinute.containsKey(key) ? 0 : minutes.length;
+                    return new KeyCounts(
+                            firstListed,
+                            any ? 0 : firstListed,
+                            Arrays.stream(minutes)
+                                    .mapToLong(minute -> count(publisher, key, minute))
+                                    .toArray());
+                })
+                .toList());
+    }
+
+    private Stream<Row> rows(Published day, Integer since, int minute, KeyFilter filter, byte[] after) {
+        Publisher publisher = new Publisher(day.day().plan());
+        return playsAMinute.tailMap(after, false).keySet().stream()
+                .filter(key -> filter.matches(key, 0, key.length))
+                .map(key ->
+                        new Row(key, count(publisher, key, minute), since == null ? 0 : count(publisher, key, since)));
+    }
+
+    @Override
+    public CompletableFuture<Page> listed(
+            Topology topology, Published day, int minute, KeyFilter filter, byte[] after) {
+        List<Row> rows = rows(day, null, minute, filter, after).limit(PAGE_ROWS).toList();
+        return answer(() -> new Page(rows, rows.size() < PAGE_ROWS));
+    }
+
+    @Override
+    public CompletableFuture<List<Row>> top(Topology topology, Published day, int minute, KeyFilter filter, int n) {
+        return answer(() -> rows(day, null, minute, filter, new byte[0])
+                .sorted(Row.LARGEST_FIRST)
+                .limit(n)
+                .toList());
+    }
+
+    @Override
+    public CompletableFuture<List<Row>> risers(
+            Topology topology, Published day, int since, int minute, KeyFilter filter, int n) {
+        return answer(() -> rows(day, since, minute, filter, new byte[0])
+                .sorted(Row.LARGEST_FIRST)
+                .limit(n)
+                .toList());
+    }
+}

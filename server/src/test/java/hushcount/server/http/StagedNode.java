@@ -1,0 +1,197 @@
+package hushcount.server.http;
+
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Json;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.config.NodeConfig;
+import hushcount.server.config.Role;
+import hushcount.server.config.Settings;
+import hushcount.server.config.Token;
+import hushcount.server.ingest.IngestService;
+import hushcount.server.peer.PeerNetwork;
+import hushcount.server.tls.Certificates;
+import hushcount.server.tls.TlsFiles;
+import hushcount.wire.EventBatch;
+import hushcount.wire.Ingest;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.SSLContext;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The real HTTP server and ingest port, on real sockets, in front of a staged controller, ledger and counters. Each
+ * role's token is its name. Every answer that {@link #send} gets is held against the OpenAPI document.
+ */
+final class StagedNode implements AutoCloseable {
+    static final Parameters WITH_ROLLUP =
+            parameters(List.of("track", "region"), List.of(new KeySpec(List.of("track"), 0.2)));
+
+    record Answer(HttpResponse<byte[]> response) {
+        int status() {
+            return response.statusCode();
+        }
+
+        String text() {
+            return new String(response.body(), StandardCharsets.UTF_8);
+        }
+
+        JsonNode json() {
+            return Json.MAPPER.readTree(response.body());
+        }
+
+        List<JsonNode> lines() {
+            return text().lines()
+                    .filter(line -> !line.isEmpty())
+                    .map(Json.MAPPER::readTree)
+                    .toList();
+        }
+
+        String header(String name) {
+            return response.headers().firstValue(name).orElse(null);
+        }
+
+        /** The status and the problem's detail. */
+        String refusal() {
+            return status() + " " + json().path("detail").asString();
+        }
+    }
+
+    final StagedController controller;
+    final StagedCounters counters = new StagedCounters();
+    final Set<Long> countedIds = ConcurrentHashMap.newKeySet();
+    final List<Long> awaitedTimes = new CopyOnWriteArrayList<>();
+    final NodeAddress address = new NodeAddress("n1", "127.0.0.1", freePorts(), "");
+    final String url;
+    final HttpClient client;
+    final HttpApi api;
+    volatile boolean ledgerBusy;
+    private final PeerNetwork peers;
+    private final IngestService ingest;
+
+    StagedNode(Path directory, Parameters parameters, boolean plain) throws Exception {
+        controller = new StagedController(address, parameters);
+        for (Role role : Role.values()) {
+            String name = role.name().toLowerCase(Locale.ROOT);
+            controller.tokens.add(Token.of(name, role, name));
+        }
+        controller.announce();
+        Certificates.create("c").issue(directory.resolve("tls"), address.id(), List.of(address.host()));
+        SSLContext tls = TlsFiles.load(directory.resolve("tls"));
+        NodeConfig config = new NodeConfig(
+                address, List.of(), plain, Genesis.create(List.of(address), Settings.DEFAULT, List.of(), 1L));
+        PrometheusRegistry registry = new PrometheusRegistry();
+        peers = new PeerNetwork(address.id(), new InetSocketAddress(address.host(), address.peerPort()), tls);
+        peers.register(Ingest.METHOD, this::judge);
+        ingest = new IngestService(config, tls, directory.resolve("ingest"), controller, peers, this::judge, registry);
+        api = new HttpApi(
+                config,
+                tls,
+                controller,
+                controller,
+                counters,
+                ingest,
+                millis -> CompletableFuture.runAsync(() -> awaitedTimes.add(millis)),
+                registry);
+        url = (plain ? "http" : "https") + "://127.0.0.1:" + address.port();
+        client = HttpClient.newBuilder()
+                .sslContext(tls)
+                .version(HttpClient.Version.HTTP_1_1)
+                .build();
+    }
+
+    static Parameters parameters(List<String> key, List<KeySpec> rollups) {
+        Parameters usual = Parameters.DEFAULT;
+        return Parameters.of(usual.epsilon(), usual.delta(), usual.lookups(), usual.caps(), key, rollups);
+    }
+
+    private static int freePorts() throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        for (int tries = 0; ; tries++) {
+            int port = new Random().nextInt(20_000, 32_000);
+            try (var _ = new ServerSocket(port, 1, loopback);
+                    var _ = new ServerSocket(port + 1, 1, loopback);
+                    var _ = new ServerSocket(port + 2, 1, loopback)) {
+                return port;
+            } catch (BindException e) {
+                if (tries == 100) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Counts each id once, in its own minute, unless it is older than the cluster. */
+    private CompletableFuture<byte[]> judge(byte[] request) {
+        List<Ingest.Outcome> outcomes = new ArrayList<>();
+        for (Ingest.Part part : Ingest.decodeRequest(request)) {
+            Verdicts verdicts = new Verdicts(part.batch().count());
+            for (EventBatch.Cursor event = part.batch().cursor(); !ledgerBusy && event.next(); ) {
+                int minute = Minutes.of(event.timeMillis());
+                boolean late = minute < StagedController.FIRST;
+                verdicts.set(
+                        event.index(),
+                        late ? Verdict.LATE : countedIds.add(event.fingerprint()) ? Verdict.COUNTED : Verdict.DUPLICATE,
+                        minute);
+            }
+            outcomes.add(ledgerBusy ? new Ingest.Busy() : new Ingest.Judged(verdicts));
+        }
+        return CompletableFuture.completedFuture(Ingest.encodeAnswer(outcomes));
+    }
+
+    HttpRequest.Builder request(String token, String path) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path));
+        return token == null ? request : request.header("Authorization", "Bearer " + token);
+    }
+
+    Answer send(HttpRequest.Builder request) throws IOException, InterruptedException {
+        Answer answer = new Answer(client.send(request.build(), BodyHandlers.ofByteArray()));
+        OpenApi.check(answer);
+        return answer;
+    }
+
+    Answer get(String path) throws IOException, InterruptedException {
+        return send(request("analyst", path));
+    }
+
+    Answer post(String token, String path, String mediaType, String body) throws IOException, InterruptedException {
+        return send(request(token, path).header("Content-Type", mediaType).POST(BodyPublishers.ofString(body)));
+    }
+
+    /** The body is JSON with single quotes. */
+    Answer lookUp(String body) throws IOException, InterruptedException {
+        return post("analyst", "/v1/counts", "application/json", body.replace('\'', '"'));
+    }
+
+    @Override
+    public void close() {
+        client.shutdownNow();
+        api.close();
+        ingest.close();
+        peers.close();
+    }
+}
