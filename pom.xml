@@ -156,6 +156,12 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>peer</id>
+      <modules>
+        <module>bench/flink</module>
+      </modules>
+    </profile>
     <!-- On unless -Dunchecked is given, as the launchers do to start sooner. -->
     <profile>
       <id>checks</id>

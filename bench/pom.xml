@@ -14,11 +14,6 @@
       <groupId>hushcount</groupId>
       <artifactId>hushcount-cli</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-      <version>2.2.2</version>
-    </dependency>
   </dependencies>
 
   <build>

@@ -14,5 +14,10 @@
       <groupId>hushcount</groupId>
       <artifactId>hushcount-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+      <version>2.2.2</version>
+    </dependency>
   </dependencies>
 </project>

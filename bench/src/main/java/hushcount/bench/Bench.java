@@ -2,6 +2,9 @@ package hushcount.bench;
 
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.client.ClientBenchmark;
+import hushcount.bench.speed.MainBenchmark;
+import hushcount.bench.speed.PeerBenchmark;
+import hushcount.bench.speed.TallyCheck;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -19,6 +22,9 @@ import picocli.CommandLine.ScopeType;
             AccuracyBenchmark.class,
             GeneratorBenchmark.class,
             LedgerBenchmark.class,
+            MainBenchmark.class,
+            PeerBenchmark.class,
+            TallyCheck.class,
         })
 public final class Bench {
     private Bench() {}

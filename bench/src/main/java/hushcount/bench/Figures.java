@@ -5,6 +5,7 @@ import java.math.MathContext;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A benchmark's results, in the order they were put. */
@@ -26,6 +27,10 @@ public final class Figures {
                     default -> value;
                 });
         return this;
+    }
+
+    public JsonNode json() {
+        return JSON.readTree(JSON.writeValueAsString(values));
     }
 
     /** Prints one line of JSON. */

@@ -1,5 +1,6 @@
 package hushcount.bench;
 
+import hushcount.cli.generate.Amounts;
 import hushcount.generator.Event;
 import hushcount.generator.EventText;
 import hushcount.generator.ListenerDay;
@@ -11,7 +12,6 @@ import hushcount.generator.Traffic;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Objects;
 import java.util.function.LongSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,8 +22,12 @@ final class GeneratorBenchmark implements Runnable {
     /** Keys are counted on one track in this many. */
     private static final int TRACK_SAMPLING = 61;
 
-    @Option(names = "--shape", description = "realistic, casual, full-rate or counted.")
-    private String shapeName = "realistic";
+    @Option(
+            names = "--shape",
+            converter = Amounts.ShapeName.class,
+            defaultValue = "realistic",
+            description = "realistic, casual, full-rate or counted.")
+    private Shape shape = Shape.REALISTIC;
 
     @Option(names = "--listeners", description = "Listeners in the day.")
     private int listeners = 4_000_000;
@@ -33,7 +37,6 @@ final class GeneratorBenchmark implements Runnable {
 
     @Override
     public void run() {
-        Shape shape = Objects.requireNonNull(Shape.NAMED.get(shapeName), "no such shape");
         Model model = new Model(shape.withListeners(listeners), 1);
         Traffic traffic = new Traffic(model, Pace.steady(1_500_000, Duration.ofMinutes(5)), Quirks.USUAL, 0);
         Figures figures = new Figures()

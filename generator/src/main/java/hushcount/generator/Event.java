@@ -8,10 +8,16 @@ public final class Event {
     int region;
     EventType type = EventType.PLAY;
     long timeMillis;
+    boolean resent;
 
     /** Equal for two events exactly when one is the other sent again. */
     public long id() {
         return id;
+    }
+
+    /** Whether it is a copy of an event with a lower index. */
+    public boolean resent() {
+        return resent;
     }
 
     public int listener() {

@@ -62,6 +62,11 @@ public final class Pace {
         return Duration.ofNanos(startNanos[nanosPerEvent.length]);
     }
 
+    /** The highest rate of any stage, in events a second. */
+    public double peakRate() {
+        return 1e9 / Arrays.stream(nanosPerEvent).min().orElseThrow();
+    }
+
     /** The time from the start of the run until event number {@code index} is due. */
     public long dueNanos(long index) {
         int stage = stage(Arrays.binarySearch(firstEvent, 1, nanosPerEvent.length, (double) index));

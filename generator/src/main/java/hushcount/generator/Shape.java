@@ -14,8 +14,8 @@ import java.util.Map;
  * @param rankSpread the deviation of the natural logarithm of the chosen rank
  * @param favouriteShare the mean share of choices that come from a listener's own favourites
  * @param botShare the share of events that bots make
- * @param withinCaps listeners take turns, each with one session of at most 32 different tracks, so that caps refuse
- *     nothing
+ * @param withinCaps listeners take turns at sessions of at most 32 different tracks (9 on average), so caps refuse
+ *     nothing until the turns come round again
  */
 public record Shape(
         int listeners,
@@ -31,18 +31,18 @@ public record Shape(
 
     /** A large on-demand service: 2 billion events on about 300 million keys. */
     public static final Shape REALISTIC =
-            new Shape(40_000_000, 50, 0.9, Regions.COUNT, 100_000_000, 80_000, 3.9, 0.35, 0.02, false);
+            new Shape(40_000_000, 50, 0.9, Regions.COUNT, 100_000_000, 60_000, 3.9, 0.35, 0.02, false);
 
     /** A service of lighter listeners in fewer countries, who keep to the charts and repeat themselves more. */
     public static final Shape CASUAL = new Shape(40_000_000, 24, 1.2, 60, 30_000_000, 15_000, 3.5, 0.5, 0.01, false);
 
     /** 1.5 million events a second all day, on about 300 million keys. */
     public static final Shape FULL_RATE =
-            new Shape(40_000_000, 3240, 0.5, Regions.COUNT, 5_000_000, 20_000, 3.5, 0.35, 0.02, false);
+            new Shape(40_000_000, 3240, 0.5, Regions.COUNT, 1_800_000, 20_000, 3.5, 0.35, 0.02, false);
 
     /** The realistic catalogue and regions with no event refused: the hard case for speed. */
     public static final Shape COUNTED =
-            new Shape(40_000_000, 50, 0.9, Regions.COUNT, 100_000_000, 80_000, 3.9, 0, 0, true);
+            new Shape(40_000_000, 50, 0.9, Regions.COUNT, 100_000_000, 60_000, 3.9, 0, 0, true);
 
     /** The shapes by the names that commands use. */
     public static final Map<String, Shape> NAMED =

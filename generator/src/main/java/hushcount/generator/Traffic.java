@@ -12,6 +12,8 @@ import java.math.BigInteger;
  */
 public final class Traffic {
     private static final int RESEND_WINDOW = 10_000;
+    /** However short a run within the caps is, its lanes get through several sessions. */
+    private static final double ROUNDS_WITHIN_CAPS = 64;
 
     private final Model model;
     private final Pace pace;
@@ -29,9 +31,10 @@ public final class Traffic {
         this.pace = pace;
         this.quirks = quirks;
         this.startMillis = startMillis;
-        double eventsPerGap =
-                pace.events() * (Model.MEAN_GAP_MILLIS * 1e6 / pace.length().toNanos());
-        long atOnce = (long) Math.min(eventsPerGap, model.shape().listeners() / 10.0);
+        double eventsPerRound = model.shape().withinCaps()
+                ? pace.events() / ROUNDS_WITHIN_CAPS
+                : pace.events() * (Model.MEAN_GAP_MILLIS * 1e6 / pace.length().toNanos());
+        long atOnce = (long) Math.min(eventsPerRound, model.shape().listeners() / 10.0);
         lanes = BigInteger.valueOf(atOnce).nextProbablePrime().longValueExact();
         long seed = model.seedFor(Model.Purpose.TRAFFIC);
         laneSeed = Dice.roll(seed, 0);
@@ -65,6 +68,7 @@ public final class Traffic {
             original -= 1 + (long) (Dice.spare(quirk) * Math.min(original, RESEND_WINDOW));
             quirk = Dice.roll(quirkSeed, original);
         }
+        event.resent = original != index;
         event.id = Dice.roll(idSeed, original);
         event.timeMillis = dueMillis(original);
         readSession(original, event);

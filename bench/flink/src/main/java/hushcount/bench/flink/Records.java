@@ -1,0 +1,49 @@
+package hushcount.bench.flink;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import hushcount.generator.EventText;
+import hushcount.generator.load.TextBatch;
+import hushcount.wire.LittleEndian;
+import hushcount.wire.SipHash;
+
+/**
+ * An event inside the job: a byte array, which Flink serializes with one copy. It holds a 64-bit hash of the user, made
+ * by the producer as hushcount's client does, and then the key. The event's id and time are dropped.
+ */
+final class Records {
+    static final int KEY_OFFSET = Long.BYTES;
+
+    private static final int TRACK_OFFSET = KEY_OFFSET + 2;
+    private static final int REGION_OFFSET = TRACK_OFFSET + EventText.TRACK_LENGTH + 1;
+
+    private Records() {}
+
+    /** Empties the batch into records, with keys in the encoding that the noise needs. */
+    static byte[][] drain(TextBatch batch) {
+        byte[][] records = new byte[batch.size()][];
+        byte[] text = batch.bytes();
+        for (int event = 0; event < records.length; event++) {
+            int start = batch.start(event);
+            byte[] record = new byte[REGION_OFFSET + EventText.REGION_LENGTH];
+            LittleEndian.putLong(
+                    record, 0, SipHash.hash64(1, 2, text, start + EventText.USER_OFFSET, EventText.UUID_LENGTH));
+            record[TRACK_OFFSET - 1] = EventText.TRACK_LENGTH;
+            System.arraycopy(text, start + EventText.TRACK_OFFSET, record, TRACK_OFFSET, EventText.TRACK_LENGTH);
+            record[REGION_OFFSET - 1] = EventText.REGION_LENGTH;
+            System.arraycopy(text, start + EventText.REGION_OFFSET, record, REGION_OFFSET, EventText.REGION_LENGTH);
+            records[event] = record;
+        }
+        batch.clear();
+        return records;
+    }
+
+    static long listener(byte[] record) {
+        return LittleEndian.getLong(record, 0);
+    }
+
+    /** Flink takes no array as a key, and a Latin-1 string is the nearest thing. */
+    static String key(byte[] record) {
+        return new String(record, KEY_OFFSET, record.length - KEY_OFFSET, ISO_8859_1);
+    }
+}

@@ -1,0 +1,140 @@
+package hushcount.bench.speed;
+
+import hushcount.bench.Figures;
+import hushcount.cli.api.Access;
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Failure;
+import hushcount.cli.local.LocalCluster;
+import hushcount.cli.local.LocalNode;
+import hushcount.client.HushcountClient;
+import hushcount.generator.Pace;
+import hushcount.generator.Traffic;
+import hushcount.generator.load.ClientSender;
+import hushcount.generator.load.LoadDriver;
+import hushcount.generator.load.Score;
+import hushcount.generator.load.Sender;
+import hushcount.generator.load.Share;
+import hushcount.generator.load.Tally;
+import hushcount.server.config.Role;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** One fresh local cluster under a workload. Closing it stops the nodes and deletes their data. */
+final class ClusterTrial implements AutoCloseable {
+    private static final double NOISELESS_EPSILON = 1e7;
+    private static final Instant TEST_CLOCK = Instant.parse("2026-03-05T12:00:00Z");
+    private static final Duration EXACT_RUN = Duration.ofSeconds(10);
+
+    private final Workload workload;
+    private final LocalCluster cluster;
+    private final HushcountClient client;
+    private final HttpClient http;
+    private List<Tally.Row> tally = List.of();
+
+    /** How events reach the cluster. */
+    enum Route {
+        JAVA_CLIENT,
+        HTTP
+    }
+
+    private ClusterTrial(Workload workload, LocalCluster cluster) throws IOException, InterruptedException {
+        this.workload = workload;
+        this.cluster = cluster;
+        cluster.awaitSettled();
+        http = Api.httpClient(Access.caFile(cluster.directory()));
+        client = cluster.client().connect();
+    }
+
+    /** A cluster on the real clock, with real noise. */
+    static ClusterTrial start(SpeedOptions options, Workload workload) throws IOException, InterruptedException {
+        return new ClusterTrial(workload, options.cluster(workload.parameters()).start());
+    }
+
+    /** Runs the workload, and checks the counts of every measured minute. */
+    Figures measure(Route route) throws IOException {
+        Instant begin = Instant.now();
+        LagWatch lags = new LagWatch(cluster, begin.plus(Workload.WARM_UP), workload.minutes());
+        try (LoadDriver driver = drive(workload.traffic(begin), begin, route)) {
+            Processes nodes = new Processes(
+                    cluster.nodes().stream().map(LocalNode::process).toList());
+            Window window = Window.measure(driver, workload, nodes);
+            keepTally(driver);
+            List<Double> sorted = lags.seconds().stream().sorted().toList();
+            return window.figures()
+                    .put("lag_p50_s", percentile(sorted, 50))
+                    .put("lag_p99_s", percentile(sorted, 99))
+                    .put("max_lag_s", sorted.getLast())
+                    .put("lags_s", lags.seconds())
+                    .put("checked", CountCheck.run(cluster.api(Role.ANALYST), tally, lags.minutes()));
+        } catch (RuntimeException e) {
+            cluster.nodes()
+                    .forEach(node -> System.err.println("The end of " + node.id() + "'s log:\n" + node.logTail()));
+            throw e;
+        }
+    }
+
+    /** Waits for the release that holds the run's last event, and checks it. */
+    Figures checkLastMinute() {
+        Instant last = tally.stream()
+                .map(Tally.Row::minute)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        cluster.awaitPublished(last);
+        return CountCheck.run(cluster.api(Role.ANALYST), tally, List.of(last));
+    }
+
+    /**
+     * Real noise hides a small error, and only a test cluster may run without it. So this gives a few seconds of the
+     * workload to such a cluster, ends a minute in the middle, and wants every sampled count to be exact.
+     */
+    static Figures checkExactly(SpeedOptions options, Workload workload) throws IOException, InterruptedException {
+        LocalCluster cluster = options.cluster(workload.parameters().withEpsilon(NOISELESS_EPSILON))
+                .testClock(TEST_CLOCK)
+                .start();
+        Traffic traffic = workload.traffic(Pace.steady(workload.eventsPerSecond() / 2, EXACT_RUN), TEST_CLOCK);
+        Instant second = TEST_CLOCK.plus(Duration.ofMinutes(1));
+        try (ClusterTrial trial = new ClusterTrial(workload, cluster);
+                LoadDriver driver = trial.drive(traffic, Instant.now(), Route.JAVA_CLIENT)) {
+            driver.awaitUntil(EXACT_RUN.dividedBy(2));
+            cluster.setClock(second);
+            Window.finish(driver, EXACT_RUN.multipliedBy(2));
+            trial.keepTally(driver);
+            cluster.setClock(second.plus(Duration.ofMinutes(1)));
+            cluster.awaitPublished(second);
+            return CountCheck.run(cluster.api(Role.ANALYST), trial.tally, List.of(TEST_CLOCK, second));
+        }
+    }
+
+    private LoadDriver drive(Traffic traffic, Instant begin, Route route) {
+        Supplier<Sender> senders = () -> switch (route) {
+            case JAVA_CLIENT -> new ClientSender(client, traffic.model());
+            case HTTP -> new HttpSender(http, cluster.urls(), cluster.token(Role.INGEST), traffic.model());
+        };
+        return LoadDriver.start(
+                traffic, Share.ALL, LoadDriver.threadsFor(traffic.pace().peakRate()), begin, senders);
+    }
+
+    private void keepTally(LoadDriver driver) {
+        Score score = driver.score();
+        if (!workload.mostlyCapped() && score.refused() > 0) {
+            throw new Failure("every event should count, but the verdicts were " + score.verdicts());
+        }
+        tally = driver.tally();
+    }
+
+    private static double percentile(List<Double> sorted, int percent) {
+        return sorted.get(Math.ceilDiv(sorted.size() * percent, 100) - 1);
+    }
+
+    @Override
+    public void close() {
+        client.abort();
+        http.shutdownNow();
+        cluster.close();
+    }
+}

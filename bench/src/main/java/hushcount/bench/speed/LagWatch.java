@@ -1,0 +1,70 @@
+package hushcount.bench.speed;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.cli.local.LocalCluster;
+import hushcount.server.config.Role;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Measures release lag as an analyst would: by asking each node, from a minute's end, until it serves the release. */
+final class LagWatch {
+    private static final Duration POLL_PAUSE = Duration.ofMillis(20);
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private final List<Instant> minutes;
+    private final List<List<CompletableFuture<Duration>>> lagsByMinute;
+
+    /** Watches the next {@code count} minutes that end after {@code from}. */
+    LagWatch(LocalCluster cluster, Instant from, int count) {
+        Instant first = from.truncatedTo(ChronoUnit.MINUTES);
+        minutes = IntStream.range(0, count)
+                .mapToObj(n -> first.plus(Duration.ofMinutes(n)))
+                .toList();
+        lagsByMinute = minutes.stream()
+                .map(minute -> cluster.nodes().stream()
+                        .map(node -> CompletableFuture.supplyAsync(
+                                () -> lag(cluster.api(node, Role.ANALYST), minute), Thread::startVirtualThread))
+                        .toList())
+                .toList();
+    }
+
+    List<Instant> minutes() {
+        return minutes;
+    }
+
+    /** For each minute, the seconds until the slowest node served it. */
+    List<Double> seconds() {
+        return lagsByMinute.stream()
+                .map(nodes -> nodes.stream()
+                                .mapToLong(lag -> lag.join().toMillis())
+                                .max()
+                                .orElseThrow()
+                        / 1e3)
+                .toList();
+    }
+
+    private static Duration lag(Api api, Instant minute) {
+        Instant end = minute.plus(Duration.ofMinutes(1));
+        Deadline.sleep(Duration.between(Instant.now(), end));
+        Deadline deadline = Deadline.after(PATIENCE);
+        while (!deadline.passed()) {
+            Api.Response latest = api.get("/v1/releases/latest");
+            Duration lag = Duration.between(end, Instant.now());
+            // A chart needs every shard, so it shows that the whole release can be read.
+            if (latest.status() == 200
+                    && !Instant.parse(latest.json().required("minute").asString())
+                            .isBefore(minute)
+                    && api.get("/v1/top?n=1&minute=" + minute).status() == 200) {
+                return lag;
+            }
+            Deadline.sleep(POLL_PAUSE);
+        }
+        throw new Failure("the release " + minute + " could not be read " + PATIENCE.toSeconds() + " s after its end");
+    }
+}

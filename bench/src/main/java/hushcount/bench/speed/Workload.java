@@ -1,0 +1,66 @@
+package hushcount.bench.speed;
+
+import hushcount.generator.Model;
+import hushcount.generator.Pace;
+import hushcount.generator.Quirks;
+import hushcount.generator.Shape;
+import hushcount.generator.Traffic;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Parameters;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * The load of the speed benchmarks. Figures of different commits compare only while it stays the same.
+ *
+ * @param minutes the measured part, in whole minutes so that it holds the same number of releases whenever it starts
+ * @param mostlyCapped the same events under caps that count one for each listener, and so refuse about nine in ten
+ */
+public record Workload(double eventsPerSecond, int minutes, double hotShare, boolean mostlyCapped) {
+    private static final Duration WARM_UP_STAGE = Duration.ofSeconds(10);
+    public static final Duration WARM_UP = WARM_UP_STAGE.multipliedBy(2);
+    /** Keeps the load on while the last measured minute is released. */
+    private static final Duration TAIL = Duration.ofSeconds(5);
+
+    /** With so many to take turns, no listener has a second session, and no event is capped. */
+    private static final Model MODEL = new Model(Shape.COUNTED.withListeners(Integer.MAX_VALUE), 1);
+
+    /** One point at this epsilon has about the noise of 256 at the default, so about as many keys need testing. */
+    private static final double ONE_POINT_EPSILON = 0.12;
+
+    /** The age of the run at which measuring ends. */
+    public Duration end() {
+        return WARM_UP.plusMinutes(minutes);
+    }
+
+    public Traffic traffic(Instant start) {
+        return traffic(
+                new Pace(List.of(
+                        new Pace.Stage(eventsPerSecond / 4, WARM_UP_STAGE),
+                        new Pace.Stage(
+                                eventsPerSecond, end().minus(WARM_UP_STAGE).plus(TAIL)))),
+                start);
+    }
+
+    Traffic traffic(Pace pace, Instant start) {
+        Quirks quirks = new Quirks(Quirks.USUAL.lateShare(), Quirks.USUAL.longestDelay(), 0, hotShare);
+        return new Traffic(MODEL, pace, quirks, start.toEpochMilli());
+    }
+
+    public Parameters parameters() {
+        if (mostlyCapped) {
+            return Parameters.DEFAULT
+                    .withCaps(Caps.withDefaults(1, 1, null, null))
+                    .withEpsilon(ONE_POINT_EPSILON);
+        }
+        // A whole session may fall on the hot key.
+        return hotShare > 0
+                ? Parameters.DEFAULT.withCaps(Caps.withDefaults(32 * 32, 32, null, null))
+                : Parameters.DEFAULT;
+    }
+
+    Workload capped() {
+        return new Workload(eventsPerSecond, minutes, hotShare, true);
+    }
+}

@@ -1,0 +1,43 @@
+package hushcount.generator.load;
+
+import hushcount.generator.Event;
+import hushcount.generator.EventText;
+import hushcount.generator.Model;
+
+/** Spelt events, as an application holds them just before it calls a client library. */
+public final class TextBatch {
+    private final EventText text;
+    private final byte[] bytes = new byte[Sender.MOST_EVENTS * EventText.LENGTH];
+    private final long[] times = new long[Sender.MOST_EVENTS];
+    private int size;
+
+    public TextBatch(Model model) {
+        text = new EventText(model);
+    }
+
+    public void add(Event event) {
+        System.arraycopy(text.spell(event), 0, bytes, start(size), EventText.LENGTH);
+        times[size++] = event.timeMillis();
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    /** Where an event's fields begin; {@link EventText}'s offsets count from here. */
+    public int start(int event) {
+        return event * EventText.LENGTH;
+    }
+
+    public long timeMillis(int event) {
+        return times[event];
+    }
+
+    public void clear() {
+        size = 0;
+    }
+}
