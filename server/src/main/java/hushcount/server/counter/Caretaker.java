@@ -7,7 +7,6 @@ import hushcount.server.config.Minutes;
 import hushcount.server.counter.copy.Archivist;
 import hushcount.server.counter.copy.PeerFiles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,7 +14,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Looks after closed days in the background. Archiving comes first, then retention, repair and scrubbing. */
+/** Looks after closed days in the background. Retention comes first, then archiving, repair and scrubbing. */
 final class Caretaker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Caretaker.class);
     private static final int MOST_LANES = 4;
@@ -36,6 +35,7 @@ final class Caretaker implements AutoCloseable {
     private final Lanes lanes = new Lanes("counter-archives", MOST_LANES);
     private final List<ShardDay> toRepair = new ArrayList<>();
     private final List<ShardDay> toScrub = new ArrayList<>();
+    private long nextArchiveNanos = System.nanoTime();
     private long nextRepairNanos = System.nanoTime();
     private long nextScrubNanos = System.nanoTime() + BETWEEN_ROUNDS.toNanos();
     private int retainedFromDay;
@@ -66,13 +66,14 @@ final class Caretaker implements AutoCloseable {
         if (view == null || shards.isEmpty()) {
             return REST;
         }
-        lanes.forEach(
-                shards.stream().filter(shard -> shard.hasClosedDays(view)).toList(), shard -> archive(shard, view));
         if (view.schedule().firstRetainedDay() != retainedFromDay) {
             for (Archivist shard : shards) {
                 shard.deleteExpiredDays(view);
             }
             retainedFromDay = view.schedule().firstRetainedDay();
+        }
+        if (System.nanoTime() - nextArchiveNanos >= 0) {
+            archive(shards.stream().filter(shard -> shard.hasClosedDays(view)).toList(), view);
         }
         if (System.nanoTime() - nextRepairNanos >= 0) {
             repair(shards, view);
@@ -83,13 +84,14 @@ final class Caretaker implements AutoCloseable {
         return toRepair.isEmpty() ? REST : Duration.ZERO;
     }
 
-    private void archive(Archivist shard, View view) {
-        try {
-            shard.archiveClosedDays(view);
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot archive a closed day", e);
+    private void archive(List<Archivist> shards, View view) {
+        lanes.tryEach(shards, shard -> shard.archiveClosedDays(view)).ifPresent(failure -> {
+            LOG.warn("Counters cannot archive a closed day, and will try again: {}", failure.toString());
+            nextArchiveNanos = System.nanoTime() + BETWEEN_ROUNDS.toNanos();
+        });
+        if (!shards.isEmpty()) {
+            onChange.run();
         }
-        onChange.run();
     }
 
     private void repair(List<Archivist> shards, View view) {

@@ -4,6 +4,7 @@ import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.NodeReport.CounterCopy;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Genesis;
+import hushcount.server.counter.copy.Backups;
 import hushcount.server.counter.copy.PeerFiles;
 import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.counter.copy.ShardStore;
@@ -31,6 +32,7 @@ public final class CounterService implements AutoCloseable {
     private final Caretaker caretaker;
     private final ReadServer server;
     private final CounterReader reader;
+    private final Backups backups;
 
     public CounterService(
             Genesis genesis,
@@ -49,6 +51,12 @@ public final class CounterService implements AutoCloseable {
         caretaker = new Caretaker(copies, views, peerFiles, driver::wake);
         server = new ReadServer(peers, views, hasher, shard -> copies.get(shard).map(ShardCopy::store));
         reader = new ClusterReader(genesis, peers);
+        backups = new Backups(directory.resolve("backups"), peers, copier, peerFiles, views, hasher, copies::get);
+        gauge(
+                metrics,
+                "missing_days",
+                "Closed days of a shard that this node should hold and does not",
+                this::missingDays);
         gauge(metrics, "keys", "Keys of open days in this node's copies", ShardStore::keyCount);
         gauge(metrics, "off_heap_bytes", "Memory of open days, without mapped files", ShardStore::offHeapBytes);
         gauge(metrics, "unsaved_bytes", "Closed minutes that wait for a checkpoint", ShardStore::unsavedBytes);
@@ -63,6 +71,10 @@ public final class CounterService implements AutoCloseable {
 
     public CounterReader reader() {
         return reader;
+    }
+
+    public Backups backups() {
+        return backups;
     }
 
     public List<CounterCopy> report() {
@@ -92,6 +104,11 @@ public final class CounterService implements AutoCloseable {
         caretaker.close();
         server.close();
         copies.close();
+    }
+
+    private long missingDays(ShardStore store) {
+        View view = views.current();
+        return view == null ? 0 : store.missingDays(view).size();
     }
 
     private void gauge(PrometheusRegistry metrics, String name, String help, ToLongFunction<ShardStore> ofShard) {

@@ -69,7 +69,7 @@ final class Driver implements AutoCloseable {
         lanes.forEach(held, copy -> {
             for (Arrival arrival : arrivals) {
                 if (arrival.shards().get(copy.store().shard())) {
-                    copy.accept(arrival.from(), arrival.outcome());
+                    copy.accept(view, arrival.from(), arrival.outcome());
                 }
             }
             if (copy.advance(view, mostUnsavedBytes)) {

@@ -1,19 +1,29 @@
 package hushcount.server.counter;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /** Shares work on many shards between the caller's thread and a few more, if the machine has cores for them. */
 final class Lanes implements AutoCloseable {
+    /** Waking a thread costs tens of microseconds, so short work is not shared. */
+    private static final long ALONE_NANOS = 3_000_000;
+
     private final int count;
     private final ExecutorService threads;
+
+    interface FileWork<T> {
+        void run(T item) throws IOException;
+    }
 
     Lanes(String name, int most) {
         count = Math.min(most, Runtime.getRuntime().availableProcessors());
@@ -24,13 +34,17 @@ final class Lanes implements AutoCloseable {
     /** Returns when all are done. */
     <T> void forEach(Collection<T> items, Consumer<T> action) {
         Queue<T> left = new ConcurrentLinkedQueue<>(items);
+        long started = System.nanoTime();
+        while (!left.isEmpty() && System.nanoTime() - started < ALONE_NANOS) {
+            action.accept(left.remove());
+        }
         Runnable lane = () -> {
             for (T item = left.poll(); item != null; item = left.poll()) {
                 action.accept(item);
             }
         };
         List<CompletableFuture<Void>> others = new ArrayList<>();
-        for (int i = 1; i < Math.min(count, items.size()); i++) {
+        for (int i = 1; i < Math.min(count, left.size()); i++) {
             others.add(CompletableFuture.runAsync(lane, threads));
         }
         try {
@@ -38,6 +52,20 @@ final class Lanes implements AutoCloseable {
         } finally {
             others.forEach(CompletableFuture::join);
         }
+    }
+
+    /** Goes on after failures, and returns one of them unless the caller was interrupted. */
+    <T> Optional<IOException> tryEach(Collection<T> items, FileWork<T> work) {
+        AtomicReference<IOException> failure = new AtomicReference<>();
+        forEach(items, item -> {
+            try {
+                work.run(item);
+            } catch (IOException e) {
+                failure.set(e);
+            }
+        });
+        return Optional.ofNullable(failure.get())
+                .filter(_ -> !Thread.currentThread().isInterrupted());
     }
 
     @Override

@@ -7,7 +7,6 @@ import hushcount.server.counter.copy.ShardCopy;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,26 +62,14 @@ final class Saver implements AutoCloseable {
                         && (due || copy.store().unsavedBytes() > crowded))
                 .toList();
         if (!chosen.isEmpty()) {
-            save(chosen, view);
+            lanes.tryEach(chosen, copy -> copy.store().save(view))
+                    .ifPresent(
+                            e -> LOG.warn("Counters cannot write checkpoints, and will try again: {}", e.toString()));
             onChange.run();
             long now = System.nanoTime();
             nextRoundNanos =
                     due ? now + Math.max(LEAST_PAUSE.toNanos(), PAUSE_PER_WORK * (now - started)) : nextRoundNanos;
         }
         return REST;
-    }
-
-    private void save(List<ShardCopy> chosen, View view) {
-        AtomicReference<IOException> failure = new AtomicReference<>();
-        lanes.forEach(chosen, copy -> {
-            try {
-                copy.store().save(view);
-            } catch (IOException e) {
-                failure.set(e);
-            }
-        });
-        if (failure.get() != null && !Thread.currentThread().isInterrupted()) {
-            LOG.warn("Counters cannot write their checkpoints, and will try again: {}", String.valueOf(failure.get()));
-        }
     }
 }

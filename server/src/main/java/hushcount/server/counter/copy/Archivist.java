@@ -47,7 +47,7 @@ public final class Archivist {
 
     public void repair(View view, int day, PeerFiles peers) throws IOException {
         if (store.missingDays(view).contains(day)) {
-            peers.fetchArchive(store, view, day);
+            peers.repair(store, view, day);
         }
     }
 
@@ -104,7 +104,7 @@ public final class Archivist {
         Path draft = store.directory.scratch("draft");
         try {
             Archive.write(log, store.hasher, draft);
-            PeerFiles.checkArchive(draft, store.shard(), store.hasher, view);
+            PeerFiles.checkArchive(draft, store.shard(), number, store.hasher, view);
             store.installArchive(draft, number);
         } catch (DamageException | InternalError e) {
             store.noteDamage(number, e);

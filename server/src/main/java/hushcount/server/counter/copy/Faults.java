@@ -2,7 +2,6 @@ package hushcount.server.counter.copy;
 
 import hushcount.server.config.Minutes;
 import hushcount.server.counter.copy.ShardCopy.Remedy;
-import hushcount.server.ledger.outbox.Cursor;
 import hushcount.wire.RpcException;
 import java.time.Duration;
 import java.util.Objects;
@@ -29,9 +28,8 @@ final class Faults {
         return Remedy.FETCH;
     }
 
-    Remedy diverged(Cursor cursor) {
-        return escalate(
-                cursor.openMinute(), "ledger " + cursor.shard() + " does not continue the history that it has counted");
+    Remedy diverged(int ledger, int minute) {
+        return escalate(minute, "ledger " + ledger + " does not continue the history that it has counted");
     }
 
     Remedy differs(int minute) {

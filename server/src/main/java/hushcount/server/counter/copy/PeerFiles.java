@@ -1,5 +1,6 @@
 package hushcount.server.counter.copy;
 
+import hushcount.server.cluster.Day;
 import hushcount.server.cluster.Publication;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
@@ -8,6 +9,7 @@ import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
+import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.tally.Audit;
@@ -30,7 +32,7 @@ public final class PeerFiles {
     private final FileCopier copier;
     private final String self;
 
-    private interface Use {
+    interface Use {
         void arrived(Path file) throws IOException;
     }
 
@@ -48,11 +50,11 @@ public final class PeerFiles {
 
     /** Takes a peer's newest file, if it reaches past a minute. */
     void fetchNewest(ShardStore store, View view, int pastMinute) throws IOException {
-        fetch(store, view, NEWEST, store.directory.scratch(NEWEST), file -> {
+        fetch(others(store, view), KIND, store.shard() + "/" + NEWEST, store.directory.scratch(NEWEST), file -> {
             boolean isLog = file.toString().endsWith(".log");
-            Commit commit = isLog ? checkLog(file, store, view) : checkArchive(file, store.shard(), store.hasher, view);
+            Commit commit = isLog ? checkLog(file, store, view) : checkArchive(file, store.hasher, view);
             int day = commit.identity().day();
-            if (Minutes.firstOf(day) + commit.last() <= pastMinute) {
+            if (commit.identity().shard() != store.shard() || Minutes.firstOf(day) + commit.last() <= pastMinute) {
                 throw new IOException("it has nothing newer");
             }
             if (isLog) {
@@ -63,26 +65,34 @@ public final class PeerFiles {
         });
     }
 
-    void fetchArchive(ShardStore store, View view, int day) throws IOException {
-        fetch(store, view, Integer.toString(day), store.directory.scratch("archive"), file -> {
-            store.installArchive(
-                    file,
-                    checkArchive(file, store.shard(), store.hasher, view)
-                            .identity()
-                            .day());
+    void repair(ShardStore store, View view, int day) throws IOException {
+        fetchArchive(others(store, view), store.shard(), day, store.directory.scratch("repair"), file -> {
+            checkArchive(file, store.shard(), day, store.hasher, view);
+            store.installArchive(file, day);
         });
     }
 
+    void fetchArchive(List<String> nodes, int shard, int day, Path scratch, Use use) throws IOException {
+        fetch(nodes, KIND, shard + "/" + day, scratch, use);
+    }
+
+    static void checkArchive(Path file, int shard, int day, KeyHasher hasher, View view) throws IOException {
+        Identity identity = checkArchive(file, hasher, view).identity();
+        if (identity.shard() != shard || identity.day() != day) {
+            throw new DamageException("it is the archive of another shard or day");
+        }
+    }
+
     /** Throws unless the file holds exactly what was published of a closed day. */
-    static Commit checkArchive(Path file, int shard, KeyHasher hasher, View view) throws IOException {
+    private static Commit checkArchive(Path file, KeyHasher hasher, View view) throws IOException {
         try (Archive archive = Archive.open(file)) {
             Commit commit = archive.contents().commit();
             int day = commit.identity().day();
-            Optional<Publication> closing = view.schedule().day(day).map(closed -> closed.closing());
-            if (commit.identity().shard() != shard
-                    || closing.isEmpty()
+            Optional<Publication> closing = view.schedule().day(day).map(Day::closing);
+            if (closing.isEmpty()
+                    || commit.identity().shard() >= closing.get().digests().size()
                     || Match.of(commit, closing.get()) != Match.SAME) {
-                throw new DamageException("it is not what was published of shard " + shard + " on a closed day");
+                throw new DamageException("it is not what this cluster published on a closed day");
             }
             archive.contents().sections().forEach(Section::verify);
             Audit.check(archive.contents(), hasher);
@@ -110,15 +120,20 @@ public final class PeerFiles {
         }
     }
 
-    private void fetch(ShardStore store, View view, String name, Path scratch, Use use) throws IOException {
+    private List<String> others(ShardStore store, View view) {
         List<String> nodes =
                 new ArrayList<>(view.topology().counters().get(store.shard()).holders());
         nodes.remove(self);
         Collections.shuffle(nodes);
+        return nodes;
+    }
+
+    /** Tries the nodes in turn, until one's file has arrived and was put to use. */
+    void fetch(List<String> nodes, String kind, String name, Path scratch, Use use) throws IOException {
         List<String> failures = new ArrayList<>();
         for (String node : nodes) {
             try {
-                copier.fetch(node, KIND, store.shard() + "/" + name, scratch);
+                copier.fetch(node, kind, name, scratch);
                 use.arrived(Directories.list(scratch).getFirst());
                 return;
             } catch (IOException | DamageException e) {
@@ -127,7 +142,7 @@ public final class PeerFiles {
                 Directories.deleteTree(scratch);
             }
         }
-        throw new IOException("no other node has a copy to give" + (failures.isEmpty() ? "" : " " + failures));
+        throw new IOException("no node has a copy to give" + (failures.isEmpty() ? "" : " " + failures));
     }
 
     private static Path newest(ShardCopy copy) throws IOException {

@@ -70,15 +70,17 @@ public final class ShardCopy {
         return ordered != null || counting == null ? List.of() : counting.get(DayTally::wanted);
     }
 
-    public synchronized void accept(Cursor from, Outcome outcome) {
+    public synchronized void accept(View view, Cursor from, Outcome outcome) {
         LiveDay day = counting;
         if (ordered != null || day == null) {
             return;
         }
         if (outcome instanceof Deltas deltas) {
-            guarded(() -> day.change(tally -> tally.accept(from, deltas)));
+            guarded(view, () -> day.change(tally -> tally.accept(from, deltas)));
         } else if (wanted().contains(from)) {
-            ordered = outcome == DeadEnd.TRIMMED ? faults.trimmed(from.openMinute()) : faults.diverged(from);
+            ordered = outcome == DeadEnd.TRIMMED
+                    ? faults.trimmed(from.openMinute())
+                    : faults.diverged(from.shard(), view.progress().nextMinute());
         }
     }
 
@@ -90,7 +92,7 @@ public final class ShardCopy {
      */
     public synchronized boolean advance(View view, long mostUnsavedBytes) {
         int before = closedMinute();
-        guarded(() -> {
+        guarded(view, () -> {
             while (ordered == null && follow(view) && ordered == null) {
                 closeMinutes(view, mostUnsavedBytes);
                 if (!compare(view)) {
@@ -198,6 +200,7 @@ public final class ShardCopy {
             boolean newSchedule = view.schedule().version() != checkedSchedule;
             checkedSchedule = view.schedule().version();
             if (store.isDamaged(counting.identity().day())
+                    || !store.liveDays().contains(counting)
                     || (newSchedule
                             && ShardStore.planOf(view, counting.identity()).isEmpty())) {
                 ordered = Remedy.RELOAD;
@@ -281,7 +284,7 @@ public final class ShardCopy {
         if (faults.recoveryFailed(cause)) {
             LOG.warn("Counter shard {} cannot go on: {}", store.shard(), faults.trouble());
         }
-        if (!fetching || (counting != null && !store.liveDays().contains(counting))) {
+        if (!fetching) {
             counting = null;
             start = null;
         }
@@ -289,12 +292,12 @@ public final class ShardCopy {
     }
 
     /** An exception may leave half of some rows applied, so the open minute is given up. */
-    private void guarded(Runnable counts) {
+    private void guarded(View view, Runnable counts) {
         try {
             counts.run();
         } catch (RuntimeException | InternalError | OutOfMemoryError e) {
             LOG.warn("Counter shard {} failed, and goes back to its checkpoint", store.shard(), e);
-            ordered = faults.broke(closedMinute() + 1, e);
+            ordered = faults.broke(view.progress().nextMinute(), e);
         }
     }
 }

@@ -153,7 +153,7 @@ public final class ShardStore implements AutoCloseable {
     }
 
     /** The closed days that have a release, of which this copy has nothing sound. Newest first. */
-    List<Integer> missingDays(View view) {
+    public List<Integer> missingDays(View view) {
         return view.schedule().days().reversed().stream()
                 .filter(day -> day.closing() != null)
                 .map(Day::number)

@@ -11,7 +11,6 @@ import hushcount.server.counter.tally.History;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -62,16 +61,22 @@ public final class ReadServer implements AutoCloseable {
             return CompletableFuture.failedFuture(new IllegalStateException("it has too many reads waiting"));
         }
         long deadline = System.nanoTime() + ClusterRead.timeout(request.bulk()).toNanos();
-        List<CompletableFuture<Optional<byte[]>>> answers = new ArrayList<>();
-        for (Part part : request.parts()) {
-            answers.add(CompletableFuture.supplyAsync(
-                    () -> System.nanoTime() - deadline < 0 ? answer(request, part) : Optional.empty(),
-                    queue.threads()));
-        }
+        // A large read takes turns with others, a shard at a time. A small one is not worth a second thread.
+        List<List<Part>> tasks =
+                request.bulk() ? request.parts().stream().map(List::of).toList() : List.of(request.parts());
+        List<CompletableFuture<List<Optional<byte[]>>>> answers = tasks.stream()
+                .map(parts -> CompletableFuture.supplyAsync(() -> answer(request, parts, deadline), queue.threads()))
+                .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
                 .whenComplete((_, _) -> queue.room().release())
                 .thenApply(_ -> ReadRequest.encodeAnswers(
-                        answers.stream().map(CompletableFuture::join).toList()));
+                        answers.stream().flatMap(task -> task.join().stream()).toList()));
+    }
+
+    private List<Optional<byte[]>> answer(ReadRequest request, List<Part> parts, long deadlineNanos) {
+        return parts.stream()
+                .map(part -> System.nanoTime() - deadlineNanos < 0 ? answer(request, part) : Optional.<byte[]>empty())
+                .toList();
     }
 
     /** Empty unless this copy holds the shard as it was published. */

@@ -2,6 +2,7 @@ package hushcount.server.counter.tally;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import hushcount.server.counter.file.DamageException;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.Varint;
 import java.lang.foreign.MemorySegment;
@@ -47,7 +48,12 @@ final class KeyBytes implements AutoCloseable {
     /** Copies the key to the start of the array, and returns its length. */
     int read(long place, byte[] into) {
         int length = length(place);
-        MemorySegment.copy(memory(place), JAVA_BYTE, offset(place) + Varint.size(length), into, 0, length);
+        long start = offset(place) + Varint.size(length);
+        MemorySegment memory = memory(place);
+        if (start + length > memory.byteSize()) {
+            throw new DamageException("a saved key's length is damaged");
+        }
+        MemorySegment.copy(memory, JAVA_BYTE, start, into, 0, length);
         return length;
     }
 

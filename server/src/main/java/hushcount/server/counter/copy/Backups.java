@@ -1,0 +1,141 @@
+package hushcount.server.counter.copy;
+
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.View;
+import hushcount.server.counter.file.DamageException;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.peer.Peers;
+import hushcount.server.store.Directories;
+import hushcount.server.store.FileCopier;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.RpcException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntFunction;
+
+/**
+ * Takes a closed day's archives out of the cluster and puts them back, one shard at a time, through any node. An
+ * archive holds exact counts, so it is as secret as the servers' disks. Both ways it is audited against the day's last
+ * release, which the view must have. The methods block, and a node runs one at a time.
+ */
+public final class Backups {
+    private static final int RESTORE_METHOD = 51;
+    private static final int VERSION = 1;
+    private static final String KIND = "counter-restore";
+    private static final Duration RESTORE_TIMEOUT = Duration.ofMinutes(10);
+
+    private final Path scratch;
+    private final Path offered;
+    private final Peers peers;
+    private final PeerFiles peerFiles;
+    private final ClusterView views;
+    private final KeyHasher hasher;
+    private final IntFunction<Optional<ShardCopy>> copies;
+    private final Lock receiving = new ReentrantLock();
+
+    public Backups(
+            Path scratch,
+            Peers peers,
+            FileCopier copier,
+            PeerFiles peerFiles,
+            ClusterView views,
+            KeyHasher hasher,
+            IntFunction<Optional<ShardCopy>> copies) {
+        this.scratch = scratch;
+        this.offered = scratch.resolve("offered");
+        this.peers = peers;
+        this.peerFiles = peerFiles;
+        this.views = views;
+        this.hasher = hasher;
+        this.copies = copies;
+        copier.serve(KIND, _ -> new FileCopier.Offer(scratch, List.of(offered)));
+        peers.register(
+                RESTORE_METHOD,
+                request -> CompletableFuture.supplyAsync(() -> receive(request), Thread::startVirtualThread));
+    }
+
+    /** The archive's bytes, for the caller to close. Throws if no holder has a sound archive yet. */
+    public synchronized InputStream export(View view, int day, int shard) throws IOException {
+        Path checked = scratch.resolve("exported");
+        try {
+            List<String> holders = view.topology().counters().get(shard).holders();
+            peerFiles.fetchArchive(holders, shard, day, scratch.resolve("arriving"), file -> {
+                PeerFiles.checkArchive(file, shard, day, hasher, view);
+                Directories.move(file, checked);
+            });
+            return Files.newInputStream(checked);
+        } finally {
+            Files.deleteIfExists(checked);
+        }
+    }
+
+    /**
+     * Returns once one holder of the shard has the archive on its disk. The others repair themselves from that one.
+     *
+     * @throws DamageException if the bytes are not what was published of that shard and day
+     */
+    public synchronized void restore(View view, int day, int shard, InputStream archive) throws IOException {
+        Directories.create(scratch);
+        Files.deleteIfExists(offered);
+        try {
+            Files.copy(archive, offered);
+            PeerFiles.checkArchive(offered, shard, day, hasher, view);
+            byte[] request = new ByteWriter()
+                    .writeByte(VERSION)
+                    .writeString(peers.self())
+                    .writeInt(day)
+                    .writeInt(shard)
+                    .toByteArray();
+            StringBuilder failures = new StringBuilder("no holder of counter shard " + shard + " took the archive");
+            for (String node : view.topology().counters().get(shard).holders()) {
+                try {
+                    peers.call(Peers.Lane.FILES, node, RESTORE_METHOD, request, RESTORE_TIMEOUT)
+                            .join();
+                    return;
+                } catch (CompletionException e) {
+                    failures.append("; ").append(node).append(": ").append(RpcException.describe(e));
+                }
+            }
+            throw new IOException(failures.toString());
+        } finally {
+            Files.deleteIfExists(offered);
+        }
+    }
+
+    private byte[] receive(byte[] request) {
+        ByteReader in = new ByteReader(request);
+        in.expectVersion(VERSION, "a request to restore an archive");
+        String sender = in.readString();
+        int day = in.readInt();
+        int shard = in.readInt();
+        View view = views.current();
+        Optional<ShardStore> held = copies.apply(shard).map(ShardCopy::store);
+        if (view == null || held.isEmpty()) {
+            throw new IllegalStateException("it has not opened the shard yet");
+        }
+        ShardStore store = held.get();
+        receiving.lock();
+        try {
+            peerFiles.fetch(List.of(sender), KIND, "", store.directory.scratch("restore"), file -> {
+                PeerFiles.checkArchive(file, shard, day, hasher, view);
+                store.installArchive(file, day);
+            });
+            return new byte[0];
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            receiving.unlock();
+        }
+    }
+}

@@ -1,0 +1,271 @@
+package hushcount.server.counter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.privacy.Parameters;
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.Day;
+import hushcount.server.cluster.NodeReport.CounterCopy;
+import hushcount.server.cluster.Origin;
+import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.Progress;
+import hushcount.server.cluster.Publication;
+import hushcount.server.cluster.Roster;
+import hushcount.server.cluster.Schedule;
+import hushcount.server.cluster.Topology;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Genesis.HashKey;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.Settings;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.ledger.feed.DeltaFeed;
+import hushcount.server.peer.Peers;
+import hushcount.server.store.FileCopier;
+import hushcount.server.store.MemoryNetwork;
+import hushcount.wire.HashRange;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Real counters with real files, between scripted ledgers and a controller that the test's thread plays. */
+final class CounterCluster implements ClusterView, AutoCloseable {
+    static final int SHARDS = 4;
+    static final int DAY = 20_500;
+    static final int MIDNIGHT = Minutes.firstOf(DAY);
+    private static final HashKey KEY = new HashKey(1, 2);
+    private static final Genesis GENESIS =
+            new Genesis("test", KEY, KEY, KEY, SHARDS, List.of(), Settings.DEFAULT, List.of(), 1L);
+
+    final ScriptedLedgers ledgers = new ScriptedLedgers(key -> GENESIS.counterShardOf(new KeyHasher(KEY).hash(key)));
+    final MemoryNetwork network = new MemoryNetwork();
+
+    private final Path root;
+    private final Random random;
+    private final Map<Integer, Reference> references = new TreeMap<>();
+    private final Map<Integer, Day> days = new TreeMap<>();
+    private final Map<String, Running> running = new TreeMap<>();
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private Placement placement;
+    private Origin origin;
+    private Publication published;
+    private int nextMinute;
+    private int firstRetainedDay;
+    private volatile View view;
+
+    private record Running(CounterService service, FileCopier copier) {}
+
+    CounterCluster(Path root, long seed, Parameters parameters, int firstMinute, String... nodes) {
+        this.root = root;
+        random = new Random(seed);
+        for (int day = DAY; day < DAY + 4; day++) {
+            references.put(day, new Reference(day, parameters));
+            days.put(day, new Day(references.get(day).plan, Duration.ZERO, Duration.ZERO, false, null));
+        }
+        placement = Placement.on(List.of(nodes));
+        beginAt(firstMinute, 1);
+        List.of(nodes).forEach(this::start);
+    }
+
+    static void await(String what, BooleanSupplier condition) {
+        long deadline = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - deadline).as("waiting until " + what).isNegative();
+            LockSupport.parkNanos(2_000_000);
+        }
+    }
+
+    void start(String node) {
+        start(node, ledgers);
+    }
+
+    void start(String node, DeltaFeed feed) {
+        Peers peers = network.join(node);
+        FileCopier copier = new FileCopier(peers);
+        var service = new CounterService(GENESIS, directory(node), this, peers, feed, copier, new PrometheusRegistry());
+        running.put(node, new Running(service, copier));
+    }
+
+    void stop(String node) {
+        network.leave(node);
+        Running stopped = running.remove(node);
+        stopped.service().close();
+        stopped.copier().close();
+    }
+
+    void stopAllBut(String node) {
+        List.copyOf(running.keySet()).stream()
+                .filter(other -> !other.equals(node))
+                .forEach(this::stop);
+    }
+
+    Path directory(String node) {
+        return root.resolve(node);
+    }
+
+    Path file(String node, int shard, int day, String kind) {
+        return directory(node).resolve(shard + "/" + Minutes.formatDay(day) + "." + kind);
+    }
+
+    CounterService service(String node) {
+        return running.get(node).service();
+    }
+
+    CounterReader reader() {
+        return running.values().iterator().next().service().reader();
+    }
+
+    Reference reference(int day) {
+        return references.get(day);
+    }
+
+    /** Writes skewed rows into the ledgers' open minute, and counts them in the reference. */
+    void play(int rows) {
+        ledgers.ends().forEach(end -> {
+            List<Map.Entry<byte[], Long>> chunk = new ArrayList<>();
+            for (int i = 0; i < rows; i++) {
+                byte[] key = Reference.key((int) Math.pow(300, random.nextDouble()));
+                chunk.add(Map.entry(key, 1L + random.nextInt(150)));
+                references
+                        .get(Minutes.day(end.openMinute()))
+                        .add(key, end.openMinute(), chunk.getLast().getValue());
+            }
+            ledgers.write(end.shard(), chunk);
+        });
+    }
+
+    /** Plays in the open minute, then seals and publishes through a minute. */
+    void playThrough(int minute) {
+        play(40);
+        ledgers.seal(minute, 0);
+        publishThrough(minute);
+    }
+
+    void publishThrough(int minute) {
+        while (nextMinute <= minute) {
+            int target = Math.min(minute, Math.min(nextMinute + 100, Minutes.lastOf(Minutes.day(nextMinute))));
+            await("copies agree on " + target, () -> agreed(target).size() == SHARDS);
+            published = new Publication(target, agreed(target));
+            nextMinute = target + 1;
+            if (Minutes.ofDay(nextMinute) == 0) {
+                closeDay(Minutes.day(target));
+            }
+            announce();
+        }
+    }
+
+    /** Waits until every running holder has every release on its disk. */
+    void awaitWhole() {
+        await(
+                "copies are whole",
+                () -> running.keySet().stream().filter(placement::heldBy).allMatch(node -> {
+                    List<CounterCopy> copies = service(node).report();
+                    return copies.size() == SHARDS
+                            && copies.stream()
+                                    .allMatch(c ->
+                                            c.complete() && c.trouble() == null && c.durableMinute() == nextMinute - 1);
+                }));
+    }
+
+    void trim() {
+        awaitWhole();
+        ledgers.trimThrough(nextMinute - 1);
+    }
+
+    void abandonDay() {
+        closeDay(Minutes.day(nextMinute));
+        beginAt(Minutes.firstOf(Minutes.day(nextMinute) + 1), 100);
+    }
+
+    void place(Placement moved) {
+        placement = moved;
+        announce();
+    }
+
+    void retainFrom(int day) {
+        firstRetainedDay = day;
+        days.keySet().removeIf(number -> number < day);
+        announce();
+    }
+
+    void replacePlan(Reference other) {
+        days.put(other.plan.day(), new Day(other.plan, Duration.ZERO, Duration.ZERO, false, null));
+        announce();
+    }
+
+    @Override
+    public View current() {
+        return view;
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public void reportSoon() {}
+
+    @Override
+    public void close() {
+        List.copyOf(running.keySet()).forEach(this::stop);
+    }
+
+    private void beginAt(int minute, int firstLedger) {
+        HashRange any = new HashRange(0, -1);
+        origin = new Origin(
+                minute, 0, List.of(new Origin.Shard(firstLedger, any), new Origin.Shard(firstLedger + 1, any)));
+        nextMinute = minute;
+        ledgers.restartAt(origin);
+        announce();
+    }
+
+    private void closeDay(int day) {
+        days.put(day, new Day(days.get(day).plan(), Duration.ZERO, Duration.ZERO, true, published));
+    }
+
+    private List<Long> agreed(int minute) {
+        List<CounterCopy> copies = running.values().stream()
+                .flatMap(node -> node.service().report().stream())
+                .toList();
+        int quorum = Math.min(2, placement.members().size());
+        return IntStream.range(0, SHARDS)
+                .mapToObj(shard -> backed(copies, shard, minute, quorum))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Optional<Long> backed(List<CounterCopy> copies, int shard, int minute, int quorum) {
+        List<Long> digests = copies.stream()
+                .filter(copy -> copy.shard() == shard
+                        && minute - copy.firstMinute() < copy.digests().size())
+                .map(copy -> copy.digests().get(minute - copy.firstMinute()))
+                .toList();
+        return digests.stream()
+                .filter(digest -> Collections.frequency(digests, digest) >= quorum)
+                .findFirst();
+    }
+
+    private void announce() {
+        long version = view == null ? 1 : view.version() + 1;
+        Roster roster = new Roster(1, List.of(), placement);
+        view = new View(
+                version,
+                new Topology(version, roster, origin, List.of(), Collections.nCopies(SHARDS, placement), List.of()),
+                new Schedule(version, MIDNIGHT, firstRetainedDay, List.copyOf(days.values())),
+                new Progress(published, nextMinute, 0, 1, 0));
+        listeners.forEach(Runnable::run);
+    }
+}

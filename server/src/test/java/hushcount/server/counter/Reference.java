@@ -1,0 +1,67 @@
+package hushcount.server.counter;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.DaySecret;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Publisher;
+import hushcount.server.config.Minutes;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** What one day must publish, computed the plain way: every count kept, and every key tested at every minute. */
+public final class Reference {
+    public final DayPlan plan;
+
+    private final Publisher publisher;
+    private final NavigableMap<byte[], long[]> exact = new TreeMap<>(Arrays::compareUnsigned);
+
+    public Reference(int day, Parameters parameters) {
+        plan = new DayPlan(day, Calibration.of(parameters), new DaySecret("%064x".formatted(day)));
+        publisher = new Publisher(plan);
+    }
+
+    /** Keys of many lengths, some past the 127 bytes that one byte of length can tell. */
+    public static byte[] key(int number) {
+        return KeyCodec.encode(
+                0, List.of("t" + number + "x".repeat(number % 7 == 3 ? 150 : number % 5), "r" + number % 3));
+    }
+
+    public void add(byte[] key, int minute, long events) {
+        long[] counts = exact.computeIfAbsent(key, _ -> new long[Minutes.PER_DAY]);
+        for (int at = Minutes.ofDay(minute); at < counts.length; at++) {
+            counts[at] += events;
+        }
+    }
+
+    public List<byte[]> keys() {
+        return List.copyOf(exact.keySet());
+    }
+
+    public long published(byte[] key, int minute) {
+        return series(key)[Minutes.ofDay(minute)];
+    }
+
+    /** By minute of the day. */
+    public long[] series(byte[] key) {
+        long[] counts = exact.getOrDefault(key, new long[Minutes.PER_DAY]).clone();
+        publisher.publishSeries(key, 0, key.length, 0, Minutes.PER_DAY - 1, counts);
+        return counts;
+    }
+
+    /** The minute of the day; 1440 if the key is never listed. */
+    public int firstListed(byte[] key) {
+        long[] counts = exact.getOrDefault(key, new long[Minutes.PER_DAY]);
+        long[] published = series(key);
+        Calibration calibration = plan.calibration();
+        int minute = 0;
+        while (minute < Minutes.PER_DAY
+                && (counts[minute] < calibration.floor(0) || published[minute] < calibration.threshold(0, minute))) {
+            minute++;
+        }
+        return minute;
+    }
+}

@@ -1,0 +1,111 @@
+package hushcount.server.counter;
+
+import hushcount.server.cluster.Origin;
+import hushcount.server.ledger.feed.DeltaFeed;
+import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.ledger.outbox.Slice;
+import hushcount.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+
+/** Ledgers whose chunks a test writes. */
+final class ScriptedLedgers implements DeltaFeed {
+    private final ToIntFunction<byte[]> shardOf;
+    private final Map<Integer, Cursor> ends = new TreeMap<>();
+    private final Map<Cursor, Chunk> chunks = new HashMap<>();
+    private final List<Waiting> waiting = new ArrayList<>();
+    private int trimmedMinute;
+    private long lastHead;
+
+    private record Chunk(Map<Integer, ByteWriter> rows, Cursor next, Cursor child) {}
+
+    private record Waiting(Cursor from, List<Integer> shards, CompletableFuture<Outcome> outcome) {}
+
+    ScriptedLedgers(ToIntFunction<byte[]> shardOf) {
+        this.shardOf = shardOf;
+    }
+
+    synchronized void restartAt(Origin origin) {
+        ends.clear();
+        origin.shards().forEach(shard -> ends.put(shard.id(), Cursor.first(shard.id(), origin.firstMinute())));
+    }
+
+    synchronized List<Cursor> ends() {
+        return List.copyOf(ends.values());
+    }
+
+    synchronized void write(int ledger, List<Map.Entry<byte[], Long>> rows) {
+        Map<Integer, ByteWriter> slices = new HashMap<>();
+        for (var row : rows) {
+            ByteWriter slice = slices.computeIfAbsent(shardOf.applyAsInt(row.getKey()), _ -> new ByteWriter());
+            Slice.writeRow(slice, row.getKey(), 0, row.getKey().length, row.getValue());
+        }
+        append(ledger, slices, ends.get(ledger).sealedMinute(), 0);
+    }
+
+    /** {@code child} is the shard that the first ledger splits off, or 0. */
+    synchronized void seal(int minute, int child) {
+        List<Integer> ledgers = List.copyOf(ends.keySet());
+        ledgers.forEach(ledger -> append(ledger, Map.of(), minute, ledger.equals(ledgers.getFirst()) ? child : 0));
+    }
+
+    /** Loses every chunk after these cursors. */
+    synchronized void rollBackTo(List<Cursor> cursors) {
+        for (Cursor cursor : cursors) {
+            chunks.keySet().removeIf(from -> from.shard() == cursor.shard() && from.seq() >= cursor.seq());
+            ends.put(cursor.shard(), cursor);
+        }
+        answer();
+    }
+
+    synchronized void trimThrough(int minute) {
+        trimmedMinute = minute;
+    }
+
+    @Override
+    public synchronized CompletableFuture<Outcome> pull(Cursor from, int[] counterShards) {
+        Waiting pull = new Waiting(from, Arrays.stream(counterShards).boxed().toList(), new CompletableFuture<>());
+        waiting.add(pull);
+        answer();
+        return pull.outcome();
+    }
+
+    private void append(int ledger, Map<Integer, ByteWriter> rows, int sealedMinute, int child) {
+        Cursor from = ends.get(ledger);
+        Cursor next = new Cursor(ledger, from.seq() + 1, ++lastHead, sealedMinute);
+        chunks.put(from, new Chunk(rows, next, child == 0 ? null : next.child(child)));
+        ends.put(ledger, next);
+        if (child != 0) {
+            ends.put(child, next.child(child));
+        }
+        answer();
+    }
+
+    private void answer() {
+        for (Waiting pull : waiting) {
+            Chunk chunk = chunks.get(pull.from());
+            if (chunk != null
+                    && chunk.next().sealedMinute() <= trimmedMinute
+                    && pull.from().openMinute() <= trimmedMinute) {
+                pull.outcome().complete(DeadEnd.TRIMMED);
+            } else if (chunk != null) {
+                List<Slice> slices = new ArrayList<>();
+                chunk.rows().forEach((shard, rows) -> {
+                    if (pull.shards().contains(shard)) {
+                        slices.add(new Slice(shard, rows.array(), 0, rows.size()));
+                    }
+                });
+                pull.outcome().complete(new Deltas(slices, chunk.next(), chunk.child()));
+            } else if (ends.containsKey(pull.from().shard()) && !ends.containsValue(pull.from())) {
+                pull.outcome().complete(DeadEnd.DIVERGED);
+            }
+        }
+        waiting.removeIf(pull -> pull.outcome().isDone());
+    }
+}

@@ -1,0 +1,221 @@
+package hushcount.server.counter.serve;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.privacy.Parameters;
+import hushcount.server.cluster.Origin;
+import hushcount.server.config.Genesis.HashKey;
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.Reference;
+import hushcount.server.counter.file.Archive;
+import hushcount.server.counter.file.DamageException;
+import hushcount.server.counter.file.DayContents;
+import hushcount.server.counter.file.DayLog;
+import hushcount.server.counter.file.Identity;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.Section.Kind;
+import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.counter.tally.DayTally;
+import hushcount.server.counter.tally.History;
+import hushcount.server.counter.tally.Plan;
+import hushcount.server.counter.tally.Position;
+import hushcount.server.ledger.feed.DeltaFeed.Deltas;
+import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.ledger.outbox.Slice;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.HashRange;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One shard's day, without threads: whatever happens to its rows or its file, it reads the same or not at all. */
+class StoredDayTest {
+    private static final int DAY = 20_500;
+    private static final int MIDNIGHT = Minutes.firstOf(DAY);
+    private static final KeyHasher HASHER = new KeyHasher(new HashKey(3, 4));
+    private static final Plan PLAN = Plan.of(new Reference(DAY, Parameters.DEFAULT).plan);
+    private static final List<byte[]> KEYS =
+            IntStream.range(0, 40).mapToObj(Reference::key).toList();
+
+    @TempDir
+    Path root;
+
+    @Test
+    void theOrderAndSummingOfRowsAndTheTimesOfCheckpointsChangeNoByte() throws IOException {
+        int last = 310;
+        try (DayTally plain = empty()) {
+            countThrough(plain, last, new Random(0));
+            for (int seed = 1; seed <= 5; seed++) {
+                Random random = new Random(seed);
+                try (DayTally other = empty();
+                        DayLog log = new DayLog(root.resolve("day" + seed))) {
+                    for (int minute = 0; minute < last; ) {
+                        minute = Math.min(last, minute + 1 + random.nextInt(seed * 12));
+                        countThrough(other, Math.min(last, minute + 2), random);
+                        other.saved(log.append(other.checkpoint(MIDNIGHT + minute)));
+                    }
+                    assertThat(other.stamps(MIDNIGHT, last + 1))
+                            .hasSize(last + 1)
+                            .isEqualTo(plain.stamps(MIDNIGHT, last + 1));
+                    assertThat(read(other.history(), last)).isEqualTo(read(plain.history(), last));
+                    assertThat(other.history().through(last, Kind.RUN)).hasSize(2 + 1 + 11);
+                    assertThat(other.unsavedBytes()).isZero();
+                }
+            }
+        }
+    }
+
+    @Test
+    void aPowerCutDuringACheckpointLeavesThatOneOrTheOneBefore() throws IOException {
+        Path path = root.resolve("day");
+        try (DayTally whole = empty();
+                DayLog log = new DayLog(path)) {
+            int synced = (int) save(whole, log, 9).file().byteSize();
+            save(whole, log, 14);
+            byte[] written = Files.readAllBytes(path);
+            countThrough(whole, 20, new Random(0));
+            Random random = new Random(5);
+            for (int trial = 0; trial < 60; trial++) {
+                int length = trial % 2 == 0 ? written.length : random.nextInt(synced, written.length);
+                byte[] torn = Arrays.copyOf(written, length);
+                int hole = random.nextInt(synced, length + 1);
+                Arrays.fill(torn, hole, Math.min(length, hole + (trial % 3) * 64), (byte) 0);
+                Path survivor = Files.write(root.resolve("torn"), torn);
+                try (DayLog reopened = recovered(survivor);
+                        DayTally tally = DayTally.restore(reopened.contents(), PLAN, HASHER)) {
+                    assertThat(tally.savedMinute() - MIDNIGHT).isEqualTo(Arrays.equals(torn, written) ? 14 : 9);
+                    save(tally, reopened, 20);
+                }
+                try (DayLog reopened = recovered(survivor);
+                        DayTally tally = DayTally.restore(reopened.contents(), PLAN, HASHER)) {
+                    assertThat(read(tally.history(), 20)).isEqualTo(read(whole.history(), 20));
+                }
+            }
+        }
+    }
+
+    @Test
+    void anEmptyOrTornFirstCheckpointIsNoCheckpoint() throws IOException {
+        Path path = root.resolve("day");
+        for (byte[] left : List.of(new byte[0], new byte[5000])) {
+            try (DayLog log = recovered(Files.write(path, left));
+                    DayTally tally = empty()) {
+                assertThat(log.contents()).isNull();
+                assertThat(save(tally, log, 3).file().byteSize()).isEqualTo(Files.size(path));
+            }
+        }
+    }
+
+    @Test
+    void noDamagedByteOfALogOrAnArchiveChangesAnAnswer() throws Exception {
+        Path path = root.resolve("day");
+        Path archivePath = root.resolve("archive");
+        try (DayTally tally = empty();
+                DayLog log = new DayLog(path)) {
+            save(tally, log, 5);
+            Archive.write(save(tally, log, 13), HASHER, archivePath);
+            byte[] right = read(tally.history(), 13);
+            expectRightOrRefused(path, right, () -> read(tally.history(), 13));
+            expectRightOrRefused(archivePath, right, () -> {
+                try (Archive archive = Archive.open(archivePath)) {
+                    return read(History.ofArchive(PLAN, archive.contents()), 13);
+                }
+            });
+        }
+    }
+
+    private static void expectRightOrRefused(Path path, byte[] right, Callable<byte[]> read) throws Exception {
+        byte[] sound = Files.readAllBytes(path);
+        int refused = 0;
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+            for (int at = 0; at < sound.length; at++) {
+                file.write(ByteBuffer.wrap(new byte[] {(byte) (sound[at] ^ 1 << at % 8)}), at);
+                try {
+                    assertThat(read.call()).as("byte %d of %s", at, path).isEqualTo(right);
+                } catch (DamageException e) {
+                    refused++;
+                }
+                file.write(ByteBuffer.wrap(sound, at, 1), at);
+            }
+        }
+        assertThat(refused).isGreaterThan(sound.length / 3);
+        assertThat(read.call()).isEqualTo(right);
+    }
+
+    private static DayTally empty() {
+        HashRange any = new HashRange(0, -1);
+        Origin origin = new Origin(MIDNIGHT, 0, List.of(new Origin.Shard(1, any), new Origin.Shard(2, any)));
+        return new DayTally(
+                new Identity(0, DAY, MIDNIGHT, PLAN.fingerprint()), PLAN, HASHER, MIDNIGHT, Position.of(origin));
+    }
+
+    private static DayLog recovered(Path path) throws IOException {
+        DayLog log = new DayLog(path);
+        log.recover();
+        return log;
+    }
+
+    private static DayContents save(DayTally tally, DayLog log, int minute) throws IOException {
+        countThrough(tally, minute, new Random(0));
+        DayContents contents = log.append(tally.checkpoint(MIDNIGHT + minute));
+        tally.saved(contents);
+        return contents;
+    }
+
+    /** A minute's events depend on the minute alone. Chance decides their order, their summing and their ledger. */
+    private static void countThrough(DayTally tally, int last, Random chance) {
+        for (int minute = tally.closedMinute() + 1; minute <= MIDNIGHT + last; minute++) {
+            List<int[]> rows = new ArrayList<>();
+            Random events = new Random(minute);
+            for (int i = 0; i < 12; i++) {
+                int key = events.nextInt(1 + events.nextInt(30));
+                int count = 2 + events.nextInt(900);
+                int part = chance.nextInt(count);
+                rows.add(new int[] {key, count - part});
+                rows.add(new int[] {key, part});
+            }
+            rows.removeIf(row -> row[1] == 0);
+            Collections.shuffle(rows, chance);
+            List<Cursor> ledgers = new ArrayList<>(tally.wanted());
+            Collections.shuffle(ledgers, chance);
+            int cut = chance.nextInt(rows.size());
+            send(tally, ledgers.getFirst(), rows.subList(0, cut));
+            assertThat(tally.closeMinute()).isFalse();
+            send(tally, ledgers.getFirst(), rows);
+            send(tally, ledgers.getLast(), rows.subList(cut, rows.size()));
+            assertThat(tally.closeMinute()).isTrue();
+        }
+    }
+
+    private static void send(DayTally tally, Cursor from, List<int[]> rows) {
+        ByteWriter bytes = new ByteWriter();
+        rows.forEach(row -> Slice.writeRow(bytes, KEYS.get(row[0]), 0, KEYS.get(row[0]).length, row[1]));
+        Cursor next = new Cursor(from.shard(), from.seq() + 1, from.head() + 1, from.openMinute());
+        tally.accept(from, new Deltas(List.of(new Slice(0, bytes.array(), 0, bytes.size())), next, null));
+    }
+
+    /** The bytes of every key's series and of the last release. */
+    private static byte[] read(History history, int last) {
+        byte[] question = LookUp.question(IntStream.rangeClosed(0, last).toArray(), KEYS);
+        Scan scan = new Scan(last, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1000);
+        Scan.Answer release = new Release(history, scan).scan(scan);
+        assertThat(release.rows()).isNotEmpty();
+        return new ByteWriter()
+                .writeRaw(LookUp.answer(history, last, HASHER, new ByteReader(question)))
+                .writeRaw(release.encode())
+                .toByteArray();
+    }
+}
