@@ -2,6 +2,7 @@ package hushcount.bench;
 
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.client.ClientBenchmark;
+import hushcount.bench.counter.CounterBenchmark;
 import hushcount.bench.speed.MainBenchmark;
 import hushcount.bench.speed.PeerBenchmark;
 import hushcount.bench.speed.TallyCheck;
@@ -18,6 +19,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             // One a line.
+            CounterBenchmark.class,
             ClientBenchmark.class,
             AccuracyBenchmark.class,
             GeneratorBenchmark.class,

@@ -32,7 +32,8 @@ class CountingTest {
     @EnumSource
     void everyReadMatchesTheReferenceWhileTheDayIsOpenAndFromItsArchive(Lookups lookups) {
         Parameters usual = Parameters.DEFAULT;
-        Parameters parameters = new Parameters(usual.epsilon(), usual.delta(), lookups, usual.caps(), usual.keys());
+        Parameters parameters =
+                new Parameters(usual.epsilon(), usual.delta(), lookups, usual.caps(), usual.keys(), usual.estimation());
         Random random = new Random(1);
         try (var cluster = new CounterCluster(root, 1, parameters, MIDNIGHT, "n1")) {
             int minute = MIDNIGHT;

@@ -1,0 +1,159 @@
+package hushcount.bench.counter;
+
+import static hushcount.bench.counter.LoneCounter.MIDNIGHT;
+
+import hushcount.bench.Figures;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Genesis.HashKey;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.Settings;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.counter.query.Page;
+import hushcount.server.ledger.outbox.Slice;
+import hushcount.server.store.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The defaults are one node's part of 300 million keys on 64 nodes. Run it under {@code taskset} for one core. */
+@Command(name = "counter", description = "One node's counters through a day: rows, minutes, reads, restart, archive.")
+public final class CounterBenchmark implements Callable<Integer> {
+    private static final int CHUNK_ROWS = 50_000;
+    private static final double NANOS_PER_MILLI = 1e6;
+
+    @Option(names = "--shards", description = "Counter shards on the node.")
+    private int shards = 6;
+
+    @Option(names = "--keys", description = "Keys at the end.")
+    private int keys = 14_000_000;
+
+    @Option(names = "--listed", description = "Keys that become listed.")
+    private int listed = 100_000;
+
+    @Option(names = "--minutes", description = "Minutes that have rows.")
+    private int minutes = 35;
+
+    @Option(names = "--rows", description = "Rows in each of them.")
+    private int rowsPerMinute = 2_000_000;
+
+    private final Figures figures = new Figures();
+    private final SplittableRandom random = new SplittableRandom(2);
+
+    private interface Work {
+        void run() throws InterruptedException;
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        HashKey key = new HashKey(1, 2);
+        Genesis genesis = new Genesis("bench", key, key, key, shards, List.of(), Settings.DEFAULT, List.of(), null);
+        Path directory = Files.createTempDirectory("hushcount-counter");
+        try (LoneCounter counter = new LoneCounter(genesis, directory)) {
+            count(counter, new Rows(genesis, listed));
+            counter.awaitSaved();
+            double keyCount = counter.gauge("hushcount_counter_keys");
+            double keyBytes = Rows.key(0).length + 1;
+            figures.put("keys", keyCount)
+                    .put("ram_bytes_per_key", counter.gauge("hushcount_counter_off_heap_bytes") / keyCount + keyBytes)
+                    .put("log_bytes_per_row", (size(directory) - keyCount * keyBytes) / minutes / rowsPerMinute);
+            read(counter, "");
+            figures.put("restart_ms", millis(counter::restart));
+            figures.put("rest_of_day_ms", millis(() -> counter.publishThrough(MIDNIGHT + Minutes.PER_DAY - 1)));
+            figures.put("archive_ms", millis(() -> {
+                while (counter.gauge("hushcount_counter_keys") > 0) {
+                    Thread.sleep(20);
+                }
+            }));
+            figures.put("archive_mib", size(directory) >> 20);
+            read(counter, "archive_");
+        } finally {
+            Directories.deleteTree(directory);
+        }
+        figures.print();
+        return 0;
+    }
+
+    /** Checkpoints run beside the rows, as they do in a node, and are part of the rows' time on one core. */
+    private void count(LoneCounter counter, Rows rows) throws InterruptedException {
+        double newShare = Math.min(1, (double) keys / minutes / rowsPerMinute);
+        Histogram chunks = new Histogram(3);
+        Histogram ends = new Histogram(3);
+        for (int minute = MIDNIGHT; minute < MIDNIGHT + minutes; minute++) {
+            for (int sent = 0; sent < rowsPerMinute; sent += CHUNK_ROWS) {
+                List<Slice> chunk = rows.chunk(CHUNK_ROWS, newShare);
+                chunks.recordValue(nanos(() -> counter.send(chunk)));
+            }
+            int closing = minute;
+            ends.recordValue(nanos(() -> counter.publishThrough(closing)));
+        }
+        figures.put("row_ns_median", chunks.getValueAtPercentile(50) / CHUNK_ROWS)
+                .put("row_ns_mean", chunks.getMean() / CHUNK_ROWS)
+                .put("chunk_ms_worst", chunks.getMaxValue() / NANOS_PER_MILLI)
+                .put("minute_end_ms_median", ends.getValueAtPercentile(50) / NANOS_PER_MILLI)
+                .put("minute_end_ms_worst", ends.getMaxValue() / NANOS_PER_MILLI);
+    }
+
+    private void read(LoneCounter counter, String prefix) throws InterruptedException {
+        CounterReader reader = counter.service().reader();
+        int last = counter.day().proof().minute();
+        int[] day = IntStream.rangeClosed(MIDNIGHT, last).toArray();
+        figures.put(
+                        prefix + "lookup_ms_p99",
+                        lookUps(counter, 5000, 1, last).getValueAtPercentile(99) / NANOS_PER_MILLI)
+                .put(
+                        prefix + "lookup_100k_ms_worst",
+                        lookUps(counter, 3, 100_000, last).getMaxValue() / NANOS_PER_MILLI)
+                .put(
+                        prefix + "series_ms_p99",
+                        lookUps(counter, 300, 1, day).getValueAtPercentile(99) / NANOS_PER_MILLI);
+        long[] rows = {0};
+        figures.put(prefix + "release_ms", millis(() -> {
+            for (Page page = null;
+                    page == null || !page.last();
+                    rows[0] += page.rows().size()) {
+                byte[] after = page == null ? new byte[0] : page.next();
+                page = reader.listed(counter.current().topology(), counter.day(), last, KeyFilter.all(0), after)
+                        .join();
+            }
+        }));
+        figures.put(prefix + "release_rows", rows[0]);
+    }
+
+    /** A tenth of the keys were never played. */
+    private Histogram lookUps(LoneCounter counter, int times, int size, int... at) throws InterruptedException {
+        Histogram took = new Histogram(3);
+        for (int i = 0; i < times; i++) {
+            List<byte[]> asked =
+                    random.ints(size, 0, keys + keys / 9).mapToObj(Rows::key).toList();
+            took.recordValue(nanos(() -> counter.service()
+                    .reader()
+                    .lookUp(counter.current().topology(), counter.day(), asked, at)
+                    .join()));
+        }
+        return took;
+    }
+
+    private static long size(Path directory) throws IOException {
+        return Directories.filesUnder(directory).stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
+    private static double millis(Work work) throws InterruptedException {
+        return nanos(work) / NANOS_PER_MILLI;
+    }
+
+    private static long nanos(Work work) throws InterruptedException {
+        long started = System.nanoTime();
+        work.run();
+        return System.nanoTime() - started;
+    }
+}
