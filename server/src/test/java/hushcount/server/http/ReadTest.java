@@ -243,7 +243,10 @@ class ReadTest extends WithStagedNode {
     @Test
     void withListedLookUpsAnUnlistedKeyHasNoNumbers() throws Exception {
         Parameters usual = Parameters.DEFAULT;
-        restart(new Parameters(usual.epsilon(), usual.delta(), Lookups.LISTED, usual.caps(), usual.keys()), true);
+        restart(
+                new Parameters(
+                        usual.epsilon(), usual.delta(), Lookups.LISTED, usual.caps(), usual.keys(), usual.estimation()),
+                true);
         node.counters.play(1000, 0, "hit", "US");
         JsonNode answer = node.lookUp(
                         "{'since':'2026-03-06T04:00:00Z','keys':[{'track':'none','region':'US'},{'track':'hit','region':'US'}]}")
