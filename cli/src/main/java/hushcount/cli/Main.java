@@ -4,6 +4,7 @@ import hushcount.cli.admin.AdminCommand;
 import hushcount.cli.admin.StatusCommand;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.Times;
+import hushcount.cli.demo.DemoCommand;
 import hushcount.cli.generate.GenerateCommand;
 import hushcount.cli.local.UpCommand;
 import hushcount.cli.read.ExportCommand;
@@ -31,6 +32,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         description = "Differentially private running counts over a live event stream.",
         footer = {"", "New here? Run 'hushcount demo'. 'hushcount COMMAND --help' explains a command."},
         subcommands = {
+            DemoCommand.class,
             UpCommand.class,
             GenerateCommand.class,
             InitCommand.class,

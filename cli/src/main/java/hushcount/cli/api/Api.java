@@ -199,7 +199,9 @@ public final class Api {
             } catch (ConnectException | HttpConnectTimeoutException e) {
                 // Nothing was sent, so any request may go to the next node.
             } catch (SSLHandshakeException e) {
-                throw new Failure("cannot trust " + url + " (give the cluster's ca.pem with --ca)", e);
+                throw new Failure("cannot trust " + url
+                        + ". Give the cluster's ca.pem with --ca, and the host as 'init' was given it." + " The cause: "
+                        + String.valueOf(e.getMessage()).replaceFirst(".*Exception: ", ""));
             } catch (IOException e) {
                 current = (index + 1) % urls.size();
                 throw Failure.outage("no answer from " + url, e);

@@ -33,6 +33,9 @@ import tools.jackson.databind.annotation.JsonNaming;
 
 /** A cluster of real node processes on loopback. Its nodes stop when it is closed or this JVM exits. */
 public final class LocalCluster implements AutoCloseable {
+    /** For nodes under light load, to which the optimizing compiler costs more than it gives. */
+    public static final String QUICK_START = "-XX:TieredStopAtLevel=1";
+
     private static final int MOST_NODES = 100;
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(8);
 

@@ -23,9 +23,6 @@ record Cli(Path launcher, Path workDir, Map<String, String> environment) {
     static final Path ROOT = Path.of(System.getProperty("hushcount.root"));
     static final Duration PATIENCE = Duration.ofMinutes(2);
 
-    /** Test nodes live too briefly to repay the optimizing compiler. */
-    static final String QUICK_START = "-XX:TieredStopAtLevel=1";
-
     static Cli in(Path workDir) {
         return new Cli(ROOT.resolve("bin/hushcount"), workDir, Map.of("LC_ALL", "C", "TZ", "Pacific/Chatham"));
     }

@@ -56,7 +56,7 @@ class CommandsIT {
                 .nodes(1)
                 .settings(SettingsToml.parse(SETTINGS))
                 .testClock(START)
-                .javaOptions(Cli.QUICK_START)
+                .javaOptions(LocalCluster.QUICK_START)
                 .start();
         Cli cli = Cli.in(dir).with("HUSHCOUNT_URL", cluster.urls().getFirst().toString());
         producer = cli.with("HUSHCOUNT_TOKEN", cluster.token(Role.INGEST));
@@ -204,7 +204,7 @@ class CommandsIT {
         assertThat(operator.run("admin", "audit").ok())
                 .containsSubsequence("create-token grafana", "revoke-token grafana", "apply-config")
                 .doesNotContain(secret);
-        assertThat(operator.run("admin", "verdicts").ok()).containsPattern("ingest +5,302");
+        assertThat(operator.run("admin", "verdicts").ok()).containsPattern("ingest .* 5,302");
         assertThat(operator.run("status").ok()).contains("2026-03-06T05:01:00Z").containsPattern("n1 .* up");
     }
 }

@@ -62,7 +62,7 @@ class ExactCountsIT {
         cluster = LocalCluster.builder(dir)
                 .settings(SettingsToml.parse(settings))
                 .testClock(START)
-                .javaOptions(Cli.QUICK_START)
+                .javaOptions(LocalCluster.QUICK_START)
                 .start();
         client = cluster.client().connect();
     }
@@ -94,18 +94,18 @@ class ExactCountsIT {
                 .contains("counted", "duplicate", "late", "early", "capped")
                 .doesNotContain("invalid");
 
-        Map<String, String> hit = Map.of("track", "t0", "region", "US");
+        Map<Instant, Long> hit = tally.perMinute(Map.of("track", "t0", "region", "US"));
+        long running = 0;
         JsonNode series = cluster.api(Role.ANALYST)
                 .read("/v1/series?day=2026-03-06&track=t0&region=US")
                 .require();
         assertThat(series.required("rows")).hasSize(1440);
         for (int i = 0; i < 1440; i++) {
             Instant minute = Instant.parse("2026-03-06T00:00:00Z").plus(ofMinutes(i));
+            running += hit.getOrDefault(minute, 0L);
             JsonNode row = series.get("rows").get(i);
             assertThat(row.required("minute").asString()).isEqualTo(minute.toString());
-            assertThat(row.required("count").asLong())
-                    .as("at %s", minute)
-                    .isEqualTo(tally.countsAt(minute).getOrDefault(hit, 0L));
+            assertThat(row.required("count").asLong()).as("at %s", minute).isEqualTo(running);
         }
     }
 
@@ -246,7 +246,8 @@ class ExactCountsIT {
                 .map(Json.MAPPER::readTree)
                 .collect(Collectors.toMap(
                         ExactCountsIT::key, row -> row.required("count").asLong()));
-        assertThat(expected.entrySet()).as("listed at %s", minute).containsAll(listed.entrySet());
+        listed.forEach(
+                (key, count) -> assertThat(count).as("%s at %s", key, minute).isEqualTo(expected.get(key)));
         assertThat(expected)
                 .allSatisfy((key, count) -> assertThat(count < ALWAYS_LISTED || listed.containsKey(key))
                         .as("%s is listed at %s", key, minute)

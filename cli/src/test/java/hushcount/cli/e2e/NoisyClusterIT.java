@@ -62,7 +62,7 @@ class NoisyClusterIT {
                 .settings(SettingsToml.parse("caps.points = 16"))
                 .testClock(START)
                 .tls()
-                .javaOptions(Cli.QUICK_START)
+                .javaOptions(LocalCluster.QUICK_START)
                 .start();
         try (HushcountClient client = cluster.client().connect()) {
             for (int minute = 0; minute < MINUTES; minute++) {
@@ -145,7 +145,7 @@ class NoisyClusterIT {
         cluster.nodes().getFirst().kill();
         cli.run("admin", "replace", "n1", "127.0.0.1:" + FreePorts.find(1), "--dir", dir)
                 .ok();
-        LocalNode added = new LocalNode(new ClusterDirectory(dir).node("n4"), 3, List.of(Cli.QUICK_START));
+        LocalNode added = new LocalNode(new ClusterDirectory(dir).node("n4"), 3, List.of(LocalCluster.QUICK_START));
         added.start();
         try {
             cli.run("status", "--wait", "100s", "--dir", dir).ok();

@@ -74,6 +74,13 @@ final class Tally {
                 .toList();
     }
 
+    /** How many events of one key were counted in each minute. */
+    Map<Instant, Long> perMinute(Map<String, String> key) {
+        return byUserAndId.values().stream()
+                .filter(event -> event.play().key().equals(key))
+                .collect(Collectors.groupingBy(Acknowledged::minute, Collectors.counting()));
+    }
+
     /** The running counts of a minute's day, without the keys that have none. */
     Map<Map<String, String>, Long> countsAt(Instant minute) {
         Instant midnight = minute.truncatedTo(ChronoUnit.DAYS);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.local.FreePorts;
+import hushcount.cli.local.LocalCluster;
 import hushcount.server.config.Json;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -31,8 +32,8 @@ class UpIT {
         Path archive = work.resolve("release.tar.gz");
         new Cli(Cli.ROOT.resolve("bin/release"), work, Map.of()).run(archive).ok();
         new Cli(Path.of("tar"), work, Map.of()).run("-xzf", archive).ok();
-        Cli cli =
-                new Cli(work.resolve("hushcount/bin/hushcount"), work, Map.of("HUSHCOUNT_JAVA_OPTS", Cli.QUICK_START));
+        Cli cli = new Cli(
+                work.resolve("hushcount/bin/hushcount"), work, Map.of("HUSHCOUNT_JAVA_OPTS", LocalCluster.QUICK_START));
         Path listing = work.resolve("my cluster/cluster.json");
         int port = FreePorts.find(1);
         List<Play> plays = Play.crowd(10, "t", "US", Instant.now());

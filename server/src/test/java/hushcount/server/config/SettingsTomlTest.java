@@ -8,6 +8,9 @@ import hushcount.privacy.Estimation;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,13 @@ class SettingsTomlTest {
     @Test
     void anEmptyFileGivesTheDefaults() {
         assertThat(SettingsToml.parse("")).isEqualTo(Settings.DEFAULT);
+    }
+
+    @Test
+    void theManualShowsTheDefaults() throws IOException {
+        String firstExample =
+                Files.readString(Path.of("../docs/configuration.md")).split("```(toml)?", -1)[1];
+        assertThat(SettingsToml.parse(firstExample)).isEqualTo(Settings.DEFAULT);
     }
 
     @Test

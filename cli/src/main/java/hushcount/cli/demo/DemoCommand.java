@@ -1,0 +1,143 @@
+package hushcount.cli.demo;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.cli.local.FreePorts;
+import hushcount.cli.local.LocalCluster;
+import hushcount.cli.setup.Hosts;
+import hushcount.client.HushcountClient;
+import hushcount.server.config.Role;
+import hushcount.server.config.SettingsToml;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+        name = "demo",
+        header = "Watch private counts of simulated listeners come out of three nodes.",
+        description = "Runs until Ctrl-C, then deletes its files. The noise and the caps are real, at epsilon 2. Only"
+                + " the clock is fast: a simulated minute takes about a second.")
+public final class DemoCommand implements Callable<Integer> {
+    private static final int NODES = 3;
+    private static final Duration MINUTE = Duration.ofMinutes(1);
+    private static final Duration MINUTE_TAKES = Duration.ofSeconds(1);
+    private static final String SETTINGS = """
+            [[rollups]]
+            key = ["track"]
+            share = 0.25
+            [[rollups]]
+            key = ["track", "type"]
+            share = 0.15
+            [retention]
+            days = 2
+            """;
+
+    @Option(
+            names = "--port",
+            paramLabel = "PORT",
+            description = "The dashboard's port (default: 7700, or any free one).")
+    @Nullable
+    Integer port;
+
+    private String shownMinute = "";
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Instant start = Instant.now().truncatedTo(ChronoUnit.DAYS);
+        System.out.println("Starting " + NODES + " nodes...");
+        LocalCluster cluster = LocalCluster.temporary()
+                .nodes(NODES)
+                .port(
+                        port != null
+                                ? port
+                                : FreePorts.areFree(Hosts.DEFAULT_PORT, NODES)
+                                        ? Hosts.DEFAULT_PORT
+                                        : FreePorts.find(NODES))
+                .settings(SettingsToml.parse(SETTINGS))
+                .testClock(start)
+                .javaOptions(LocalCluster.QUICK_START)
+                .start();
+        cluster.reportExits(System.out::println);
+        introduce(cluster);
+
+        HushcountClient client = cluster.client().connect();
+        Listeners listeners = new Listeners(client, start);
+        for (Instant end = start.plus(MINUTE); end.isBefore(start.plus(Listeners.LIFE)); end = end.plus(MINUTE)) {
+            Deadline nextMinute = Deadline.after(MINUTE_TAKES);
+            listeners.playUntil(end);
+            try {
+                cluster.setClock(end);
+                nextMinute.await(() -> false);
+                showNewest(cluster.api(Role.ANALYST), listeners.sent());
+            } catch (Failure outage) {
+                if (!cluster.isStopping()) {
+                    System.out.println("No release just now: " + outage.getMessage());
+                }
+            }
+        }
+        return 0;
+    }
+
+    private static void introduce(LocalCluster cluster) {
+        System.out.printf(
+                Locale.ROOT,
+                """
+
+                Dashboard: %s/#token=%s
+
+                %,d simulated listeners are playing, at about a minute a second. Each has a budget of
+                epsilon 2 a day. A key is listed once its count stands clear of the noise.
+
+                In another terminal, try:
+                  bin/hushcount top --dir %4$s
+                  bin/hushcount status --dir %4$s
+                  kill -9 %5$d    # a node dies, and the counts go on
+
+                Ctrl-C stops the demo.
+
+                """,
+                cluster.urls().getFirst(),
+                cluster.token(Role.ANALYST),
+                Listeners.SHAPE.listeners(),
+                cluster.directory(),
+                cluster.nodes().getLast().pid());
+    }
+
+    private void showNewest(Api analyst, long sent) {
+        Api.Response answer = analyst.read("/v1/top?minute=latest&n=1");
+        if (answer.status() == 404) {
+            return;
+        }
+        JsonNode top = answer.require();
+        String minute = top.required("minute").asString();
+        if (!minute.equals(shownMinute)) {
+            shownMinute = minute;
+            JsonNode row = top.required("rows").path(0);
+            System.out.printf(
+                    Locale.ROOT,
+                    "%s  %,11d events sent  %s%n",
+                    minute,
+                    sent,
+                    row.isMissingNode() ? "nothing is listed yet" : describe(row));
+        }
+    }
+
+    private static String describe(JsonNode row) {
+        return String.format(
+                Locale.ROOT,
+                "top: %s in %s  %,d (95%%: %,d to %,d)",
+                row.required("track").asString(),
+                row.required("region").asString(),
+                row.required("count").asLong(),
+                row.required("low").asLong(),
+                row.required("high").asLong());
+    }
+}
