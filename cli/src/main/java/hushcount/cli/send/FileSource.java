@@ -33,13 +33,13 @@ record FileSource(Path file) {
         }
     }
 
-    void sendTo(Uploader uploader, EventReader.@Nullable Format format, EventLayout layout) {
+    void sendTo(Destination destination, EventReader.@Nullable Format format, EventLayout layout) {
         String name = isStandardInput() ? "stdin" : file.toString();
         try (InputStream raw = isStandardInput() ? System.in : new FileInputStream(file.toFile());
-                InputStream in = inflated(flushingWhenIdle(raw, uploader))) {
+                InputStream in = inflated(flushingWhenIdle(raw, destination))) {
             EventReader reader = EventReader.open(in, format, layout);
             for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
-                uploader.add(name, event);
+                destination.add(name, event);
             }
         } catch (IOException e) {
             throw new Failure(name, e);
@@ -47,12 +47,12 @@ record FileSource(Path file) {
     }
 
     /** Events from a slow pipe must not wait for their batch to fill. */
-    private static InputStream flushingWhenIdle(InputStream raw, Uploader uploader) {
+    private static InputStream flushingWhenIdle(InputStream raw, Destination destination) {
         return new FilterInputStream(raw) {
             @Override
             public int read(byte[] bytes, int offset, int length) throws IOException {
                 if (available() == 0) {
-                    var _ = uploader.flush();
+                    var _ = destination.flush();
                 }
                 return super.read(bytes, offset, length);
             }

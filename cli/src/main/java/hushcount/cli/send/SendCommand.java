@@ -63,6 +63,9 @@ public final class SendCommand implements Callable<Integer> {
     @Nullable
     Duration deadline;
 
+    @Option(names = "--dry-run", description = "Send nothing, and print each event as it was understood.")
+    boolean dryRun;
+
     @Option(names = "--json", description = "Print the totals as JSON.")
     boolean json;
 
@@ -86,26 +89,42 @@ public final class SendCommand implements Callable<Integer> {
         }
         try (HushcountClient client = connection.client().deadline(deadline).connect();
                 Refusals refusals = refused == null ? new RefusalSamples() : new RefusalFile(refused)) {
-            Uploader uploader = new Uploader(client, totals, refusals);
-            EventLayout layout = layoutOptions.layout(uploader.fields());
-            // An endless input ends with Ctrl-C, and deserves its totals too.
-            Runtime.getRuntime().addShutdownHook(new Thread(this::printTotals));
-            try (Progress _ = new Progress(totals)) {
-                try {
-                    sources.forEach(source -> source.sendTo(uploader, format, layout));
-                } catch (Failure unreadable) {
-                    uploader.flush().join();
-                    throw unreadable;
-                }
-                uploader.flush().join();
-            } finally {
-                printTotals();
-            }
+            List<String> fields = client.fields();
+            EventLayout layout = layoutOptions.layout(fields);
+            long invalid = dryRun
+                    ? rehearse(sources, layout, new DryRun(fields, refusals))
+                    : upload(sources, layout, new Uploader(client, fields, totals, refusals));
+            return invalid > 0 ? SOME_INVALID : 0;
+        }
+    }
+
+    private long rehearse(List<FileSource> sources, EventLayout layout, DryRun rehearsal) throws IOException {
+        read(sources, layout, rehearsal);
+        System.err.println(rehearsal.summary());
+        return rehearsal.invalid();
+    }
+
+    private long upload(List<FileSource> sources, EventLayout layout, Uploader uploader) throws IOException {
+        // An endless input ends with Ctrl-C, and deserves its totals too.
+        Runtime.getRuntime().addShutdownHook(new Thread(this::printTotals));
+        try (Progress _ = new Progress(totals)) {
+            read(sources, layout, uploader);
+        } finally {
+            printTotals();
         }
         if (totals.unanswered() > 0) {
             throw new Failure(Totals.grouped(totals.unanswered()) + " events got no verdict. Send the input again.");
         }
-        return totals.of(Verdict.INVALID) > 0 ? SOME_INVALID : 0;
+        return totals.of(Verdict.INVALID);
+    }
+
+    /** What came before an unreadable part is still seen through. */
+    private void read(List<FileSource> sources, EventLayout layout, Destination destination) throws IOException {
+        try {
+            sources.forEach(source -> source.sendTo(destination, format, layout));
+        } finally {
+            destination.flush().join();
+        }
     }
 
     private void printTotals() {

@@ -15,7 +15,7 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Batches records from any source, and accounts for each one's verdict in the order of the input. For one thread. */
-final class Uploader {
+final class Uploader implements Destination {
     private static final int BATCH_EVENTS = 4096;
     private static final int BATCH_TEXT_CHARS = 1 << 20;
     private static final int BATCHES_IN_FLIGHT = 128;
@@ -28,20 +28,15 @@ final class Uploader {
     private @Nullable Batch batch;
     private CompletableFuture<?> accounted = CompletableFuture.completedFuture(null);
 
-    Uploader(HushcountClient client, Totals totals, Refusals refusals) {
+    Uploader(HushcountClient client, List<String> fields, Totals totals, Refusals refusals) {
         this.client = client;
-        this.fields = client.fields();
+        this.fields = fields;
         this.totals = totals;
         this.refusals = refusals;
     }
 
-    /** The fields that records must be read with. */
-    List<String> fields() {
-        return fields;
-    }
-
-    /** Waits while too much is unanswered. */
-    void add(String source, ParsedEvent event) {
+    @Override
+    public void add(String source, ParsedEvent event) {
         if (batch != null && !batch.source.equals(source)) {
             var _ = flush();
         }
@@ -54,8 +49,8 @@ final class Uploader {
         }
     }
 
-    /** Sends what was added. The future completes once all of it, and all before it, is in the totals and refusals. */
-    CompletableFuture<?> flush() {
+    @Override
+    public CompletableFuture<?> flush() {
         Batch full = batch;
         batch = null;
         if (accounted.isCompletedExceptionally()) {
@@ -99,7 +94,7 @@ final class Uploader {
             }
             String problem = event.problem();
             if (problem != null) {
-                buffer.addInvalid(problem.replaceFirst("^line \\d+: ", ""));
+                buffer.addInvalid(Refusals.withoutLine(problem));
                 return;
             }
             set(EventBuffer.EVENT_ID, event.eventId());

@@ -108,6 +108,11 @@ class CommandsIT {
         Files.writeString(work.resolve("sheet.csv"), rows);
 
         Cli.Run unzoned = producer.run("send", "sheet.csv", "--field", "user=listener");
+        Cli.Run rehearsed =
+                producer.run("send", "sheet.csv", "--field", "user=listener", "--time-zone", "+01:00", "--dry-run");
+        assertThat(rehearsed.ok()).hasLineCount(300).startsWith("""
+                {"event_id":"e","user":"listener0","time":"2026-03-06T05:01:30Z","track":"a;b","region":"NO"}
+                """);
         unzoned.exits(3);
         assertThat(unzoned.err()).contains("sheet.csv:2: invalid", "--time-zone");
         assertThat(producer.run("send", "sheet.csv", "--field", "user=listener", "--time-zone", "Europe/Oslo")
