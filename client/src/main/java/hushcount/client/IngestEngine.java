@@ -25,8 +25,8 @@ public final class IngestEngine implements AutoCloseable {
     private static final int TRACKING_BYTES_PER_EVENT = 21;
 
     private static final int TRACKING_BYTES_PER_BUFFER = 1024;
-    /** A step looks at every shard, so steps are spaced out where there are thousands. */
-    private static final int SHARDS_PER_STEP_MILLI = 400;
+    /** While busy, the engine does not wake for each message: waking costs as much as hundreds of events. */
+    static final long BUSY_STEP_MILLIS = 5;
 
     private static final long IDLE_STEP_MILLIS = 5_000;
 
@@ -145,14 +145,14 @@ public final class IngestEngine implements AutoCloseable {
     private void run() {
         try {
             while (true) {
-                Runnable first = inbox.poll(
-                        dispatcher.isIdle() ? IDLE_STEP_MILLIS : Pacer.MILLIS_PER_REQUEST, TimeUnit.MILLISECONDS);
-                if (first != null) {
-                    first.run();
+                if (dispatcher.isIdle()) {
+                    Optional.ofNullable(inbox.poll(IDLE_STEP_MILLIS, TimeUnit.MILLISECONDS))
+                            .ifPresent(Runnable::run);
+                } else {
+                    Thread.sleep(BUSY_STEP_MILLIS);
                 }
                 runInbox();
                 dispatcher.step();
-                TimeUnit.MILLISECONDS.sleep(dispatcher.route().shards().size() / SHARDS_PER_STEP_MILLI);
             }
         } catch (InterruptedException closed) {
             stop(null);

@@ -5,8 +5,7 @@ package hushcount.client;
  * node at once. A busy one earns a request every 10 ms, so its batches grow instead.
  */
 final class Pacer {
-    static final long MILLIS_PER_REQUEST = 10;
-
+    private static final long MILLIS_PER_REQUEST = 10;
     private static final int WORTHWHILE_EVENTS = 512;
     private static final long LONGEST_WAIT_MILLIS = 250;
     private static final int SMALLEST_BURST = 16;

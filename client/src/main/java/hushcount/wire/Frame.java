@@ -2,6 +2,7 @@ package hushcount.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
@@ -49,15 +50,17 @@ final class Frame {
         return HEADER_BYTES + payload.length;
     }
 
-    void writeHeader(ByteWriter out) {
-        int start = out.size();
-        out.writeInt(VERSION | type << 8 | method << 16).writeInt(id).writeInt(payload.length);
-        out.writeInt(checksum(out.array(), start, payload));
+    /** The header and the payload, to be written in turn. */
+    ByteBuffer[] buffers() {
+        ByteWriter header = new ByteWriter(HEADER_BYTES);
+        header.writeInt(VERSION | type << 8 | method << 16).writeInt(id).writeInt(payload.length);
+        header.writeInt(checksum(header.array(), payload));
+        return new ByteBuffer[] {ByteBuffer.wrap(header.array()), ByteBuffer.wrap(payload)};
     }
 
-    private static int checksum(byte[] header, int offset, byte[] payload) {
+    private static int checksum(byte[] header, byte[] payload) {
         CRC32C crc = new CRC32C();
-        crc.update(header, offset, CHECKSUM_OFFSET);
+        crc.update(header, 0, CHECKSUM_OFFSET);
         crc.update(payload);
         return (int) crc.getValue();
     }
@@ -70,7 +73,7 @@ final class Frame {
         final int length;
         private final byte[] bytes;
 
-        Header(byte[] bytes, int maxLength) {
+        Header(byte[] bytes) {
             ByteReader in = new ByteReader(bytes);
             in.expectVersion(VERSION, "the peer's protocol");
             this.bytes = bytes;
@@ -78,13 +81,13 @@ final class Frame {
             method = in.readByte() | in.readByte() << 8;
             id = in.readInt();
             length = in.readInt();
-            if (length < 0 || length > maxLength) {
-                throw new MalformedException("a message is longer than " + maxLength + " bytes");
+            if (length < 0 || length > RpcConnection.MAX_MESSAGE_BYTES) {
+                throw new MalformedException("a message is longer than " + RpcConnection.MAX_MESSAGE_BYTES + " bytes");
             }
         }
 
         Frame with(byte[] payload) {
-            if (checksum(bytes, 0, payload) != LittleEndian.getInt(bytes, CHECKSUM_OFFSET)) {
+            if (checksum(bytes, payload) != LittleEndian.getInt(bytes, CHECKSUM_OFFSET)) {
                 throw new MalformedException("a message has a wrong checksum");
             }
             return new Frame(type, method, id, payload);

@@ -1,127 +1,145 @@
 package hushcount.wire;
 
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.Socket;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSocket;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Frames over one socket. Its owner's thread reads. Sending only queues a frame, and a virtual thread that lives while
- * there is something to write does the blocking, so an idle link costs one parked thread and no buffer of ours.
+ * Frames over one socket. It starts out blocking, so that the costly TLS handshake runs on the thread that {@link
+ * #awaitGreeting awaits the greeting}, and then {@link #attach attaches} to an {@link EventLoop} and never blocks again.
+ *
+ * <p>Waking a thread costs more than sending a message, so a sender writes by itself while the socket has room.
  */
-final class Link implements AutoCloseable {
-    private static final int TLS_RECORD_BYTES = 16 * 1024;
-    private static final int SLICE_BYTES = 256 * 1024;
-    private static final int STALLED_PAYLOAD_MILLIS = 30_000;
-    private static final long FAREWELL_NANOS = 1_000_000_000;
+final class Link {
+    private static final int MAX_GREETING_BYTES = 1024;
+    private static final Duration GREETING_TIME = Duration.ofSeconds(10);
+    private static final Duration STALLED_FRAME = Duration.ofSeconds(30);
+    private static final int MAX_UNREAD_BYTES = 16 << 20;
+    private static final int MAX_UNREAD_FRAMES = 8192;
 
-    private final Socket socket;
-    private final ArrayDeque<Frame> outbox = new ArrayDeque<>();
-    private InputStream in = InputStream.nullInputStream();
-    private OutputStream out = OutputStream.nullOutputStream();
-    private long queuedBytes;
-    private boolean writing = true; // until start(), so that frames wait for the greeting
-    private boolean closed;
+    private final SocketChannel channel;
+    private final boolean serving;
+    private final FrameInput input;
+    private final FrameOutput output;
+    private final CompletableFuture<String> closeCause = new CompletableFuture<>();
+    private volatile FrameInput.Receiver receiver = new Greeting();
     private volatile long progressNanos = System.nanoTime();
 
-    Link(Socket socket) {
-        this.socket = socket;
+    private final ArrayDeque<Frame> outbox = new ArrayDeque<>();
+    private long queuedBytes;
+    private @Nullable SelectionKey key;
+    // A thread, or the event loop if awaitingRoom, has the turn to write. It looks again if a flush came meanwhile.
+    private boolean writing;
+    private boolean awaitingRoom;
+    private boolean flushedMeanwhile;
+
+    private Link(SocketChannel channel, @Nullable SSLEngine tls, boolean serving) {
+        this.channel = channel;
+        this.serving = serving;
+        input = new FrameInput(channel, tls, this::flush);
+        output = new FrameOutput(channel, tls, this::nextFrame);
     }
 
-    /** Prepares the connected socket; TLS shakes hands at the first read or write. A server passes no host. */
-    void open(@Nullable SSLContext tls, @Nullable String host, boolean needClientCertificate) throws IOException {
-        socket.setTcpNoDelay(true);
-        // Frees the idle connections of machines that vanished.
-        socket.setKeepAlive(true);
-        socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 120);
-        Socket stream = socket;
-        if (tls != null) {
-            SSLSocket secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, host, socket.getPort(), true);
-            secure.setUseClientMode(host != null);
-            SSLParameters parameters = secure.getSSLParameters();
+    /** The server's certificate must name the address's host string. */
+    static Link toServer(SocketChannel channel, @Nullable SSLContext tls, InetSocketAddress address) {
+        SSLEngine engine = tls == null ? null : tls.createSSLEngine(address.getHostString(), address.getPort());
+        return new Link(channel, configure(engine, true, false), false);
+    }
+
+    static Link toCaller(SocketChannel channel, @Nullable SSLContext tls, boolean needCertificate) {
+        return new Link(channel, configure(tls == null ? null : tls.createSSLEngine(), false, needCertificate), true);
+    }
+
+    private static @Nullable SSLEngine configure(@Nullable SSLEngine engine, boolean client, boolean needCertificate) {
+        if (engine != null) {
+            engine.setUseClientMode(client);
+            SSLParameters parameters = engine.getSSLParameters();
             parameters.setProtocols(new String[] {"TLSv1.3"});
             parameters.setCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256"});
-            parameters.setNeedClientAuth(needClientCertificate);
-            if (host != null) {
-                parameters.setEndpointIdentificationAlgorithm("HTTPS");
+            parameters.setNeedClientAuth(needCertificate);
+            parameters.setEndpointIdentificationAlgorithm(client ? "HTTPS" : null);
+            engine.setSSLParameters(parameters);
+        }
+        return engine;
+    }
+
+    /** Blocks until the peer's first frame has come, which must be short and soon. */
+    Frame awaitGreeting() throws IOException {
+        channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+        // Frees the idle connections of machines that vanished.
+        channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true).setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 120);
+        Greeting greeting = new Greeting();
+        FrameInput.Buffers buffers = new FrameInput.Buffers(FrameInput.RECORD_BYTES);
+        var limit = Timers.after(GREETING_TIME.toNanos(), () -> close("no greeting came in time"));
+        try {
+            flush();
+            while (greeting.frame == null) {
+                input.read(buffers, greeting);
             }
-            secure.setSSLParameters(parameters);
-            stream = secure;
+            return greeting.frame;
+        } catch (SSLException e) {
+            sendAlert();
+            throw e;
+        } finally {
+            limit.cancel(false);
         }
-        in = stream.getInputStream();
-        out = stream.getOutputStream();
     }
 
-    /** Writes on the caller's thread. Only for the greeting, before {@link #start}. */
-    void greet(Frame frame) throws IOException {
-        ByteWriter buffer = new ByteWriter();
-        write(frame, buffer);
-        flush(buffer);
-    }
+    private static final class Greeting implements FrameInput.Receiver {
+        private @Nullable Frame frame;
 
-    /** Lets queued frames go out. */
-    synchronized void start() {
-        writing = false;
-        wakeWriter();
-    }
-
-    Frame.Header readHeader(int maxLength) throws IOException {
-        byte[] header = new byte[Frame.HEADER_BYTES];
-        readFully(header);
-        return new Frame.Header(header, maxLength);
-    }
-
-    Frame readPayload(Frame.Header header) throws IOException {
-        byte[] payload = new byte[header.length];
-        socket.setSoTimeout(STALLED_PAYLOAD_MILLIS);
-        readFully(payload);
-        socket.setSoTimeout(0);
-        if (payload.length > TLS_RECORD_BYTES) {
-            letOthersRun();
-        }
-        return header.with(payload);
-    }
-
-    void skipPayload(Frame.Header header) throws IOException {
-        in.skipNBytes(header.length);
-    }
-
-    private void readFully(byte[] bytes) throws IOException {
-        for (int at = 0; at < bytes.length; ) {
-            int read = in.read(bytes, at, bytes.length - at);
-            if (read < 0) {
-                throw new EOFException("the peer closed the connection");
+        @Override
+        public boolean wants(Frame.Header header) {
+            if (frame != null || header.length > MAX_GREETING_BYTES) {
+                throw new MalformedException("the greeting is too long");
             }
-            at += read;
-            progressNanos = System.nanoTime();
+            return true;
+        }
+
+        @Override
+        public void receive(Frame received) {
+            frame = received;
         }
     }
 
-    /** When the peer last sent something, or took another slice of a long frame. */
+    synchronized void attach(FrameInput.Receiver newReceiver) throws IOException {
+        receiver = newReceiver;
+        key = EventLoop.register(channel, this);
+        setInterests();
+    }
+
+    /** Runs the action once, on a thread of its own, with the reason for closing. */
+    void whenClosed(Consumer<String> action) {
+        var _ = closeCause.thenAcceptAsync(action, Thread::startVirtualThread);
+    }
+
+    /** When the peer last sent something, or made room for more. */
     long progressNanos() {
         return progressNanos;
     }
 
-    synchronized void send(Frame frame) {
-        if (!closed) {
-            outbox.add(frame);
-            queuedBytes += frame.size();
-            wakeWriter();
-        }
+    void send(Frame frame) {
+        enqueue(frame);
+        flush();
     }
 
-    /** Sends a frame, and gives the peer a moment to hang up: closing over unread bytes could destroy the frame. */
-    void sendLast(Frame frame) throws IOException {
-        send(frame);
-        var _ = Timers.after(FAREWELL_NANOS, this::close);
-        in.transferTo(OutputStream.nullOutputStream());
+    synchronized void enqueue(Frame frame) {
+        if (channel.isOpen()) {
+            outbox.add(frame);
+            queuedBytes += frame.size();
+        }
     }
 
     /** Takes a frame back, unless its writing has begun. */
@@ -131,90 +149,114 @@ final class Link implements AutoCloseable {
         }
     }
 
-    /** Waits until the peer has read enough of what was sent to it. */
-    synchronized void awaitQueuedAtMost(long bytes, int frames) throws InterruptedException {
-        while (queuedBytes > bytes || outbox.size() > frames) {
-            wait();
-        }
-    }
-
-    private void wakeWriter() {
-        if (!writing && !outbox.isEmpty()) {
-            writing = true;
-            Thread.startVirtualThread(this::drain);
-        }
-    }
-
-    private void drain() {
-        ByteWriter buffer = new ByteWriter(256);
-        try {
-            do {
-                for (Frame frame = nextFrame(); frame != null; frame = nextFrame()) {
-                    write(frame, buffer);
-                }
-                flush(buffer);
-            } while (keepWriting());
-        } catch (IOException e) {
-            close(); // the reader then fails too, and reports it
-        }
-    }
-
     private synchronized @Nullable Frame nextFrame() {
         Frame frame = outbox.poll();
-        if (frame != null) {
-            queuedBytes -= frame.size();
-            notifyAll();
-        }
+        queuedBytes -= frame == null ? 0 : frame.size();
         return frame;
     }
 
-    private synchronized boolean keepWriting() {
-        writing = !outbox.isEmpty();
-        return writing;
-    }
-
-    /** Small frames share a TLS record. Past its first record, a long one goes out from its own array. */
-    private void write(Frame frame, ByteWriter buffer) throws IOException {
-        byte[] payload = frame.payload;
-        frame.writeHeader(buffer);
-        int copied = Math.clamp(TLS_RECORD_BYTES - buffer.size(), 0, payload.length);
-        buffer.writeRaw(payload, 0, copied);
-        if (buffer.size() >= TLS_RECORD_BYTES) {
-            flush(buffer);
-        }
-        for (int at = copied; at < payload.length; at += SLICE_BYTES) {
-            if (at > copied) {
-                progressNanos = System.nanoTime();
-                letOthersRun();
-            }
-            out.write(payload, at, Math.min(SLICE_BYTES, payload.length - at));
-        }
-    }
-
-    /** Virtual threads are not preempted, and a busy socket never parks its reader or writer. */
-    @SuppressWarnings("ThreadPriorityCheck")
-    private static void letOthersRun() {
-        Thread.yield();
-    }
-
-    private void flush(ByteWriter buffer) throws IOException {
-        out.write(buffer.array(), 0, buffer.size());
-        buffer.clear();
-    }
-
-    /** Closes the socket under TLS, because TLS's own close waits for a peer that may be paused. */
-    @Override
-    public void close() {
+    void flush() {
         synchronized (this) {
-            closed = true;
-            outbox.clear();
-            queuedBytes = 0;
-            notifyAll();
+            if (writing) {
+                flushedMeanwhile = true;
+                return;
+            }
+            writing = true;
         }
+        write();
+    }
+
+    private void write() {
         try {
-            socket.close();
+            boolean again = true;
+            while (again) {
+                again = endTurn(output.write());
+            }
+        } catch (IOException | RuntimeException e) {
+            if (e instanceof SSLException) {
+                sendAlert();
+            }
+            close(RpcException.describe(e));
+        }
+    }
+
+    /** After a failed handshake, tells the peer why. */
+    private void sendAlert() {
+        try {
+            output.write();
+        } catch (IOException peerIsGone) {
+            // The first failure is the one to report.
+        }
+    }
+
+    /** Returns whether to write again. */
+    private synchronized boolean endTurn(boolean wroteAll) {
+        boolean again = wroteAll && flushedMeanwhile;
+        flushedMeanwhile = false;
+        writing = again || !wroteAll;
+        awaitingRoom = !wroteAll;
+        setInterests();
+        return again;
+    }
+
+    /** A server stops reading from a caller that does not read its answers. */
+    private void setInterests() {
+        boolean choked =
+                serving && awaitingRoom && (queuedBytes > MAX_UNREAD_BYTES || outbox.size() > MAX_UNREAD_FRAMES);
+        int interests = (choked ? 0 : SelectionKey.OP_READ) | (awaitingRoom ? SelectionKey.OP_WRITE : 0);
+        if (key != null && key.interestOps() != interests) {
+            key.interestOps(interests).selector().wakeup();
+        }
+    }
+
+    /** For the event loop. */
+    void serve(int ready, FrameInput.Buffers buffers) throws IOException {
+        progressNanos = System.nanoTime();
+        if ((ready & SelectionKey.OP_READ) != 0) {
+            input.read(buffers, receiver);
+        }
+        synchronized (this) {
+            if (!awaitingRoom) {
+                return;
+            }
+            if ((ready & SelectionKey.OP_WRITE) == 0) {
+                setInterests();
+                return;
+            }
+        }
+        write();
+    }
+
+    /** For the event loop. A half-sent frame holds memory. */
+    void closeIfStalled() {
+        if (input.isInsideFrame() && System.nanoTime() - progressNanos > STALLED_FRAME.toNanos()) {
+            close("the peer stopped in the middle of a message");
+        }
+    }
+
+    /** Says no farewell, which a paused peer would never take. The first cause stands. */
+    void close(String cause) {
+        closeCause.complete(cause);
+        try {
+            channel.close();
         } catch (IOException alreadyBroken) {
             // There is nothing left to release.
         }
+        synchronized (this) {
+            outbox.clear();
+            if (key != null) {
+                key.selector().wakeup(); // the selector releases the socket
+            }
+        }
+    }
+
+    /** Why the link was closed, if it was; else what the failure says. */
+    String explain(Exception failure) {
+        return closeCause.getNow(RpcException.describe(failure));
+    }
+
+    @Override
+    public String toString() {
+        return "the connection with " + channel.socket().getRemoteSocketAddress();
     }
 }

@@ -40,7 +40,7 @@ public final class RpcConnection implements AutoCloseable {
 
     /**
      * Sends a request, which the caller must not change afterwards, and never blocks. The future fails only with an
-     * {@link RpcException}. It completes on the connection's reader thread, so what depends on it must not block.
+     * {@link RpcException}. It completes on a thread that other connections share, so what depends on it must not block.
      */
     public CompletableFuture<byte[]> call(int method, byte[] request, Duration timeout) {
         RpcSession current;

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 @FunctionalInterface
 public interface RpcHandler {
     /**
-     * Runs on the connection's reader thread, in the order of sending, and must not block. It owns the request array.
+     * Runs in the order of sending, on a thread that other connections share, so it must not block. It owns the request.
      * A failure reaches the caller as an {@link RpcException} with the same message.
      */
     CompletableFuture<byte[]> handle(byte[] request);

@@ -1,26 +1,28 @@
 package hushcount.wire;
 
-import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The server's end of one authenticated connection: reads requests, and queues their answers. */
-final class RpcResponder {
+/** The server's end of one authenticated connection: takes requests, and sends their answers. */
+final class RpcResponder implements FrameInput.Receiver {
     static final Frame BAD_TOKEN = Frame.of(Frame.UNAUTHORIZED, 0, "the token is not valid for this port");
 
-    private static final int MAX_UNREAD_BYTES = 16 << 20;
-    private static final int MAX_UNREAD_FRAMES = 8192;
     /** Charged on top of a request's bytes, so that the budget also bounds the number of empty requests. */
     private static final int BYTES_PER_CALL = 512;
+    /** Time for a refused caller to hang up: closing over its unread bytes could destroy the refusal. */
+    private static final Duration FAREWELL = Duration.ofSeconds(1);
 
     private final Link link;
     private final Map<Integer, RpcHandler.WithToken> handlers;
     private final Semaphore requestBytes;
     private final String token;
     private final Predicate<String> acceptsToken;
+    private int arrivingCharge;
+    private volatile boolean ended;
 
     /** All connections of a server share {@code requestBytes}, its budget for unanswered requests. */
     RpcResponder(
@@ -36,43 +38,52 @@ final class RpcResponder {
         this.acceptsToken = acceptsToken;
     }
 
-    void run() throws IOException, InterruptedException {
-        while (true) {
-            link.awaitQueuedAtMost(MAX_UNREAD_BYTES, MAX_UNREAD_FRAMES);
-            Frame.Header header = link.readHeader(RpcConnection.MAX_MESSAGE_BYTES);
-            if (!acceptsToken.test(token)) {
-                link.sendLast(BAD_TOKEN);
-                return;
-            }
-            if (header.type == Frame.PING && header.length == 0) {
-                link.send(Frame.of(Frame.PONG, 0, ""));
-            } else if (header.type == Frame.REQUEST) {
-                serve(header);
-            } else {
-                throw new MalformedException("unexpected message type " + header.type);
-            }
+    @Override
+    public boolean wants(Frame.Header header) {
+        if (ended) {
+            return false;
         }
+        if (!acceptsToken.test(token)) {
+            end();
+            link.send(BAD_TOKEN);
+            var _ = Timers.after(FAREWELL.toNanos(), () -> link.close("the token was revoked"));
+        } else if (header.type == Frame.PING) {
+            link.send(Frame.of(Frame.PONG, 0, ""));
+        } else if (header.type != Frame.REQUEST) {
+            throw new MalformedException("unexpected message type " + header.type);
+        } else if (reserve(Math.min(header.length + BYTES_PER_CALL, RpcConnection.MAX_MESSAGE_BYTES))) {
+            return true;
+        } else {
+            link.send(Frame.of(Frame.OVERLOADED, header.id, "the server has too many unanswered requests"));
+        }
+        return false;
     }
 
-    private void serve(Frame.Header header) throws IOException {
-        int charge = Math.min(header.length + BYTES_PER_CALL, RpcConnection.MAX_MESSAGE_BYTES);
-        if (!requestBytes.tryAcquire(charge)) {
-            link.skipPayload(header);
-            link.send(Frame.of(Frame.OVERLOADED, header.id, "the server has too many unanswered requests"));
-            return;
-        }
-        Frame request;
-        try {
-            request = link.readPayload(header);
-        } catch (Throwable e) {
-            requestBytes.release(charge);
-            throw e;
-        }
+    @Override
+    public void receive(Frame request) {
+        int charge = takeArrivingCharge();
         int id = request.id;
         var _ = handle(request).whenComplete((answer, failure) -> {
             requestBytes.release(charge);
             link.send(reply(id, answer, failure));
         });
+    }
+
+    /** Takes no more requests, and frees what a half-read one holds. */
+    synchronized void end() {
+        ended = true;
+        requestBytes.release(takeArrivingCharge());
+    }
+
+    private synchronized boolean reserve(int charge) {
+        arrivingCharge = !ended && requestBytes.tryAcquire(charge) ? charge : 0;
+        return arrivingCharge > 0;
+    }
+
+    private synchronized int takeArrivingCharge() {
+        int charge = arrivingCharge;
+        arrivingCharge = 0;
+        return charge;
     }
 
     private CompletableFuture<byte[]> handle(Frame request) {

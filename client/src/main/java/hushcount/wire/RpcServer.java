@@ -3,13 +3,12 @@ package hushcount.wire;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
+import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -21,13 +20,11 @@ import org.jspecify.annotations.Nullable;
  * Without TLS it listens on loopback only.
  */
 public final class RpcServer implements AutoCloseable {
-    static final int MAX_GREETING_BYTES = 1024;
-    private static final long GREETING_NANOS = Duration.ofSeconds(10).toNanos();
     private static final int MAX_STRANGERS = 1024;
     private static final int MAX_CONNECTIONS = 8192;
     private static final System.Logger LOG = System.getLogger(RpcServer.class.getName());
 
-    private final ServerSocket listener;
+    private final ServerSocketChannel listener;
     private final @Nullable SSLContext tls;
     private final boolean needClientCertificate;
     private final Predicate<String> acceptsToken;
@@ -64,7 +61,13 @@ public final class RpcServer implements AutoCloseable {
         this.tls = tls;
         this.needClientCertificate = needClientCertificate;
         this.acceptsToken = acceptsToken;
-        listener = new ServerSocket(address.getPort(), MAX_STRANGERS, address.getAddress());
+        listener = ServerSocketChannel.open();
+        try {
+            listener.bind(address, MAX_STRANGERS);
+        } catch (IOException e) {
+            listener.close();
+            throw e;
+        }
         acceptor = Thread.ofPlatform().name("rpc-accept-" + port()).daemon().start(this::acceptAll);
     }
 
@@ -85,7 +88,7 @@ public final class RpcServer implements AutoCloseable {
     }
 
     public int port() {
-        return listener.getLocalPort();
+        return listener.socket().getLocalPort();
     }
 
     /** The number of open connections. */
@@ -94,11 +97,11 @@ public final class RpcServer implements AutoCloseable {
     }
 
     private void acceptAll() {
-        while (!listener.isClosed()) {
+        while (listener.isOpen()) {
             try {
-                admit(new Link(listener.accept()));
+                admit(Link.toCaller(listener.accept(), tls, needClientCertificate));
             } catch (IOException e) {
-                if (!listener.isClosed()) {
+                if (listener.isOpen()) {
                     LOG.log(Level.WARNING, "Cannot accept a connection on port " + port() + ": " + e.getMessage());
                     LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
                 }
@@ -108,48 +111,37 @@ public final class RpcServer implements AutoCloseable {
 
     private void admit(Link link) {
         if (links.size() >= MAX_CONNECTIONS) {
-            link.close();
+            link.close("too many connections");
             return;
         }
         links.add(link);
+        link.whenClosed(_ -> links.remove(link));
         synchronized (strangers) {
             // The oldest makes way, so that connections that say nothing cannot lock others out.
             if (strangers.size() == MAX_STRANGERS) {
-                strangers.remove().close();
+                strangers.remove().close("too many strangers");
             }
             strangers.add(link);
         }
-        Thread.ofVirtual().name("rpc-on-" + port()).start(() -> serve(link));
+        Thread.startVirtualThread(() -> greet(link));
     }
 
-    private void serve(Link link) {
-        try (link) {
-            String token = greet(link);
-            if (token != null) {
-                new RpcResponder(link, handlers, requestBytes, token, acceptsToken).run();
-            }
-        } catch (IOException | InterruptedException | RuntimeException e) {
-            LOG.log(Level.DEBUG, () -> "A connection on port " + port() + " ended: " + e);
-        } finally {
-            links.remove(link);
-        }
-    }
-
-    /** Returns the caller's token, or null if it was refused. */
-    private @Nullable String greet(Link link) throws IOException {
-        Future<?> limit = Timers.after(GREETING_NANOS, link::close);
+    private void greet(Link link) {
         try {
-            link.open(tls, null, needClientCertificate);
-            Frame hello = link.readPayload(link.readHeader(MAX_GREETING_BYTES));
+            Frame hello = link.awaitGreeting();
             if (hello.type != Frame.HELLO || !acceptsToken.test(hello.text())) {
-                link.greet(RpcResponder.BAD_TOKEN);
-                return null;
+                link.send(RpcResponder.BAD_TOKEN);
+                link.close("the token was refused");
+                return;
             }
-            link.greet(Frame.of(Frame.WELCOME, 0, ""));
-            link.start();
-            return hello.text();
+            RpcResponder responder = new RpcResponder(link, handlers, requestBytes, hello.text(), acceptsToken);
+            link.whenClosed(_ -> responder.end());
+            link.attach(responder);
+            link.send(Frame.of(Frame.WELCOME, 0, ""));
+        } catch (IOException | RuntimeException e) {
+            LOG.log(Level.DEBUG, () -> "Dropping " + link + ": " + link.explain(e));
+            link.close("the greeting failed");
         } finally {
-            limit.cancel(false);
             synchronized (strangers) {
                 strangers.remove(link);
             }
@@ -167,6 +159,6 @@ public final class RpcServer implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        links.forEach(Link::close);
+        links.forEach(link -> link.close("the server is closing"));
     }
 }

@@ -3,8 +3,7 @@ package hushcount.wire;
 import hushcount.wire.RpcException.Kind;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.Socket;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,9 +20,8 @@ import org.jspecify.annotations.Nullable;
  * for a long poll, and steady pings would cost too much with a thousand peers, so the peer is pinged only when a call
  * starts or times out while an earlier one has been met with silence.
  */
-final class RpcSession {
+final class RpcSession implements FrameInput.Receiver {
     private static final int CONNECT_MILLIS = 2_000;
-    private static final long GREETING_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long SILENCE_BEFORE_PING_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long PING_NANOS = Duration.ofSeconds(3).toNanos();
     private static final long RECONNECT_NANOS = Duration.ofMillis(100).toNanos();
@@ -33,12 +31,10 @@ final class RpcSession {
     private record Call(Frame request, long deadlineNanos, CompletableFuture<byte[]> answer) {}
 
     private final String peer;
-    private final Socket socket = new Socket(Proxy.NO_PROXY);
-    private final Link link = new Link(socket);
     private final Map<Integer, Call> calls = new LinkedHashMap<>();
     private int lastId;
     private long bytesInFlight;
-    private boolean open;
+    private volatile @Nullable Link link; // null until the server's welcome
     private boolean pinging;
     private long unansweredSinceNanos = System.nanoTime();
     private @Nullable Future<?> alarm;
@@ -52,16 +48,30 @@ final class RpcSession {
 
     static RpcSession start(InetSocketAddress address, @Nullable SSLContext tls, String token) {
         RpcSession session = new RpcSession(address.getHostString() + ":" + address.getPort());
-        Thread.ofVirtual().name("rpc-to-" + session.peer).start(() -> session.run(address, tls, token));
+        Thread.startVirtualThread(() -> session.connect(address, tls, token));
         return session;
     }
 
     /** A failed attempt to connect answers calls for a moment, so that a dead peer is not dialled in a tight loop. */
     synchronized boolean isDueForReplacement() {
-        return failure != null && (open || System.nanoTime() - failedNanos >= RECONNECT_NANOS);
+        return failure != null && (link != null || System.nanoTime() - failedNanos >= RECONNECT_NANOS);
     }
 
-    synchronized CompletableFuture<byte[]> call(int method, byte[] request, Duration timeout) {
+    CompletableFuture<byte[]> call(int method, byte[] request, Duration timeout) {
+        CompletableFuture<byte[]> answer = enqueue(method, request, timeout);
+        flush();
+        return answer;
+    }
+
+    /** Encrypts and writes outside the lock, so that answers are not held up. */
+    private void flush() {
+        Link open = link;
+        if (open != null) {
+            open.flush();
+        }
+    }
+
+    private synchronized CompletableFuture<byte[]> enqueue(int method, byte[] request, Duration timeout) {
         if (failure != null) {
             return CompletableFuture.failedFuture(failure);
         }
@@ -71,7 +81,7 @@ final class RpcSession {
                     "no room for %d bytes beside %d unanswered calls".formatted(request.length, calls.size())));
         }
         long now = System.nanoTime();
-        if (link.progressNanos() - unansweredSinceNanos > 0) {
+        if (heardSince(unansweredSinceNanos)) {
             unansweredSinceNanos = now;
         }
         Frame frame = new Frame(Frame.REQUEST, method, ++lastId, request);
@@ -80,54 +90,62 @@ final class RpcSession {
         bytesInFlight += request.length;
         setAlarm(call.deadlineNanos, now);
         pingIfSilent(now);
-        link.send(frame);
+        if (link != null) {
+            link.enqueue(frame);
+        }
         return call.answer;
     }
 
-    private void run(InetSocketAddress address, @Nullable SSLContext tls, String token) {
+    private void connect(InetSocketAddress address, @Nullable SSLContext tls, String token) {
+        Link dialled = null;
         try {
-            connect(address, tls, token);
-            while (true) {
-                receive(link.readPayload(link.readHeader(RpcConnection.MAX_MESSAGE_BYTES)));
+            InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
+            if (resolved.isUnresolved()) {
+                throw new IOException("unknown host");
             }
+            RpcServer.requireTlsOrLoopback(resolved, tls);
+            SocketChannel channel = SocketChannel.open();
+            dialled = Link.toServer(channel, tls, address);
+            channel.socket().connect(resolved, CONNECT_MILLIS);
+            dialled.enqueue(Frame.of(Frame.HELLO, 0, token));
+            Frame reply = dialled.awaitGreeting();
+            if (reply.type != Frame.WELCOME) {
+                fail(reply.type == Frame.UNAUTHORIZED ? Kind.UNAUTHORIZED : Kind.UNREACHABLE, reply.text());
+                dialled.close("refused");
+                return;
+            }
+            dialled.attach(this);
+            open(dialled);
+            flush();
         } catch (IOException | RuntimeException e) {
-            fail(Kind.UNREACHABLE, RpcException.describe(e));
-        } finally {
-            fail(Kind.UNREACHABLE, "the connection's reader failed");
+            fail(Kind.UNREACHABLE, dialled == null ? RpcException.describe(e) : dialled.explain(e));
+            if (dialled != null) {
+                dialled.close("the greeting failed");
+            }
         }
     }
 
-    private void connect(InetSocketAddress address, @Nullable SSLContext tls, String token) throws IOException {
-        InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
-        if (resolved.isUnresolved()) {
-            throw new IOException("unknown host");
-        }
-        RpcServer.requireTlsOrLoopback(resolved, tls);
-        socket.connect(resolved, CONNECT_MILLIS);
-        Future<?> limit = Timers.after(GREETING_NANOS, () -> fail(Kind.UNREACHABLE, "no answer to the greeting"));
-        try {
-            link.open(tls, address.getHostString(), false);
-            link.greet(Frame.of(Frame.HELLO, 0, token));
-            receive(link.readPayload(link.readHeader(RpcServer.MAX_GREETING_BYTES)));
-        } finally {
-            limit.cancel(false);
+    private synchronized void open(Link welcomed) {
+        link = welcomed;
+        calls.values().forEach(call -> welcomed.enqueue(call.request));
+        welcomed.whenClosed(cause -> fail(Kind.UNREACHABLE, cause));
+        if (failure != null) {
+            welcomed.close("the session ended meanwhile");
         }
     }
 
-    private void receive(Frame frame) {
+    @Override
+    public boolean wants(Frame.Header header) {
+        return true;
+    }
+
+    @Override
+    public void receive(Frame frame) {
         switch (frame.type) {
-            case Frame.WELCOME -> welcome();
             case Frame.PONG -> {}
             case Frame.UNAUTHORIZED -> fail(Kind.UNAUTHORIZED, frame.text());
             case Frame.ANSWER, Frame.FAILURE, Frame.OVERLOADED -> finish(frame);
             default -> throw new MalformedException("unexpected message type " + frame.type);
-        }
-    }
-
-    private synchronized void welcome() {
-        if (!open) {
-            open = true;
-            link.start();
         }
     }
 
@@ -173,28 +191,35 @@ final class RpcSession {
                     .toList();
             for (Call call : expired) {
                 remove(call.request.id);
-                link.withdraw(call.request);
+                if (link != null) {
+                    link.withdraw(call.request);
+                }
             }
             calls.values().forEach(call -> setAlarm(call.deadlineNanos, now));
             if (!expired.isEmpty()) {
                 pingIfSilent(now);
             }
         }
+        flush();
         expired.forEach(call -> call.answer.completeExceptionally(error(Kind.TIMEOUT, "no answer in time")));
     }
 
+    private boolean heardSince(long nanos) {
+        Link open = link;
+        return open != null && open.progressNanos() - nanos > 0;
+    }
+
     private void pingIfSilent(long now) {
-        boolean silent = link.progressNanos() - unansweredSinceNanos <= 0
-                && now - unansweredSinceNanos >= SILENCE_BEFORE_PING_NANOS;
-        if (open && silent && !pinging) {
+        boolean silent = !heardSince(unansweredSinceNanos) && now - unansweredSinceNanos >= SILENCE_BEFORE_PING_NANOS;
+        if (link != null && silent && !pinging) {
             pinging = true;
-            link.send(Frame.of(Frame.PING, 0, ""));
+            link.enqueue(Frame.of(Frame.PING, 0, ""));
             var _ = Timers.after(PING_NANOS, () -> judgePing(now));
         }
     }
 
     private void judgePing(long pingNanos) {
-        if (link.progressNanos() - pingNanos <= 0) {
+        if (!heardSince(pingNanos)) {
             fail(Kind.UNREACHABLE, "the peer has gone silent");
         }
         synchronized (this) {
@@ -215,7 +240,9 @@ final class RpcSession {
             unanswered = List.copyOf(calls.values());
             calls.clear();
         }
-        link.close();
+        if (link != null) {
+            link.close(cause);
+        }
         unanswered.forEach(call -> call.answer.completeExceptionally(error));
     }
 

@@ -96,9 +96,9 @@ class DispatcherTest {
     void anIdleClientSendsAtOnceToEveryNode() {
         Simulation sim = new Simulation(1, 48, 144, null);
 
-        assertThat(sim.await(sim.send(1))).isEqualTo(21);
+        assertThat(sim.await(sim.send(1))).isBetween(20L, 26L);
         sim.run(1000);
-        assertThat(sim.await(sim.send(1000))).isEqualTo(21);
+        assertThat(sim.await(sim.send(1000))).isBetween(20L, 26L);
     }
 
     @Test

@@ -73,7 +73,7 @@ final class Simulation implements Transport {
             while (!agenda.isEmpty() && agenda.firstKey() <= now) {
                 agenda.pollFirstEntry().getValue().forEach(Runnable::run);
             }
-            if (!inbox.isEmpty() || now % Pacer.MILLIS_PER_REQUEST == 0) {
+            if (dispatcher.isIdle() ? !inbox.isEmpty() || now % 1000 == 0 : now % IngestEngine.BUSY_STEP_MILLIS == 0) {
                 while (!inbox.isEmpty()) {
                     inbox.remove().run();
                 }

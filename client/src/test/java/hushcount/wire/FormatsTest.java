@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.wire.RouteTable.Node;
 import hushcount.wire.RouteTable.Shard;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -178,14 +179,12 @@ class FormatsTest {
 
     @Test
     void aDamagedFrameIsRefused() {
-        ByteWriter out = new ByteWriter();
-        Frame frame = Frame.of(Frame.REQUEST, 77, "a payload");
-        frame.writeHeader(out);
-        byte[] sound = out.writeRaw(frame.payload).toByteArray();
+        ByteBuffer[] frame = Frame.of(Frame.REQUEST, 77, "a payload").buffers();
+        byte[] sound = ByteBuffer.allocate(25).put(frame[0]).put(frame[1]).array();
 
         fuzz(sound, bytes -> {
             ByteReader in = new ByteReader(bytes);
-            Frame.Header header = new Frame.Header(in.readRaw(Frame.HEADER_BYTES), 100);
+            Frame.Header header = new Frame.Header(in.readRaw(Frame.HEADER_BYTES));
             header.with(in.readRaw(header.length));
             in.expectEnd();
             return sound;

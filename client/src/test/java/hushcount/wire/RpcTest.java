@@ -135,10 +135,10 @@ class RpcTest {
         InetSocketAddress address = Loopback.address(listener.getLocalPort());
         try (RpcConnection stuck = new RpcConnection(address, null, "secret")) {
             List<CompletableFuture<byte[]>> calls = new ArrayList<>(List.of(stuck.call(ECHO, HELLO, LONG)));
-            try (Link silent = new Link(listener.accept())) {
+            try (Socket silent = listener.accept()) {
                 listener.close();
-                silent.open(null, null, false);
-                silent.greet(Frame.of(Frame.WELCOME, 0, ""));
+                silent.getOutputStream()
+                        .write(Frame.of(Frame.WELCOME, 0, "").buffers()[0].array());
                 byte[] large = new byte[8 << 20];
                 for (int i = 0; i < 100; i++) {
                     calls.add(stuck.call(ECHO, large, Duration.ofMillis(500)));
@@ -178,9 +178,7 @@ class RpcTest {
     void aStrangerIsDroppedForALongGreetingOrForSkippingIt() throws IOException {
         for (Frame opening : List.of(new Frame(Frame.HELLO, 0, 0, new byte[2000]), Frame.of(Frame.REQUEST, 1, ""))) {
             try (Socket socket = new Socket(Loopback.address(0).getAddress(), server.port())) {
-                ByteWriter header = new ByteWriter();
-                opening.writeHeader(header);
-                socket.getOutputStream().write(header.toByteArray());
+                socket.getOutputStream().write(opening.buffers()[0].array());
 
                 assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(100);
             }
