@@ -77,11 +77,17 @@ final class Dispatcher {
         return routes.route();
     }
 
+    /** Any thread may call this. */
+    void offer(RouteTable newer) {
+        routes.offer(newer);
+    }
+
     boolean isIdle() {
         return unfinished.isEmpty();
     }
 
     void accept(Submission submission) {
+        followRoute();
         unfinished.add(submission);
         var _ = submission.result.whenComplete((_, _) -> unfinished.remove(submission));
         lanes.add(submission);
@@ -94,6 +100,10 @@ final class Dispatcher {
      */
     void step() {
         long now = clockMillis.getAsLong();
+        String problem = routes.fatalProblem();
+        if (problem != null) {
+            throw new IngestException(problem);
+        }
         followRoute();
         routes.refreshIfDue(now);
         if (isIdle()) {
@@ -124,10 +134,6 @@ final class Dispatcher {
 
     @SuppressWarnings("ReferenceEquality") // comparing contents would walk every shard at every step
     private void followRoute() {
-        String problem = routes.fatalProblem();
-        if (problem != null) {
-            throw new IngestException(problem);
-        }
         if (routes.route() != route) {
             route = routes.route();
             lanes.follow(route);
@@ -161,12 +167,12 @@ final class Dispatcher {
         record Group(List<ShardLane> lanes, int events, long sinceMillis) {}
         List<Group> groups = new ArrayList<>();
         for (List<ShardLane> group : ready.values()) {
-            group.sort(Comparator.comparingLong(ShardLane::waitingSinceMillis));
+            group.sort(Comparator.comparingLong(lane -> lane.next().sinceMillis()));
             int events = 0;
             for (ShardLane lane : group) {
-                events += lane.waitingEvents();
+                events += lane.next().count();
             }
-            groups.add(new Group(group, events, group.getFirst().waitingSinceMillis()));
+            groups.add(new Group(group, events, group.getFirst().next().sinceMillis()));
         }
         groups.sort(Comparator.comparingLong(Group::sinceMillis));
         for (Group group : groups) {
@@ -184,16 +190,9 @@ final class Dispatcher {
             if (bytes >= FULL_REQUEST_BYTES || parts.size() == Ingest.MAX_PARTS) {
                 break;
             }
-            EventBatch.Writer batch = new EventBatch.Writer(route.fields(), lane.expectedBytes());
-            Attempt attempt = lane.begin(route.fields(), batch, now);
-            if (attempt != null) {
-                attempts.add(attempt);
-                parts.add(new Part(lane.shard().id(), batch.finish()));
-                bytes += batch.size();
-            }
-        }
-        if (parts.isEmpty()) {
-            return;
+            attempts.add(lane.begin(now));
+            parts.add(new Part(lane.shard().id(), attempts.getLast().batch.encoded()));
+            bytes += parts.getLast().batch().size();
         }
         if (holdsNode) {
             heldSinceMillis.put(node, now);
@@ -232,7 +231,7 @@ final class Dispatcher {
         ShardLane lane = attempt.lane;
         switch (outcome) {
             case Ingest.Judged(var verdicts)
-            when verdicts.size() == attempt.size() -> lane.finish(attempt, verdicts, clockMillis.getAsLong());
+            when verdicts.size() == attempt.batch.count() -> lane.finish(attempt, verdicts, clockMillis.getAsLong());
             case Ingest.Judged _ -> retry(attempt, lane.nextReplica(), "the verdicts do not match the batch");
             case Ingest.Busy _ -> retry(attempt, attempt.node, "it is busy");
             case Ingest.NotLeader _, Ingest.StaleRoute _ -> {

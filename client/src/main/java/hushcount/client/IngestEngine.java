@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  * outside the cluster use {@link HushcountClient}, which adds the network.
  */
 public final class IngestEngine implements AutoCloseable {
-    /** A verdict, a place in a queue, and a place in a batch in flight. */
-    private static final int TRACKING_BYTES_PER_EVENT = 21;
+    /** An event is held in its buffer and in its batch. */
+    private static final int COPIES = 2;
+    /** A verdict, and the way back to it from a batch. */
+    private static final int TRACKING_BYTES_PER_EVENT = 13;
 
     private static final int TRACKING_BYTES_PER_BUFFER = 1024;
     /** While busy, the engine does not wake for each message: waking costs as much as hundreds of events. */
@@ -46,6 +48,11 @@ public final class IngestEngine implements AutoCloseable {
         memoryBytes = limits.memoryBytes();
         memory = new Semaphore(memoryBytes, true);
         thread = Thread.ofPlatform().name("hushcount-client").daemon().start(this::run);
+    }
+
+    /** For a caller that learns of routes before the engine would. */
+    public void follow(RouteTable route) {
+        dispatcher.offer(route);
     }
 
     /** The fields that the cluster needs of every event, as far as the engine knows. */
@@ -102,7 +109,7 @@ public final class IngestEngine implements AutoCloseable {
     /** A buffer larger than the limit goes alone. */
     private int charge(EventBuffer events) {
         long tracking = TRACKING_BYTES_PER_BUFFER + (long) TRACKING_BYTES_PER_EVENT * events.size();
-        return (int) Math.min(memoryBytes, events.memoryBytes() + tracking);
+        return (int) Math.min(memoryBytes, COPIES * events.memoryBytes() + tracking);
     }
 
     private synchronized CompletableFuture<Verdicts> submit(EventBuffer events, int charge) {

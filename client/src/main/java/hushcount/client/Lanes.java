@@ -16,6 +16,9 @@ final class Lanes {
     // The first lane that each prefix of a hash can fall in; a binary search would mispredict at every step.
     private final int[] firstLaneOfBucket = new int[1 << BUCKET_BITS];
 
+    // One instance while the fields stay the same, so that all lanes share a submission's projection.
+    private List<String> fields = List.of();
+
     Lanes(RouteTable route) {
         follow(route);
     }
@@ -42,8 +45,9 @@ final class Lanes {
         lanes[lane].add(submission, index);
     }
 
-    /** Keeps the lanes of shards whose range is unchanged, and routes the others' events anew. */
+    /** Keeps the lanes of shards whose range and fields are unchanged, and routes the others' events anew. */
     void follow(RouteTable route) {
+        fields = route.fields().equals(fields) ? fields : route.fields();
         Map<Integer, ShardLane> before = new LinkedHashMap<>();
         for (ShardLane lane : lanes) {
             before.put(lane.shard().id(), lane);
@@ -51,20 +55,17 @@ final class Lanes {
         List<ShardLane> after = new ArrayList<>();
         for (Shard shard : route.shards()) {
             ShardLane lane = before.get(shard.id());
-            if (lane != null && lane.shard().range().equals(shard.range())) {
+            if (lane != null && lane.suits(shard, fields)) {
                 before.remove(shard.id());
                 lane.update(shard);
                 after.add(lane);
             } else {
-                after.add(new ShardLane(shard));
+                after.add(new ShardLane(shard, fields));
             }
         }
         index(after);
         for (ShardLane retired : before.values()) {
-            EventQueue events = retired.drain();
-            for (int position = 0; position < events.size(); position++) {
-                add(events.owner(position), events.index(position));
-            }
+            retired.retire().forEach(batch -> batch.forEach(this::add));
         }
     }
 

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How much an {@link IngestEngine} holds, and for how long.
  *
- * @param memoryBytes for events without a verdict, at about 80 bytes each; sending waits while it is full
+ * @param memoryBytes for events without a verdict, at about 130 bytes each; sending waits while it is full
  * @param deadline after which events without a verdict get {@code retry}; null to keep trying
  */
 public record Limits(int memoryBytes, @Nullable Duration deadline) {

@@ -63,9 +63,14 @@ final class RouteKeeper {
             fatalProblem = "another cluster now answers at the same address; connect again";
         } else {
             refusals = 0;
-            if (fetched.version() >= route.version()) {
-                route = fetched;
-            }
+            offer(fetched);
+        }
+    }
+
+    /** Any thread may call this. */
+    synchronized void offer(RouteTable newer) {
+        if (newer.version() >= route.version()) {
+            route = newer;
         }
     }
 }

@@ -1,10 +1,9 @@
 package hushcount.client;
 
-import hushcount.wire.EventBatch;
 import hushcount.wire.RouteTable.Node;
 import hushcount.wire.RouteTable.Shard;
-import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,29 +14,21 @@ import org.jspecify.annotations.Nullable;
 final class ShardLane {
     private static final long FIRST_PAUSE_MILLIS = 10;
     private static final long LONGEST_PAUSE_MILLIS = 200;
-    /** Leaves room for the batch's header and for one more event of the largest size. */
-    private static final int FULL_BATCH_BYTES = EventBatch.MAX_BYTES - 96 * 1024;
-
-    private static final int USUAL_EVENT_BYTES = 52;
 
     /** A batch in flight. An answer counts only while its attempt is the lane's current one. */
     static final class Attempt {
         final ShardLane lane;
         final Node node;
         final long sentMillis;
-        private final EventQueue events;
+        final Batch batch;
         long probedMillis;
 
-        private Attempt(ShardLane lane, EventQueue events, long now) {
+        private Attempt(ShardLane lane, Batch batch, long now) {
             this.lane = lane;
             this.node = lane.leader;
-            this.events = events;
+            this.batch = batch;
             sentMillis = now;
             probedMillis = now;
-        }
-
-        int size() {
-            return events.size();
         }
 
         @SuppressWarnings("ReferenceEquality")
@@ -46,15 +37,18 @@ final class ShardLane {
         }
     }
 
+    private final List<String> fields;
+    private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
     private Shard shard;
     private Node leader;
     private int rotation;
-    private EventQueue waiting = new EventQueue(0);
+    private int lastBatchEvents;
     private @Nullable Attempt attempt;
     private int failures;
     private long notBeforeMillis;
 
-    ShardLane(Shard shard) {
+    ShardLane(Shard shard, List<String> fields) {
+        this.fields = fields;
         this.shard = shard;
         leader = shard.replicas().getFirst();
     }
@@ -77,24 +71,35 @@ final class ShardLane {
         return failures;
     }
 
-    int waitingEvents() {
-        return waiting.size();
-    }
-
-    /** When the first waiting event was handed to the client. */
-    long waitingSinceMillis() {
-        return waiting.owner(0).sentMillis;
+    /** The batch that goes next. There must be one. */
+    Batch next() {
+        return waiting.getFirst();
     }
 
     boolean isReady(long now) {
-        return attempt == null && waiting.size() > 0 && now >= notBeforeMillis;
+        return attempt == null && !waiting.isEmpty() && now >= notBeforeMillis;
     }
 
+    /** Encodes at once, while the submission is read in order: gathering later would miss the cache for each event. */
     void add(Submission owner, int index) {
-        waiting.add(owner, index);
+        Batch last = waiting.peekLast();
+        if (last != null && !last.isFull()) {
+            last.add(owner, index);
+            return;
+        }
+        Batch fresh = new Batch(fields, last == null ? lastBatchEvents + lastBatchEvents / 4 : last.count());
+        fresh.add(owner, index);
+        if (fresh.count() > 0) {
+            waiting.add(fresh);
+        }
     }
 
-    /** Takes a shard's new replicas; its range is the same. */
+    /** Whether the lane can go on under a newer route. */
+    boolean suits(Shard newer, List<String> newerFields) {
+        return shard.range().equals(newer.range()) && fields.equals(newerFields);
+    }
+
+    /** Takes a shard's new replicas. */
     void update(Shard newer) {
         shard = newer;
         if (!newer.replicas().contains(leader)) {
@@ -103,44 +108,19 @@ final class ShardLane {
         }
     }
 
-    /** Moves waiting events into the batch. Returns null, and stays idle, if none needs sending. */
-    @Nullable
-    Attempt begin(List<String> fields, EventBatch.Writer batch, long now) {
-        EventQueue sent = new EventQueue(expectedBytes() / USUAL_EVENT_BYTES);
-        int taken = 0;
-        for (; taken < waiting.size() && batch.size() < FULL_BATCH_BYTES; taken++) {
-            if (waiting.owner(taken).append(waiting.index(taken), fields, batch)) {
-                sent.add(waiting.owner(taken), waiting.index(taken));
-            }
-        }
-        waiting.removeFirst(taken);
-        attempt = sent.size() == 0 ? null : new Attempt(this, sent, now);
+    Attempt begin(long now) {
+        lastBatchEvents = next().count();
+        attempt = new Attempt(this, waiting.remove(), now);
         return attempt;
     }
 
-    int expectedBytes() {
-        return (int) Math.min(EventBatch.MAX_BYTES, (waiting.size() + 1L) * USUAL_EVENT_BYTES);
-    }
-
-    /** Hands out the verdicts. Events marked {@code retry} go first in the next batch. */
+    /** Events marked {@code retry} go to the back, where a listener that is being shed holds up nobody. */
     void finish(Attempt finished, Verdicts verdicts, long now) {
-        EventQueue sent = finished.events;
-        EventQueue again = new EventQueue(0);
-        for (int i = 0; i < sent.size(); i++) {
-            if (verdicts.verdict(i) == Verdict.RETRY) {
-                again.add(sent.owner(i), sent.index(i));
-            } else {
-                sent.owner(i).judge(sent.index(i), verdicts, i);
-            }
-        }
         attempt = null;
-        if (again.size() == sent.size()) {
-            pause(now);
-        } else {
+        if (finished.batch.judge(verdicts, this::add)) {
             failures = 0;
-        }
-        if (again.size() > 0) {
-            waiting = again.addLive(waiting);
+        } else {
+            pause(now);
         }
     }
 
@@ -175,26 +155,29 @@ final class ShardLane {
                 .orElse(null);
     }
 
-    /** Empties the lane, and returns its events in order. */
-    EventQueue drain() {
+    /** Retires the lane, and returns its batches in order. */
+    List<Batch> retire() {
         takeBackAttempt();
-        EventQueue all = waiting;
-        waiting = new EventQueue(0);
-        return all;
+        return List.copyOf(waiting);
     }
 
     void dropGivenUp() {
-        if (waiting.size() > 0) {
-            waiting = new EventQueue(0).addLive(waiting);
+        for (int left = waiting.size(); left > 0; left--) {
+            putFirst(waiting.removeLast());
         }
     }
 
     private void takeBackAttempt() {
         if (attempt != null) {
-            waiting = new EventQueue(attempt.size() + waiting.size())
-                    .addLive(attempt.events)
-                    .addLive(waiting);
+            putFirst(attempt.batch);
             attempt = null;
+        }
+    }
+
+    private void putFirst(Batch batch) {
+        Batch live = batch.live();
+        if (live.count() > 0) {
+            waiting.addFirst(live);
         }
     }
 }

@@ -31,11 +31,12 @@ final class Submission {
     }
 
     /** Appends an event to the batch, unless it turns out to need no sending. */
+    @SuppressWarnings("ReferenceEquality") // this runs for each event, and a needless new projection does no harm
     boolean append(int index, List<String> fields, EventBatch.Writer batch) {
         if (isDone()) {
             return false;
         }
-        if (projection == null || !projection.needed.equals(fields)) {
+        if (projection == null || projection.needed != fields) {
             projection = events.projectOnto(fields);
         }
         if (!projection.isOutdated()) {

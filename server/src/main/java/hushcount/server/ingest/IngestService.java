@@ -127,6 +127,7 @@ public final class IngestService implements AutoCloseable {
 
     /** A buffer with a column for each field that events need now. */
     public EventBuffer newBuffer(int expectedEvents) {
+        engine().follow(route());
         return engine().newBuffer(route().fields(), expectedEvents);
     }
 
