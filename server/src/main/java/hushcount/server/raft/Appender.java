@@ -38,7 +38,9 @@ final class Appender extends LogAppenderBase {
     private @Nullable Call batch;
     private @Nullable Call heartbeat;
     private long nextHeartbeatNanos = System.nanoTime();
-    private long announcedCommit = RaftLog.INVALID_LOG_INDEX;
+    private volatile long announcedCommit = RaftLog.INVALID_LOG_INDEX;
+    /** The commit of other entries rides on the next batch or heartbeat, which halves the messages of a busy group. */
+    private volatile long lastUrgentIndex = RaftLog.INVALID_LOG_INDEX;
     /** After a failure, batches wait for an answered heartbeat, so that a dead follower costs next to nothing. */
     private boolean awaitingHeartbeat;
 
@@ -72,10 +74,12 @@ final class Appender extends LogAppenderBase {
         }
     }
 
-    /** Ratis's own signal is lost when it comes before the wait. */
+    /** Comes with every new entry and every commit. Ratis's own signal is lost when it comes before the wait. */
     @Override
     public void notifyLogAppender() {
-        wakeUps.release();
+        if (announcedCommit < lastUrgentIndex || (getRaftLog().isOpened() && hasAppendEntries())) {
+            wakeUps.release();
+        }
     }
 
     // Only Ratis's read index uses call ids, and ReadBarriers replaces it.
@@ -109,10 +113,11 @@ final class Appender extends LogAppenderBase {
         if (batch == null && !awaitingHeartbeat && match < getRaftLog().getNextIndex() - 1) {
             sendBatch();
         }
-        boolean commitIsNews = batch == null && Math.min(getRaftLog().getLastCommittedIndex(), match) > announcedCommit;
+        long commit = Math.min(getRaftLog().getLastCommittedIndex(), match);
+        boolean commitIsNews = announcedCommit < Math.min(commit, lastUrgentIndex);
         if (heartbeat == null && (commitIsNews || System.nanoTime() >= nextHeartbeatNanos)) {
             nextHeartbeatNanos = System.nanoTime() + heartbeatNanos;
-            announcedCommit = Math.min(getRaftLog().getLastCommittedIndex(), match);
+            announcedCommit = commit;
             heartbeat = send(GroupLink.Method.HEARTBEAT, getPrevious(match + 1), List.of());
         }
     }
@@ -142,6 +147,9 @@ final class Appender extends LogAppenderBase {
             }
             entries.add(entry);
             bytes += entry.getSerializedSize();
+            if (entry.getStateMachineLogEntry().getLogData().size() <= Replica.URGENT_ENTRY_BYTES) {
+                lastUrgentIndex = entry.getIndex();
+            }
         }
         if ((previous == null && next > 0) || (entries.isEmpty() && next < end)) {
             parts.link()
@@ -171,10 +179,12 @@ final class Appender extends LogAppenderBase {
         if (previous != null) {
             request.setPreviousLog(previous.toProto());
         }
-        announcedCommit = Math.max(announcedCommit, commit);
+        if (commit > announcedCommit) {
+            announcedCommit = commit;
+        }
         long now = System.nanoTime();
         var reply = parts.link().call(method, node, request.build(), AppendEntriesReplyProto.parser());
-        var _ = reply.whenComplete((_, _) -> notifyLogAppender());
+        var _ = reply.whenComplete((_, _) -> wakeUps.release());
         return new Call(lastIndex, now, reply);
     }
 

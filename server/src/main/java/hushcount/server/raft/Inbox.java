@@ -1,8 +1,10 @@
 package hushcount.server.raft;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
@@ -12,6 +14,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.LifeCycle;
 
@@ -20,10 +23,15 @@ final class Inbox {
     private final RaftServer.Division division;
     private final ReplicaParts parts;
     private final Health health;
+    private final Supplier<TermIndex> last;
     /** Ratis acknowledges a resent entry without waiting for the disk, and cannot take two batches at once. */
     private final Semaphore batchTurn = new Semaphore(1);
 
-    Inbox(RaftServer.Division division, ReplicaParts parts, Health health) {
+    /** After a restart, the floor's term does this job. */
+    private long borrowedVoteTerm;
+
+    Inbox(RaftServer.Division division, ReplicaParts parts, Health health, Supplier<TermIndex> last) {
+        this.last = last;
         this.division = division;
         this.parts = parts;
         this.health = health;
@@ -50,19 +58,21 @@ final class Inbox {
         return division.getRaftServer().appendEntriesAsync(request);
     }
 
-    RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
-        if (!parts.gate().admitsCandidate(request)) {
+    synchronized RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+        if (!parts.gate().admitsCandidate(request)
+                || (!request.getPreVote() && request.getCandidateTerm() <= borrowedVoteTerm)) {
             // With the term, from which a candidate below the floor's term learns where to stand.
             return RequestVoteReplyProto.newBuilder()
                     .setServerReply(RaftRpcReplyProto.newBuilder()
                             .setReplyId(division.getId().toByteString()))
-                    .setTerm(parts.gate().floorTerm())
+                    .setTerm(Math.max(parts.gate().floorTerm(), borrowedVoteTerm))
                     .build();
         }
+        RequestVoteRequestProto known = underKnownName(request);
         if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
-            wake(request.getServerRequest().getRequestorId().toStringUtf8());
+            wake(known.getServerRequest().getRequestorId().toStringUtf8());
         }
-        var reply = division.getRaftServer().requestVote(request);
+        var reply = division.getRaftServer().requestVote(known);
         if (!request.getPreVote()) {
             parts.files().log().syncNames();
         }
@@ -75,6 +85,35 @@ final class Inbox {
             throw new IOException("the restart gate keeps this replica from standing");
         }
         return division.getRaftServer().startLeaderElection(request);
+    }
+
+    /**
+     * Ratis refuses a candidate that joined after this replica's log ends, although the group may be unable to elect
+     * anyone else. Such a candidate borrows a member's name for a new term, in which no further vote is given.
+     */
+    private RequestVoteRequestProto underKnownName(RequestVoteRequestProto request) {
+        String self = parts.link().self();
+        List<String> members = Membership.ids(division.getRaftConf().getCurrentPeers());
+        boolean stranger =
+                !members.contains(request.getServerRequest().getRequestorId().toStringUtf8());
+        boolean newTerm = request.getPreVote()
+                || request.getCandidateTerm() > division.getInfo().getCurrentTerm();
+        if (!stranger
+                || !newTerm
+                || TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(last.get()) <= 0) {
+            return request;
+        }
+        if (!request.getPreVote()) {
+            borrowedVoteTerm = request.getCandidateTerm();
+        }
+        // Its own name only if there is no other, since it may be voting for itself at this moment.
+        String name = members.stream()
+                .filter(member -> !member.equals(self))
+                .findFirst()
+                .orElse(self);
+        return request.toBuilder()
+                .setServerRequest(parts.link().route(name, self))
+                .build();
     }
 
     private void admit(AppendEntriesRequestProto request) throws IOException {

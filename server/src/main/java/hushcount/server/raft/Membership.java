@@ -70,7 +70,7 @@ record Membership(List<String> current, List<String> previous) {
         return set.stream().filter(nodes::contains).count();
     }
 
-    private static List<String> ids(Collection<RaftPeer> peers) {
+    static List<String> ids(Collection<RaftPeer> peers) {
         return peers.stream().map(peer -> peer.getId().toString()).toList();
     }
 }

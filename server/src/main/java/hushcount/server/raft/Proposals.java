@@ -19,8 +19,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 final class Proposals {
     private static final long MOST_BYTES = 8 << 20;
     private static final int MOST_ENTRIES = 4096;
-    /** Entries as small as a seal pass a queue that is full of batches. */
-    private static final int SMALL_BYTES = 4096;
 
     /** Kept in the low bits of an entry's call id. */
     enum Kind {
@@ -59,7 +57,7 @@ final class Proposals {
 
     synchronized CompletableFuture<byte[]> propose(RaftServer.Division division, byte[] entry) {
         if (pending.size() >= MOST_ENTRIES
-                || (entry.length > SMALL_BYTES && pendingBytes.get() + entry.length > MOST_BYTES)) {
+                || (entry.length > Replica.URGENT_ENTRY_BYTES && pendingBytes.get() + entry.length > MOST_BYTES)) {
             return CompletableFuture.failedFuture(new BusyException(link.groupId()));
         }
         return submit(division, Kind.COMMAND, entry);

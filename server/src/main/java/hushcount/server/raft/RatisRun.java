@@ -63,7 +63,7 @@ final class RatisRun {
             server.close();
             throw e;
         }
-        this.inbox = new Inbox(division, parts, health);
+        this.inbox = new Inbox(division, parts, health, () -> standing().last());
         this.barriers = new ReadBarriers(this, link, parts.pool());
     }
 

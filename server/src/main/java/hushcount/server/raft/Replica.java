@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
 public interface Replica {
     int MAX_ENTRY_BYTES = 2 << 20;
 
+    /** An entry up to this size, such as a seal, passes a full queue, and followers hear at once that it is committed. */
+    int URGENT_ENTRY_BYTES = 2048;
+
     /**
      * Logs an entry, and completes with the machine's answer once a majority has synced it and this replica has applied
      * it. Entries proposed one after another are logged in that order. The array must not change afterwards.

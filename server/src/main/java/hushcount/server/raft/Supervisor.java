@@ -102,7 +102,7 @@ final class Supervisor {
             while (!closing.await(pause.toNanos(), TimeUnit.NANOSECONDS)) {
                 try {
                     step();
-                    pause = tuning.heartbeat().dividedBy(2);
+                    pause = tuning.electionTimeout().dividedBy(parts.gate().isOpen() ? 2 : 8);
                     backOff = Collections.max(List.of(tuning.heartbeat(), backOff.minus(pause)));
                 } catch (IOException | RuntimeException | Error e) {
                     failed(e);

@@ -155,6 +155,20 @@ class GateTest {
     }
 
     @Test
+    void aLaggingMemberVotesForOneThatItHasNeverHeardOf() {
+        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            group.network.isolate("b");
+            group.start("d");
+            group.changeMembers("a", "b", "d");
+            group.write(1, SMALL);
+            group.stop("a", "c");
+            group.network.heal();
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
     void aDiskFromWhenItWasTheOnlyMemberDoesNotElectItself() throws Exception {
         try (var group = new TestGroup(root, "a").startAll()) {
             group.write(1, SMALL);
