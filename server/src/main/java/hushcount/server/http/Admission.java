@@ -4,18 +4,24 @@ import hushcount.server.cluster.Refusal;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
-/** Bounds the requests of one lane and the memory that they hold. A request larger than the budget runs alone. */
+/**
+ * Bounds the requests of one lane and the memory that they hold. One request at a time may go beyond the budget. It
+ * never waits, so requests that wait for each other's memory always get on.
+ */
 final class Admission {
     private static final Duration FOR_MEMORY = Duration.ofSeconds(3);
 
     private final int mostRequests;
     private final long budgetBytes;
+    private final long mostRequestBytes;
     private int requests;
     private long usedBytes;
+    private boolean overdrawn;
 
-    Admission(int mostRequests, long budgetBytes) {
+    Admission(int mostRequests, long budgetBytes, long mostRequestBytes) {
         this.mostRequests = mostRequests;
         this.budgetBytes = budgetBytes;
+        this.mostRequestBytes = mostRequestBytes;
     }
 
     synchronized Ticket enter() {
@@ -33,27 +39,44 @@ final class Admission {
     /** One request's share. */
     final class Ticket implements AutoCloseable {
         private long heldBytes;
+        private long budgetedBytes;
+        private boolean beyondBudget;
 
-        /** Only a request that holds nothing yet waits, so no two can wait for each other. */
         void reserve(long bytes) throws InterruptedException {
+            heldBytes += bytes;
+            if (heldBytes > mostRequestBytes) {
+                throw new Refusal(
+                        413,
+                        "The request is too large for this node's memory, and none of it was taken. Send it in parts.");
+            }
             synchronized (Admission.this) {
                 long deadline = System.nanoTime() + FOR_MEMORY.toNanos();
-                while (usedBytes + bytes > budgetBytes && usedBytes > heldBytes && bytes > 0) {
-                    long left = deadline - System.nanoTime();
-                    if (heldBytes > 0 || left <= 0) {
+                while (!beyondBudget && !take(bytes)) {
+                    if (deadline - System.nanoTime() <= 0) {
                         throw busy();
                     }
-                    TimeUnit.NANOSECONDS.timedWait(Admission.this, left);
+                    TimeUnit.NANOSECONDS.timedWait(Admission.this, deadline - System.nanoTime());
                 }
-                usedBytes += bytes;
-                heldBytes += bytes;
             }
+        }
+
+        private boolean take(long bytes) {
+            if (usedBytes + bytes <= budgetBytes) {
+                usedBytes += bytes;
+                budgetedBytes += bytes;
+                return true;
+            }
+            beyondBudget = !overdrawn;
+            overdrawn = true;
+            return beyondBudget;
         }
 
         void release() {
             synchronized (Admission.this) {
-                usedBytes -= heldBytes;
-                heldBytes = 0;
+                usedBytes -= budgetedBytes;
+                overdrawn &= !beyondBudget;
+                heldBytes = budgetedBytes = 0;
+                beyondBudget = false;
                 Admission.this.notifyAll();
             }
         }

@@ -4,8 +4,8 @@ import hushcount.server.config.Role;
 
 /** Requests that share threads and memory. No lane can use up another's, so readers cannot crowd out ingest. */
 enum Lane {
-    INGEST(Role.INGEST, 512, 6),
-    READ(Role.ANALYST, 128, 6),
+    INGEST(Role.INGEST, 512, 8),
+    READ(Role.ANALYST, 128, 8),
     STREAM(Role.ANALYST, 64, 16),
     OPERATE(Role.OPERATOR, 32, 32);
 
@@ -28,6 +28,7 @@ enum Lane {
     }
 
     Admission newAdmission() {
-        return new Admission(mostRequests, Runtime.getRuntime().maxMemory() / partOfHeap);
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        return new Admission(mostRequests, heapBytes / partOfHeap, heapBytes / 3);
     }
 }

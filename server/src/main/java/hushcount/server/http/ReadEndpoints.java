@@ -26,7 +26,8 @@ final class ReadEndpoints {
     static final long DOWNLOAD_HEAP_BYTES = 12 << 20;
 
     private static final int MOST_CATALOGUE_MEBIBYTES = 32;
-    private static final int HEAP_PER_CATALOGUE_BYTE = 8;
+    private static final int HEAP_PER_CATALOGUE_BYTE = 3;
+    private static final int HEAP_PER_KEY = 360;
     private static final int HEAP_PER_POINT = 160;
     /** Smaller reads never queue behind large ones. */
     private static final int BULK_ROWS = 2000;
@@ -95,6 +96,7 @@ final class ReadEndpoints {
         Integer since = Query.minute("since", catalogue.since());
         Release release = release(exchange, catalogue.minute());
         if (catalogue.size() > BULK_ROWS) {
+            exchange.reserve((long) catalogue.size() * HEAP_PER_KEY);
             exchange.reply().takeTurn();
         }
         send(exchange, lookUps.many(release, since, catalogue), format);

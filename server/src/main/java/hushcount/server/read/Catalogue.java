@@ -1,7 +1,6 @@
 package hushcount.server.read;
 
 import hushcount.server.cluster.Refusal;
-import hushcount.server.config.Json;
 import hushcount.wire.EventRules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
 
 /**
  * The body of {@code POST /v1/counts}. It is read twice, first for its options and then for its keys, because the
@@ -24,6 +27,13 @@ public final class Catalogue {
     public static final int MOST_KEYS = 250_000;
     private static final int MOST_MEMBERS = 16;
     private static final String KEYS = "keys";
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(8192)
+                    .maxNameLength(1024)
+                    .maxNestingDepth(8)
+                    .build())
+            .build();
 
     /** @param groups each key's values of {@code group_by} */
     record Keys(List<byte[]> encoded, List<List<String>> groups) {}
@@ -66,9 +76,11 @@ public final class Catalogue {
     }
 
     private <T> T read(Function<JsonParser, T> pass) {
-        try (JsonParser json = Json.MAPPER.createParser(body)) {
+        try (JsonParser json = FACTORY.createParser(ObjectReadContext.empty(), body)) {
             require(json.nextToken() == JsonToken.START_OBJECT, "The body must be a JSON object with \"keys\".");
             return pass.apply(json);
+        } catch (StreamConstraintsException e) {
+            throw new Refusal(400, "The body is nested too deeply, or has text longer than 1,024 bytes.");
         } catch (JacksonException e) {
             throw new Refusal(400, "The body is not valid JSON: " + e.getOriginalMessage());
         }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Counts of keys that the analyst names, with their changes, sums and groups. */
 public final class LookUps {
     /** Keys times the published counts that each needs. */
-    private static final int MOST_VALUES = 1_000_000;
+    private static final int MOST_VALUES = 3 * Catalogue.MOST_KEYS;
 
     private final CounterReader counters;
 
@@ -75,7 +75,7 @@ public final class LookUps {
             spans = since == null ? List.of(new Span(null, release)) : Span.between(since, release);
             int values = spans.stream().mapToInt(span -> span.minutes().length).sum();
             if ((long) values * keys.size() > MOST_VALUES) {
-                throw new Refusal(413, "The request needs more than 1,000,000 counts. Ask for fewer keys or days.");
+                throw new Refusal(413, "The request needs more than 750,000 counts. Ask for fewer keys or days.");
             }
             roundingsOfChange = since == null ? 0 : values;
             stddevs = forEachKey(release::stddev);

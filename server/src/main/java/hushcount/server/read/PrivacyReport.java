@@ -2,6 +2,7 @@ package hushcount.server.read;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.Guarantee;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Day;
@@ -67,8 +68,9 @@ public final class PrivacyReport {
         report.put("from", Minutes.formatDay(first));
         report.put("to", Minutes.formatDay(to));
         report.put("days", days.size());
-        report.put("epsilon", days.stream().mapToDouble(Parameters::epsilon).sum());
-        report.put("delta", days.stream().mapToDouble(Parameters::delta).sum());
+        Guarantee together = Guarantee.ofDays(days);
+        report.put("epsilon", together.epsilon());
+        report.put("delta", together.delta());
         return report;
     }
 

@@ -1,29 +1,31 @@
 package hushcount.server.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.server.cluster.Refusal;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
     @Test
-    void anOversizedRequestRunsAloneAndOthersWaitForIt() throws Exception {
-        Admission admission = new Admission(2, 100);
-        Admission.Ticket large = admission.enter();
-        Admission.Ticket small = admission.enter();
-        assertThatThrownBy(admission::enter).isInstanceOf(Refusal.class);
-        large.reserve(500);
-        FutureTask<Void> waiting = new FutureTask<>(() -> {
-            small.reserve(60);
-            return null;
+    void oneRequestMayExceedTheBudgetAndTheNextWaitsForIt() throws Exception {
+        Admission admission = new Admission(2, 100, 300);
+        Admission.Ticket first = admission.enter();
+        Admission.Ticket second = admission.enter();
+        assertThatThrownBy(admission::enter).hasMessageContaining("too many");
+        first.reserve(200);
+        second.reserve(100);
+        FutureTask<Boolean> growth = new FutureTask<>(() -> {
+            second.reserve(1);
+            return true;
         });
-        Thread.startVirtualThread(waiting);
-        large.close();
-        waiting.get();
-
-        Admission.Ticket growing = admission.enter();
-        growing.reserve(40);
-        assertThatThrownBy(() -> growing.reserve(1)).isInstanceOf(Refusal.class);
+        Thread waiter = Thread.ofPlatform().start(growth);
+        while (waiter.isAlive() && waiter.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+        }
+        assertThat(growth).isNotDone();
+        first.close();
+        assertThat(growth.get()).isTrue();
+        assertThatThrownBy(() -> second.reserve(200)).hasMessageContaining("too large");
     }
 }
