@@ -86,12 +86,6 @@ public final class IngestEngine implements AutoCloseable {
         return submit(events, charge);
     }
 
-    /** Like {@link #send}, but returns nothing at once if memory is full. */
-    public Optional<CompletableFuture<Verdicts>> trySend(EventBuffer events) {
-        int charge = charge(events);
-        return memory.tryAcquire(charge) ? Optional.of(submit(events, charge)) : Optional.empty();
-    }
-
     /** Waits until all that was sent before has its verdicts, and the callbacks on them have returned. */
     public void flush() throws InterruptedException {
         for (CountDownLatch delivery : List.copyOf(deliveries)) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Link {
     private static final int MAX_GREETING_BYTES = 1024;
     private static final Duration GREETING_TIME = Duration.ofSeconds(10);
+    private static final Duration SLOW_FRAME = Duration.ofSeconds(1);
     private static final Duration STALLED_FRAME = Duration.ofSeconds(30);
     private static final int MAX_UNREAD_BYTES = 16 << 20;
     private static final int MAX_UNREAD_FRAMES = 8192;
@@ -36,6 +37,7 @@ final class Link {
     private final CompletableFuture<String> closeCause = new CompletableFuture<>();
     private volatile FrameInput.Receiver receiver = new Greeting();
     private volatile long progressNanos = System.nanoTime();
+    private long quietSinceNanos;
 
     private final ArrayDeque<Frame> outbox = new ArrayDeque<>();
     private long queuedBytes;
@@ -213,6 +215,7 @@ final class Link {
     void serve(int ready, FrameInput.Buffers buffers) throws IOException {
         progressNanos = System.nanoTime();
         if ((ready & SelectionKey.OP_READ) != 0) {
+            showLifeDuringSlowFrame();
             input.read(buffers, receiver);
         }
         synchronized (this) {
@@ -225,6 +228,16 @@ final class Link {
             }
         }
         write();
+    }
+
+    /** On a slow link the caller's ping waits behind its long request, so the server speaks up unasked. */
+    private void showLifeDuringSlowFrame() {
+        if (!input.isInsideFrame()) {
+            quietSinceNanos = progressNanos;
+        } else if (serving && progressNanos - quietSinceNanos > SLOW_FRAME.toNanos()) {
+            quietSinceNanos = progressNanos;
+            send(Frame.of(Frame.PONG, 0, ""));
+        }
     }
 
     /** For the event loop. A half-sent frame holds memory. */

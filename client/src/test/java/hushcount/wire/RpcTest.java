@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -184,6 +185,57 @@ class RpcTest {
             }
         }
         assertThat(connection.call(ECHO, HELLO, LONG).join()).isEqualTo(HELLO);
+    }
+
+    private Socket greeted() throws IOException {
+        Socket socket = new Socket(Loopback.address(0).getAddress(), server.port());
+        write(socket, Frame.of(Frame.HELLO, 0, "secret"));
+        assertThat(nextHeader(socket).type).isEqualTo(Frame.WELCOME);
+        return socket;
+    }
+
+    private static void write(Socket socket, Frame frame) throws IOException {
+        socket.getOutputStream().write(frame.buffers()[0].array());
+        socket.getOutputStream().write(frame.payload);
+    }
+
+    private static Frame.Header nextHeader(Socket socket) throws IOException {
+        return new Frame.Header(socket.getInputStream().readNBytes(Frame.HEADER_BYTES));
+    }
+
+    @Test
+    void aServerShowsLifeWhileARequestTricklesIn() throws Exception {
+        try (Socket socket = greeted()) {
+            socket.getOutputStream().write(new Frame(Frame.REQUEST, ECHO, 1, new byte[10_000]).buffers()[0].array());
+            while (socket.getInputStream().available() == 0) {
+                socket.getOutputStream().write(0);
+                Thread.sleep(50);
+            }
+
+            assertThat(nextHeader(socket).type).isEqualTo(Frame.PONG);
+        }
+    }
+
+    @Test
+    void aCallerThatReadsNoAnswersIsNotServedUntilItDoes() throws Exception {
+        AtomicInteger served = new AtomicInteger();
+        byte[] answer = new byte[1 << 20];
+        server.register(2, _ -> {
+            served.incrementAndGet();
+            return completedFuture(answer);
+        });
+        try (Socket socket = greeted()) {
+            for (int id = 0; id < 150; id++) {
+                write(socket, new Frame(Frame.REQUEST, 2, id, HELLO));
+                Thread.sleep(5);
+            }
+            assertThat(served).hasValueLessThan(150);
+
+            for (int id = 0; id < 150; id++) {
+                assertThat(nextHeader(socket).id).isEqualTo(id);
+                socket.getInputStream().skipNBytes(answer.length);
+            }
+        }
     }
 
     @Test

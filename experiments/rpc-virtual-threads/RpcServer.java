@@ -1,0 +1,172 @@
+package hushcount.wire;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@link RpcConnection}s from the moment it is made. A request for a method that is not registered yet fails.
+ * Without TLS it listens on loopback only.
+ */
+public final class RpcServer implements AutoCloseable {
+    static final int MAX_GREETING_BYTES = 1024;
+    private static final long GREETING_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final int MAX_STRANGERS = 1024;
+    private static final int MAX_CONNECTIONS = 8192;
+    private static final System.Logger LOG = System.getLogger(RpcServer.class.getName());
+
+    private final ServerSocket listener;
+    private final @Nullable SSLContext tls;
+    private final boolean needClientCertificate;
+    private final Predicate<String> acceptsToken;
+    private final Map<Integer, RpcHandler.WithToken> handlers = new ConcurrentHashMap<>();
+    private final Set<Link> links = ConcurrentHashMap.newKeySet();
+    private final ArrayDeque<Link> strangers = new ArrayDeque<>();
+    private final Semaphore requestBytes = new Semaphore(
+            Math.clamp(Runtime.getRuntime().maxMemory() / 8, RpcConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));
+    private final Thread acceptor;
+
+    /** A server for peers, each of which must show a certificate that the context trusts. */
+    public RpcServer(InetSocketAddress address, @Nullable SSLContext tls) throws IOException {
+        this(address, tls, true, _ -> true);
+    }
+
+    /**
+     * A server for holders of a bearer token.
+     *
+     * @param acceptsToken asked for each connection and each request. If it cannot tell yet it should throw, which
+     *     drops the connection without calling the token bad.
+     */
+    public RpcServer(InetSocketAddress address, @Nullable SSLContext tls, Predicate<String> acceptsToken)
+            throws IOException {
+        this(address, tls, false, acceptsToken);
+    }
+
+    private RpcServer(
+            InetSocketAddress address,
+            @Nullable SSLContext tls,
+            boolean needClientCertificate,
+            Predicate<String> acceptsToken)
+            throws IOException {
+        requireTlsOrLoopback(address, tls);
+        this.tls = tls;
+        this.needClientCertificate = needClientCertificate;
+        this.acceptsToken = acceptsToken;
+        listener = new ServerSocket(address.getPort(), MAX_STRANGERS, address.getAddress());
+        acceptor = Thread.ofPlatform().name("rpc-accept-" + port()).daemon().start(this::acceptAll);
+    }
+
+    static void requireTlsOrLoopback(InetSocketAddress address, @Nullable SSLContext tls) throws IOException {
+        if (tls == null && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
+            throw new IOException(address.getHostString() + " is not a loopback address, so it needs TLS");
+        }
+    }
+
+    public void register(int method, RpcHandler handler) {
+        registerWithToken(method, (_, request) -> handler.handle(request));
+    }
+
+    public void registerWithToken(int method, RpcHandler.WithToken handler) {
+        if (handlers.putIfAbsent(method, handler) != null) {
+            throw new IllegalStateException("method " + method + " already has a handler");
+        }
+    }
+
+    public int port() {
+        return listener.getLocalPort();
+    }
+
+    /** The number of open connections. */
+    public int connections() {
+        return links.size();
+    }
+
+    private void acceptAll() {
+        while (!listener.isClosed()) {
+            try {
+                admit(new Link(listener.accept()));
+            } catch (IOException e) {
+                if (!listener.isClosed()) {
+                    LOG.log(Level.WARNING, "Cannot accept a connection on port " + port() + ": " + e.getMessage());
+                    LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+                }
+            }
+        }
+    }
+
+    private void admit(Link link) {
+        if (links.size() >= MAX_CONNECTIONS) {
+            link.close();
+            return;
+        }
+        links.add(link);
+        synchronized (strangers) {
+            // The oldest makes way, so that connections that say nothing cannot lock others out.
+            if (strangers.size() == MAX_STRANGERS) {
+                strangers.remove().close();
+            }
+            strangers.add(link);
+        }
+        Thread.ofVirtual().name("rpc-on-" + port()).start(() -> serve(link));
+    }
+
+    private void serve(Link link) {
+        try (link) {
+            String token = greet(link);
+            if (token != null) {
+                new RpcResponder(link, handlers, requestBytes, token, acceptsToken).run();
+            }
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            LOG.log(Level.DEBUG, () -> "A connection on port " + port() + " ended: " + e);
+        } finally {
+            links.remove(link);
+        }
+    }
+
+    /** Returns the caller's token, or null if it was refused. */
+    private @Nullable String greet(Link link) throws IOException {
+        Future<?> limit = Timers.after(GREETING_NANOS, link::close);
+        try {
+            link.open(tls, null, needClientCertificate);
+            Frame hello = link.readPayload(link.readHeader(MAX_GREETING_BYTES));
+            if (hello.type != Frame.HELLO || !acceptsToken.test(hello.text())) {
+                link.greet(RpcResponder.BAD_TOKEN);
+                return null;
+            }
+            link.greet(Frame.of(Frame.WELCOME, 0, ""));
+            link.start();
+            return hello.text();
+        } finally {
+            limit.cancel(false);
+            synchronized (strangers) {
+                strangers.remove(link);
+            }
+        }
+    }
+
+    /** Closes every connection. The port is free when it returns. */
+    @Override
+    public void close() {
+        try {
+            listener.close();
+            acceptor.join();
+        } catch (IOException e) {
+            LOG.log(Level.WARNING, "Cannot close port " + port(), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        links.forEach(Link::close);
+    }
+}

@@ -1,0 +1,225 @@
+package hushcount.wire;
+
+import hushcount.wire.RpcException.Kind;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls on one socket of an {@link RpcConnection}: connecting, then open, then failed for good.
+ *
+ * <p>After a partition TCP may wait minutes before it tries again, so a silent socket is replaced. Silence is normal
+ * for a long poll, and steady pings would cost too much with a thousand peers, so the peer is pinged only when a call
+ * starts or times out while an earlier one has been met with silence.
+ */
+final class RpcSession {
+    private static final int CONNECT_MILLIS = 2_000;
+    private static final long GREETING_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long SILENCE_BEFORE_PING_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long PING_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long RECONNECT_NANOS = Duration.ofMillis(100).toNanos();
+    private static final int MAX_CALLS = 4096;
+    private static final long MAX_BYTES_IN_FLIGHT = RpcConnection.MAX_MESSAGE_BYTES;
+
+    private record Call(Frame request, long deadlineNanos, CompletableFuture<byte[]> answer) {}
+
+    private final String peer;
+    private final Socket socket = new Socket(Proxy.NO_PROXY);
+    private final Link link = new Link(socket);
+    private final Map<Integer, Call> calls = new LinkedHashMap<>();
+    private int lastId;
+    private long bytesInFlight;
+    private boolean open;
+    private boolean pinging;
+    private long unansweredSinceNanos = System.nanoTime();
+    private @Nullable Future<?> alarm;
+    private long alarmNanos;
+    private @Nullable RpcException failure;
+    private long failedNanos;
+
+    private RpcSession(String peer) {
+        this.peer = peer;
+    }
+
+    static RpcSession start(InetSocketAddress address, @Nullable SSLContext tls, String token) {
+        RpcSession session = new RpcSession(address.getHostString() + ":" + address.getPort());
+        Thread.ofVirtual().name("rpc-to-" + session.peer).start(() -> session.run(address, tls, token));
+        return session;
+    }
+
+    /** A failed attempt to connect answers calls for a moment, so that a dead peer is not dialled in a tight loop. */
+    synchronized boolean isDueForReplacement() {
+        return failure != null && (open || System.nanoTime() - failedNanos >= RECONNECT_NANOS);
+    }
+
+    synchronized CompletableFuture<byte[]> call(int method, byte[] request, Duration timeout) {
+        if (failure != null) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        if (calls.size() >= MAX_CALLS || bytesInFlight + request.length > MAX_BYTES_IN_FLIGHT) {
+            return CompletableFuture.failedFuture(error(
+                    Kind.OVERLOADED,
+                    "no room for %d bytes beside %d unanswered calls".formatted(request.length, calls.size())));
+        }
+        long now = System.nanoTime();
+        if (link.progressNanos() - unansweredSinceNanos > 0) {
+            unansweredSinceNanos = now;
+        }
+        Frame frame = new Frame(Frame.REQUEST, method, ++lastId, request);
+        Call call = new Call(frame, now + timeout.toNanos(), new CompletableFuture<>());
+        calls.put(frame.id, call);
+        bytesInFlight += request.length;
+        setAlarm(call.deadlineNanos, now);
+        pingIfSilent(now);
+        link.send(frame);
+        return call.answer;
+    }
+
+    private void run(InetSocketAddress address, @Nullable SSLContext tls, String token) {
+        try {
+            connect(address, tls, token);
+            while (true) {
+                receive(link.readPayload(link.readHeader(RpcConnection.MAX_MESSAGE_BYTES)));
+            }
+        } catch (IOException | RuntimeException e) {
+            fail(Kind.UNREACHABLE, RpcException.describe(e));
+        } finally {
+            fail(Kind.UNREACHABLE, "the connection's reader failed");
+        }
+    }
+
+    private void connect(InetSocketAddress address, @Nullable SSLContext tls, String token) throws IOException {
+        InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
+        if (resolved.isUnresolved()) {
+            throw new IOException("unknown host");
+        }
+        RpcServer.requireTlsOrLoopback(resolved, tls);
+        socket.connect(resolved, CONNECT_MILLIS);
+        Future<?> limit = Timers.after(GREETING_NANOS, () -> fail(Kind.UNREACHABLE, "no answer to the greeting"));
+        try {
+            link.open(tls, address.getHostString(), false);
+            link.greet(Frame.of(Frame.HELLO, 0, token));
+            receive(link.readPayload(link.readHeader(RpcServer.MAX_GREETING_BYTES)));
+        } finally {
+            limit.cancel(false);
+        }
+    }
+
+    private void receive(Frame frame) {
+        switch (frame.type) {
+            case Frame.WELCOME -> welcome();
+            case Frame.PONG -> {}
+            case Frame.UNAUTHORIZED -> fail(Kind.UNAUTHORIZED, frame.text());
+            case Frame.ANSWER, Frame.FAILURE, Frame.OVERLOADED -> finish(frame);
+            default -> throw new MalformedException("unexpected message type " + frame.type);
+        }
+    }
+
+    private synchronized void welcome() {
+        if (!open) {
+            open = true;
+            link.start();
+        }
+    }
+
+    private void finish(Frame frame) {
+        Call call = remove(frame.id);
+        if (call == null) {
+            return; // it timed out
+        }
+        if (frame.type == Frame.ANSWER) {
+            call.answer.complete(frame.payload);
+        } else {
+            Kind kind = frame.type == Frame.OVERLOADED ? Kind.OVERLOADED : Kind.REMOTE;
+            call.answer.completeExceptionally(new RpcException(kind, frame.text()));
+        }
+    }
+
+    private synchronized @Nullable Call remove(int id) {
+        Call call = calls.remove(id);
+        if (call != null) {
+            bytesInFlight -= call.request.payload.length;
+        }
+        return call;
+    }
+
+    /** One alarm serves all calls and outlives them, so a call that is answered in time never wakes the timer. */
+    private void setAlarm(long deadlineNanos, long now) {
+        if (alarm == null || deadlineNanos - alarmNanos < 0) {
+            if (alarm != null) {
+                alarm.cancel(false);
+            }
+            alarmNanos = deadlineNanos;
+            alarm = Timers.after(deadlineNanos - now, this::expireCalls);
+        }
+    }
+
+    private void expireCalls() {
+        List<Call> expired;
+        synchronized (this) {
+            long now = System.nanoTime();
+            alarm = null;
+            expired = calls.values().stream()
+                    .filter(call -> call.deadlineNanos - now <= 0)
+                    .toList();
+            for (Call call : expired) {
+                remove(call.request.id);
+                link.withdraw(call.request);
+            }
+            calls.values().forEach(call -> setAlarm(call.deadlineNanos, now));
+            if (!expired.isEmpty()) {
+                pingIfSilent(now);
+            }
+        }
+        expired.forEach(call -> call.answer.completeExceptionally(error(Kind.TIMEOUT, "no answer in time")));
+    }
+
+    private void pingIfSilent(long now) {
+        boolean silent = link.progressNanos() - unansweredSinceNanos <= 0
+                && now - unansweredSinceNanos >= SILENCE_BEFORE_PING_NANOS;
+        if (open && silent && !pinging) {
+            pinging = true;
+            link.send(Frame.of(Frame.PING, 0, ""));
+            var _ = Timers.after(PING_NANOS, () -> judgePing(now));
+        }
+    }
+
+    private void judgePing(long pingNanos) {
+        if (link.progressNanos() - pingNanos <= 0) {
+            fail(Kind.UNREACHABLE, "the peer has gone silent");
+        }
+        synchronized (this) {
+            pinging = false;
+        }
+    }
+
+    /** Ends the session and all its calls. The first cause stands. */
+    void fail(Kind kind, String cause) {
+        RpcException error = error(kind, cause);
+        List<Call> unanswered;
+        synchronized (this) {
+            if (failure != null) {
+                return;
+            }
+            failure = error;
+            failedNanos = System.nanoTime();
+            unanswered = List.copyOf(calls.values());
+            calls.clear();
+        }
+        link.close();
+        unanswered.forEach(call -> call.answer.completeExceptionally(error));
+    }
+
+    private RpcException error(Kind kind, String cause) {
+        return new RpcException(kind, peer + ": " + cause);
+    }
+}
