@@ -121,6 +121,12 @@ final class MachineDriver extends BaseStateMachine {
     @Override
     public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
         health.fail(cause);
+        try {
+            // A leader's log closes itself next.
+            CacheEviction.stop(getServer().join().getDivision(getGroupId()).getRaftLog());
+        } catch (IOException e) {
+            cause.addSuppressed(e);
+        }
     }
 
     /** Ratis calls this before each sync of its log, and never syncs the directory itself. */

@@ -219,6 +219,7 @@ final class RatisRun {
             // Ratis's close waits for all committed entries to be applied, and for good if the log fails meanwhile.
             awaitBriefly(() -> !division.getInfo().isAlive()
                     || driver.getLastAppliedTermIndex().getIndex() >= commitIndex());
+            CacheEviction.stop(division.getRaftLog());
             server.close();
             // That returns at once if Ratis had begun to close itself, while it may still be writing.
             awaitBriefly(() -> division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSED);

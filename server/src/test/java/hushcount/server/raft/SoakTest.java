@@ -64,6 +64,10 @@ class SoakTest {
                 for (int round = 0; round < Integer.getInteger("soak.rounds"); round++) {
                     round(group, random);
                 }
+            } catch (AssertionError e) {
+                // At once, since the other sizes may run for a long time yet.
+                System.out.println(e.getMessage());
+                throw e;
             } finally {
                 done.set(true);
             }
