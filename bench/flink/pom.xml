@@ -48,6 +48,10 @@
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
+        <configuration>
+          <!-- Kafka's Jackson 2 and hushcount's Jackson 3 have jars of the same name. -->
+          <prependGroupId>true</prependGroupId>
+        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -46,6 +46,11 @@ final class Catalogue {
         return hits;
     }
 
+    int rank(int track, int region) {
+        int localRank = track - localChartStart[region];
+        return localRank >= 0 ? localRank : track;
+    }
+
     /** A track that is never chosen, for traffic that singles one out. */
     int reservedTrack() {
         return tracks + 1024;

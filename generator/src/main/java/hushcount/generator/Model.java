@@ -61,6 +61,11 @@ public final class Model {
         return catalogue.hits();
     }
 
+    /** A track's better place, from 0, in the world's chart and in the region's own. */
+    public int rank(int track, int region) {
+        return catalogue.rank(track, region);
+    }
+
     /** Events a second in a UTC hour, over all regions. */
     double rateAt(int utcHour) {
         return Arrays.stream(audience.sessionRates(utcHour)).sum() * sessionLengths.mean() / 86_400;

@@ -13,6 +13,8 @@ import tools.jackson.databind.JsonNode;
 /** One run of the Flink job, which lives in its own module and JVM. */
 public record FlinkOrder(Workload workload, boolean kafka, int parallelism, String scratch) {
 
+    public static final String ERRORS_ONLY = "-Dlogback.configurationFile=errors-only.xml";
+
     /** Runs it, and returns the figures that it printed. */
     JsonNode run(List<String> javaOptions) throws IOException, InterruptedException {
         Path target = Path.of(System.getProperty("hushcount.root"), "bench/flink/target");
@@ -22,6 +24,7 @@ public record FlinkOrder(Workload workload, boolean kafka, int parallelism, Stri
         command.addAll(List.of(
                 "--sun-misc-unsafe-memory-access=allow",
                 "--enable-native-access=ALL-UNNAMED",
+                ERRORS_ONLY,
                 "-Djava.io.tmpdir=" + scratch,
                 "-cp",
                 target + "/hushcount-flink.jar:" + target + "/lib/*",

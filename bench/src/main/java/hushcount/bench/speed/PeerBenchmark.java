@@ -45,11 +45,12 @@ public final class PeerBenchmark implements Callable<Integer> {
     private List<Case> cases = List.of(Case.HUSHCOUNT, Case.FLINK, Case.CAPPED, Case.HTTP);
 
     @Option(names = "--flink-parallelism", description = "Tasks for each of the job's two keyed steps.")
-    private int parallelism = Math.ceilDiv(SpeedOptions.CORES, 4);
+    private int parallelism = Math.ceilDiv(SpeedOptions.CORES, 2);
 
     @Option(names = "--flink-java", split = " ", description = "The options of Flink's JVM.")
     private List<String> flinkJava = List.of(
             "-XX:+UseParallelGC",
+            "-XX:+UseTransparentHugePages",
             "-XX:+UseCompactObjectHeaders",
             "-XX:InitialRAMPercentage=25",
             "-XX:MaxRAMPercentage=25");

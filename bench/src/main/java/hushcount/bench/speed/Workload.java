@@ -26,8 +26,8 @@ public record Workload(double eventsPerSecond, int minutes, double hotShare, boo
     /** With so many to take turns, no listener has a second session, and no event is capped. */
     private static final Model MODEL = new Model(Shape.COUNTED.withListeners(Integer.MAX_VALUE), 1);
 
-    /** One point at this epsilon has about the noise of 256 at the default, so about as many keys need testing. */
-    private static final double ONE_POINT_EPSILON = 0.12;
+    /** One point at this epsilon has about the noise of the default settings, so about as many keys need testing. */
+    private static final double ONE_POINT_EPSILON = 0.16;
 
     /** The age of the run at which measuring ends. */
     public Duration end() {

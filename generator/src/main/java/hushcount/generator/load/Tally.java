@@ -23,8 +23,10 @@ public final class Tally {
     static final long NOT_SAMPLED = -1;
 
     private static final String HEADER = "minute,track,region,count";
-    private static final int TOP_TRACKS = 64;
-    private static final int TOP_REGIONS = 16;
+    /** The largest keys are all taken, since noise hides the least of them. */
+    private static final int TOP_RANKS = 256;
+
+    private static final int TOP_REGIONS = 3;
     /** One in 8,192 of all other keys. */
     private static final int SAMPLING_BITS = 13;
 
@@ -46,9 +48,10 @@ public final class Tally {
     /** The event's key as a number, or {@link #NOT_SAMPLED}. A resent copy is never tallied: its original is. */
     long keyOf(Event event) {
         long key = ((long) event.track() << REGION_BITS) | event.region();
-        boolean sampled = (event.track() < TOP_TRACKS && event.region() < TOP_REGIONS)
-                || event.track() == hotTrack
-                || (key * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SAMPLING_BITS) == 0;
+        boolean sampled =
+                (event.region() < TOP_REGIONS && traffic.model().rank(event.track(), event.region()) < TOP_RANKS)
+                        || event.track() == hotTrack
+                        || (key * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SAMPLING_BITS) == 0;
         return sampled && !event.resent() ? key : NOT_SAMPLED;
     }
 

@@ -6,6 +6,7 @@ import hushcount.bench.speed.Window;
 import hushcount.bench.speed.Workload;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
+import hushcount.cli.setup.Hosts;
 import hushcount.generator.Traffic;
 import hushcount.generator.load.LoadDriver;
 import hushcount.generator.load.Share;
@@ -19,6 +20,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.flink.api.common.JobStatus;
 import org.apache.flink.api.common.typeinfo.Types;
@@ -69,7 +71,8 @@ public final class FlinkTrial {
                 "io.tmp.dirs", order.scratch()));
         settings.put("taskmanager.memory.network.min", "512m");
         settings.put("taskmanager.memory.network.max", "512m");
-        settings.put("rest.bind-address", "127.0.0.1");
+        List.of("rest.bind-address", "jobmanager.bind-host", "taskmanager.bind-host")
+                .forEach(name -> settings.put(name, Hosts.LOOPBACK));
         StreamExecutionEnvironment job =
                 StreamExecutionEnvironment.createLocalEnvironment(Configuration.fromMap(settings));
         Calibration calibration = Calibration.of(order.workload().parameters());

@@ -1,5 +1,7 @@
 package hushcount.bench.flink;
 
+import hushcount.bench.speed.FlinkOrder;
+import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.setup.Hosts;
@@ -26,17 +28,19 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Three Kafka brokers on loopback, each a process, with three copies of every record. No TLS and no sync. */
 final class KafkaFeed implements Feed {
     private static final int BROKERS = 3;
     private static final int PARTITIONS = 6;
+    private static final Duration START_PATIENCE = Duration.ofMinutes(2);
     private static final String TOPIC = "events";
     private static final String CLUSTER_ID = "hushcount-bench-000000";
 
     private final int firstPort = FreePorts.find(BROKERS);
-    private final String bootstrap = join(broker -> address(broker, 0));
+    private final String bootstrap = list(broker -> address(broker, 0));
     private final List<Process> brokers = new CopyOnWriteArrayList<>();
     private final KafkaProducer<byte[], byte[]> producer;
 
@@ -55,12 +59,12 @@ final class KafkaFeed implements Feed {
             startBroker(broker, Files.createDirectories(scratch.resolve("broker" + broker)));
         }
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
+            if (!Deadline.after(START_PATIENCE)
+                    .await(() -> join(admin.describeCluster().nodes()).size() == BROKERS)) {
+                throw new Failure("the Kafka brokers did not start");
+            }
             NewTopic topic = new NewTopic(TOPIC, PARTITIONS, (short) BROKERS);
-            admin.createTopics(List.of(topic))
-                    .all()
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join();
+            join(admin.createTopics(List.of(topic)).all());
         }
         Map<String, Object> settings = Map.of(
                 "bootstrap.servers",
@@ -93,7 +97,7 @@ final class KafkaFeed implements Feed {
                         broker,
                         address(broker, 0),
                         address(broker, 1),
-                        join(n -> n + "@" + address(n, 1)),
+                        list(n -> n + "@" + address(n, 1)),
                         home.resolve("data")));
         if (java("kafka.tools.StorageTool", "format", "-t", CLUSTER_ID, "-c", settings.toString())
                         .waitFor()
@@ -107,6 +111,8 @@ final class KafkaFeed implements Feed {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx1g",
+                "--sun-misc-unsafe-memory-access=allow",
+                FlinkOrder.ERRORS_ONLY,
                 "-cp",
                 System.getProperty("java.class.path")));
         command.addAll(List.of(mainAndArguments));
@@ -116,11 +122,15 @@ final class KafkaFeed implements Feed {
                 .start();
     }
 
+    private static <T> T join(KafkaFuture<T> answer) {
+        return answer.toCompletionStage().toCompletableFuture().join();
+    }
+
     private String address(int broker, int port) {
         return Hosts.LOOPBACK + ":" + (firstPort + broker * Hosts.PORTS_APART + port);
     }
 
-    private static String join(IntFunction<String> forBroker) {
+    private static String list(IntFunction<String> forBroker) {
         return IntStream.range(0, BROKERS).mapToObj(forBroker).collect(Collectors.joining(","));
     }
 
