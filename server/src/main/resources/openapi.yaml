@@ -357,6 +357,7 @@ components:
         stddev: {type: [number, "null"]}
         low: {description: "With high, a 95% interval for the capped count.", type: [integer, "null"]}
         high: {type: [integer, "null"]}
+        estimate: {description: "Of the raw, uncapped count, on days with estimates. It has no interval.", type: [integer, "null"]}
         change: {type: [integer, "null"]}
         change_stddev: {type: [number, "null"]}
         change_low: {type: [integer, "null"]}
@@ -400,6 +401,12 @@ components:
             per_key: {type: integer}
             per_hour: {type: [integer, "null"]}
             repeats: {enum: [squared, spaced]}
+        estimate:
+          type: object
+          additionalProperties: false
+          properties:
+            share: {description: Of the budget. It is 0 on a day without estimates., type: number}
+            by: {type: array, items: {type: string}}
         rollups: {type: array, items: {$ref: "#/components/schemas/KeyNoise"}}
         lateness_seconds: {type: integer}
         earliness_seconds: {type: integer}

@@ -7,15 +7,12 @@ import java.util.List;
  * How a day's epsilon and delta are spent.
  *
  * @param multiplier the noise of the one Gaussian mechanism that the whole day is, at a sensitivity of 1
- * @param samplerEpsilon the part of epsilon that pays for computing noise in doubles
+ * @param samplerError what computing that noise in doubles does
  * @param scales the noise of a single release: for each key, then for the tallies over everyone and by group, if any
  */
-record Budget(double multiplier, double samplerEpsilon, List<Double> scales) {
+record Budget(double multiplier, SamplerError samplerError, List<Double> scales) {
     static final double GAUSSIAN_DELTA = 0.9;
     static final double LISTING_DELTA = 0.09;
-
-    /** The most by which computed noise differs from the real-valued noise, as a multiple of its scale. */
-    static final double NOISE_ERROR = 5e-13;
 
     /** Noise of this scale always rounds to zero. */
     private static final double EXACT_SCALE = 0.001;
@@ -38,18 +35,20 @@ record Budget(double multiplier, double samplerEpsilon, List<Double> scales) {
         if (epsilon >= Parameters.EXACT_EPSILON) {
             return new Budget(
                     ideal,
-                    0,
+                    SamplerError.NONE,
                     sensitivities.stream()
                             .map(each -> Math.min(ideal * each, EXACT_SCALE))
                             .toList());
         }
-        double reserve = HEADROOM * samplerCost(times(ideal, sensitivities), caps, keys.size());
+        double reserve = HEADROOM
+                * samplerError(times(ideal, sensitivities), caps, keys.size()).cost(epsilon, delta);
         Require.that(
                 reserve <= epsilon / 3,
                 "caps.points = " + caps.points() + " is too large for privacy.epsilon = " + epsilon
                         + ": noise that large cannot be computed precisely enough to keep the guarantee");
         double multiplier = Accountant.multiplier(epsilon - reserve, gaussianDelta(delta, reserve));
-        return new Budget(multiplier, reserve, times(multiplier, sensitivities));
+        List<Double> scales = times(multiplier, sensitivities);
+        return new Budget(multiplier, samplerError(scales, caps, keys.size()), scales);
     }
 
     /** The sampler scales all probabilities a little, those that make up delta too. */
@@ -57,16 +56,13 @@ record Budget(double multiplier, double samplerEpsilon, List<Double> scales) {
         return GAUSSIAN_DELTA * delta * StrictMath.exp(-samplerEpsilon / 2);
     }
 
-    /** The epsilon that the arithmetic's error can add over all the keys of one listener; see docs/privacy.md. */
-    static double samplerCost(List<Double> scales, Caps caps, int keys) {
-        double cost = 0;
+    private static SamplerError samplerError(List<Double> scales, Caps caps, int keys) {
+        SamplerError error = SamplerError.NONE;
         for (int index = 0; index < scales.size(); index++) {
-            double scale = scales.get(index);
-            double perKey = 2 * Tree.MINUTES * NOISE_ERROR * (scale + 16 + 4 * Tree.MINUTES / scale);
             int talliesTouched = index == keys ? 2 : Tallies.PER_LISTENER;
-            cost += 4 * perKey * (index < keys ? caps.points() : talliesTouched);
+            error = error.plus(SamplerError.ofKeys(index < keys ? caps.points() : talliesTouched, scales.get(index)));
         }
-        return cost;
+        return error;
     }
 
     /** Each part's largest L2 norm, over the square root of its share of the budget. */

@@ -58,12 +58,18 @@ public final class Estimator {
         return trend(Tallies.GROUP_COUNTED, counted, capped, ofAll, SPREAD * ofAll.capped);
     }
 
+    /** Like a count, an estimate may be negative, so that sums over many small keys stay unbiased. */
     public long estimate(int keyIndex, Reading count, Trend trend) {
         double carried = count.atAnchor * (1 + trend.growth);
         double gap = count.now - carried;
         double expected = square(SURPRISE * calibration.scale(keyIndex)) * varianceOfChange;
         double smoothed = square(gap) > expected ? count.now - expected / gap : carried;
-        return Math.max(0, Math.round(smoothed * (1 + trend.capped)));
+        return scaleUp(smoothed, trend);
+    }
+
+    /** The estimate of a key whose value at the anchor minute is not published. */
+    public static long scaleUp(double count, Trend trend) {
+        return Math.round(count * (1 + trend.capped));
     }
 
     private Trend trend(int tally, Reading counted, Reading capped, Trend prior, double cappedSpread) {

@@ -6,11 +6,11 @@ import java.util.List;
 public record Guarantee(double epsilon, double delta) {
     /**
      * What these days add up to for a listener who is active on all of them. The deltas add, and epsilon grows about as
-     * the square root of the number of days at first, because Gaussian mechanisms compose into one.
+     * the square root of the number of days at first, because Gaussian mechanisms compose into one. Past an epsilon of about 30 the proof gives only the plain sum.
      */
     public static Guarantee ofDays(List<Parameters> days) {
         double precision = 0;
-        double samplerEpsilon = 0;
+        SamplerError samplerError = SamplerError.NONE;
         double plainSum = 0;
         double delta = 0;
         Budget budget = null;
@@ -20,13 +20,16 @@ public record Guarantee(double epsilon, double delta) {
                 budget = Budget.of(parameters);
             }
             precision += 1 / (budget.multiplier() * budget.multiplier());
-            samplerEpsilon += budget.samplerEpsilon();
+            samplerError = samplerError.plus(budget.samplerError());
             plainSum += parameters.epsilon();
             delta += parameters.delta();
         }
         double sigma = 1 / Math.sqrt(precision);
+        double samplerEpsilon = days.isEmpty() ? 0 : samplerError.cost(plainSum, delta);
         double allowed = Budget.gaussianDelta(delta, samplerEpsilon);
-        double epsilon = Normal.least(0, plainSum, candidate -> Accountant.delta(sigma, candidate) <= allowed);
-        return new Guarantee(Math.min(plainSum, epsilon + samplerEpsilon), delta);
+        double epsilon =
+                samplerEpsilon + Normal.least(0, plainSum, candidate -> Accountant.delta(sigma, candidate) <= allowed);
+        boolean proven = SamplerError.tailIsCovered(epsilon, delta / days.size());
+        return new Guarantee(proven ? Math.min(plainSum, epsilon) : plainSum, delta);
     }
 }

@@ -41,6 +41,15 @@ public final class KeyCodec {
         return key[offset] & 0xFF;
     }
 
+    /** Where a field, with its length, starts in a valid key; for the field after the last, where the key ends. */
+    public static int fieldOffset(byte[] key, int offset, int field) {
+        int at = offset + 1;
+        for (int skipped = 0; skipped < field; skipped++) {
+            at += key[at] < 0 ? 2 + ((key[at] & 0x7F) | key[at + 1] << 7) : 1 + key[at];
+        }
+        return at;
+    }
+
     /** The field values of a key that {@link #encode} could have made. */
     public static List<String> decode(byte[] key, int offset, int length) {
         List<String> values = new ArrayList<>(2);

@@ -27,7 +27,7 @@ public record Parameters(
 
     public Parameters {
         Require.range("privacy.epsilon", epsilon, 0.01, 1e12);
-        Require.range("privacy.delta", delta, 1e-14, 0.1);
+        Require.range("privacy.delta", delta, 1e-13, 0.1);
         Objects.requireNonNull(lookups, "privacy.lookups");
         keys = List.copyOf(keys);
         Require.range("the number of rollups", keys.size() - 1, 0, MAX_KEYS - 1);

@@ -36,6 +36,17 @@ public final class Tallies {
         return estimation.by().isEmpty() ? 1 : 0.1;
     }
 
+    /** The values of the fields that estimates are grouped by; none for a rollup that lacks one of those. */
+    public static List<String> groupOf(Parameters parameters, byte[] key) {
+        List<String> fields = parameters.keys().get(KeyCodec.keyIndex(key, 0)).fields();
+        List<String> by = parameters.estimation().by();
+        if (by.isEmpty() || !fields.containsAll(by)) {
+            return List.of();
+        }
+        List<String> values = KeyCodec.decode(key);
+        return by.stream().map(field -> values.get(fields.indexOf(field))).toList();
+    }
+
     /** The counted and the capped tally of a group, or of everyone if no values are given. */
     public static List<byte[]> keys(List<String> group) {
         int counted = group.isEmpty() ? ALL_COUNTED : GROUP_COUNTED;

@@ -36,6 +36,8 @@ class KeyCodecTest {
             for (String second : texts) {
                 byte[] key = KeyCodec.encode(0, List.of(first, second));
                 assertThat(KeyCodec.decode(key)).containsExactly(first, second);
+                assertThat(KeyCodec.fieldOffset(key, 0, 1)).isEqualTo(KeyCodec.encode(0, List.of(first)).length);
+                assertThat(KeyCodec.fieldOffset(key, 0, 2)).isEqualTo(key.length);
                 assertThat(seen.add(HexFormat.of().formatHex(key))).isTrue();
             }
         }

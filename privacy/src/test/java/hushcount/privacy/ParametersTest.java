@@ -32,7 +32,8 @@ class ParametersTest {
 
     @Test
     void refusesWhatCannotBeKept() {
-        assertRefused("caps.points", () -> Fixtures.plain(new Caps(1_000_000, 4, 0)));
+        assertRefused(
+                "caps.points", () -> Fixtures.plain(new Caps(1_000_000, 4, 0)).withEpsilon(0.1));
         assertRefused("caps.per_key", () -> new Caps(100, 32, 0, Repeats.SPACED));
         assertRefused("caps.per_hour", () -> new Caps(100, 1, 2048));
         assertRefused("rollups.share", () -> Fixtures.plain(Caps.DEFAULT, new KeySpec(List.of("track"), 1)));

@@ -100,7 +100,7 @@ class SamplerTest {
             double stddev = Math.sqrt(Tree.covariance(shares, minute, minute));
             double ofQuantiles = 2e-15 * 17 * stddev + 3e-16 * Math.sqrt(Tree.LEVELS) * stddev;
             double ofArithmetic = 16 * 0x1p-53 * 17 * stddev;
-            assertThat(ofQuantiles + ofArithmetic).isLessThan(Budget.NOISE_ERROR);
+            assertThat(ofQuantiles + ofArithmetic).isLessThan(SamplerError.NOISE_ERROR);
         }
     }
 }

@@ -22,7 +22,8 @@ public final class Baseline {
     private final double selectionScale;
 
     private final double[] thresholds;
-    private final double leastListable;
+    private final double z;
+    private final double leastStddev;
 
     private Baseline(
             String name, EventCap cap, BaselineNoise noise, double countScale, double selectionScale, double delta) {
@@ -31,14 +32,14 @@ public final class Baseline {
         this.noise = noise;
         this.countScale = countScale;
         this.selectionScale = selectionScale;
-        double z = Normal.inverseTail(delta / ((double) cap.events() * MINUTES));
+        z = Normal.inverseTail(delta / ((double) cap.events() * MINUTES));
         double scale = selectionScale > 0 ? selectionScale : countScale;
         int contribution = selectionScale > 0 ? 1 : cap.perKey();
         thresholds = IntStream.range(0, MINUTES)
                 .mapToDouble(minute -> contribution + z * scale * noise.stddev(minute))
                 .toArray();
-        leastListable = IntStream.range(0, MINUTES)
-                .mapToDouble(minute -> (z - 6) * scale * noise.stddev(minute))
+        leastStddev = IntStream.range(0, MINUTES)
+                .mapToDouble(minute -> scale * noise.stddev(minute))
                 .min()
                 .orElseThrow();
     }
@@ -82,9 +83,9 @@ public final class Baseline {
         return noise;
     }
 
-    /** False if listing the key would take noise of six standard deviations. */
-    public boolean mayList(KeyDay key) {
-        return key.total() >= leastListable;
+    /** False if listing the key would take noise of more than this many standard deviations. */
+    public boolean mayList(KeyDay key, double peak) {
+        return key.total() >= (z - peak) * leastStddev;
     }
 
     /**

@@ -6,15 +6,17 @@ import hushcount.cli.plan.KeyDay;
 import hushcount.cli.plan.Simulation;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** What baselines report of one key after another. All share one draw of each kind of noise. One per thread. */
 final class BaselineDay {
+    /** In standard deviations. Keys that would need more to be listed are not worth a draw. */
+    private static final double RAREST_PEAK = 5;
+
     private final Simulation simulation;
     private final long seed;
-    private final Map<BaselineNoise, double[][]> noises = new EnumMap<>(BaselineNoise.class);
-    private final Map<BaselineNoise, Long> drawnFor = new EnumMap<>(BaselineNoise.class);
+    private final Map<BaselineNoise, Draw> draws = new EnumMap<>(BaselineNoise.class);
     private final long[] reported = new long[MINUTES];
 
     BaselineDay(Simulation simulation, long seed) {
@@ -24,19 +26,47 @@ final class BaselineDay {
 
     /** Returns the minute from which the key is listed, or 1440. From there on, {@link #reported} holds its values. */
     int report(Baseline baseline, KeyDay key) {
-        if (!baseline.mayList(key)) {
+        if (!baseline.mayList(key, RAREST_PEAK)) {
             return MINUTES;
         }
-        double[][] noise = noises.computeIfAbsent(baseline.noise(), _ -> new double[2][MINUTES]);
-        if (!Objects.equals(drawnFor.put(baseline.noise(), key.key()), key.key())) {
-            SplittableRandom random = new SplittableRandom(seed << 48 ^ key.key()).split();
-            baseline.noise().draw(random, noise[0]);
-            baseline.noise().draw(random, noise[1]);
-        }
-        return baseline.report(key, simulation.indexOf(baseline.cap()), noise[0], noise[1], reported);
+        Draw draw = draws.computeIfAbsent(baseline.noise(), Draw::new);
+        draw.moveTo(key.key(), seed);
+        return baseline.mayList(key, draw.peak)
+                ? baseline.report(key, simulation.indexOf(baseline.cap()), draw.counts, draw.selection, reported)
+                : MINUTES;
     }
 
     long[] reported() {
         return reported;
+    }
+
+    /** One key's noise of one kind. */
+    private static final class Draw {
+        private final BaselineNoise kind;
+        private final double[] stddevs;
+        private final double[] counts = new double[MINUTES];
+        private final double[] selection = new double[MINUTES];
+        private long key = -1;
+        /** The highest of the noise, in standard deviations. */
+        private double peak;
+
+        Draw(BaselineNoise kind) {
+            this.kind = kind;
+            stddevs = IntStream.range(0, MINUTES).mapToDouble(kind::stddev).toArray();
+        }
+
+        void moveTo(long newKey, long seed) {
+            if (newKey == key) {
+                return;
+            }
+            key = newKey;
+            SplittableRandom random = new SplittableRandom(seed << 48 ^ key).split();
+            kind.draw(random, counts);
+            kind.draw(random, selection);
+            peak = 0;
+            for (int minute = 0; minute < MINUTES; minute++) {
+                peak = Math.max(peak, Math.max(counts[minute], selection[minute]) / stddevs[minute]);
+            }
+        }
     }
 }

@@ -18,13 +18,17 @@ import java.util.stream.Stream;
 final class BaselineSearch {
     private static final double EPSILON = Parameters.DEFAULT.epsilon();
     private static final double DELTA = Parameters.DEFAULT.delta();
-    private static final List<Double> SELECTION_SHARES = List.of(0.2, 0.3, 0.4, 0.5, 0.6, 0.7);
-    private static final List<EventCap> WITH_PER_KEY = Stream.concat(
-                    Stream.of(new EventCap(24, 1), new EventCap(40, 1), new EventCap(40, 2)),
-                    Stream.of(64, 96, 128, 160, 192, 256)
-                            .flatMap(events -> Stream.of(2, 3, 4).map(perKey -> new EventCap(events, perKey))))
+    private static final List<Double> SELECTION_SHARES = List.of(0.3, 0.4, 0.5, 0.6);
+    private static final List<EventCap> WITH_PER_KEY = Stream.of(
+                    caps(1, 12, 24, 40),
+                    caps(2, 40, 64, 96, 128, 160, 192, 256),
+                    caps(3, 64, 96, 128, 160, 192, 256),
+                    caps(4, 96, 128, 160))
+            .flatMap(caps -> caps)
             .toList();
-    private static final List<EventCap> AS_PUBLISHED = List.of(new EventCap(80, 80), new EventCap(128, 128));
+    private static final List<EventCap> AS_PUBLISHED = Stream.of(32, 56, 80, 128)
+            .map(events -> new EventCap(events, events))
+            .toList();
 
     /** The boundings that the simulation must have. */
     static final List<EventCap> CAPS =
@@ -43,6 +47,10 @@ final class BaselineSearch {
     BaselineSearch(Simulation simulation, long seed) {
         this.simulation = simulation;
         this.seed = seed;
+    }
+
+    private static Stream<EventCap> caps(int perKey, int... events) {
+        return Arrays.stream(events).mapToObj(each -> new EventCap(each, perKey));
     }
 
     Best single(BaselineNoise noise) {

@@ -23,9 +23,9 @@ public final class SqlpComparison {
     private static final int LAST = MINUTES - 1;
 
     /** Both chosen on seed 1. */
-    private static final Caps WITH_ESTIMATES = new Caps(12, 1, 0);
+    private static final Caps WITH_ESTIMATES = new Caps(8, 1, 0);
 
-    private static final Caps FOR_COUNTS = new Caps(28, 1, 0);
+    private static final Caps FOR_COUNTS = new Caps(32, 1, 0);
 
     private SqlpComparison() {}
 
@@ -35,14 +35,14 @@ public final class SqlpComparison {
         Estimation estimation = Estimation.withDefaults(null, null, List.of("key"), false);
         Trial listed = new Trial(parameters(Lookups.LISTED, WITH_ESTIMATES, estimation), population, seed);
         Trial any = new Trial(parameters(Lookups.ANY, WITH_ESTIMATES, estimation), population, seed);
-        Trial counts = new Trial(parameters(Lookups.LISTED, FOR_COUNTS, Estimation.NONE), population, seed);
+        Trial counts = new Trial(parameters(Lookups.LISTED, FOR_COUNTS, estimation), population, seed);
         Baseline published = Baseline.sqlpAsPublished(32, EPSILON, DELTA);
-        Baseline tuned = Baseline.sqlpTuned(new EventCap(28, 1), 0.7, EPSILON, DELTA);
+        Baseline tuned = Baseline.sqlpTuned(new EventCap(32, 1), 0.8, EPSILON, DELTA);
         Simulation simulation =
                 new Simulation(population, 1, 1, List.of(listed, any, counts, published.cap(), tuned.cap()));
-        errors(simulation, listed, figures)
-                .put("lookups_any", errors(simulation, any, new Figures()))
-                .put("without_estimates", errors(simulation, counts, new Figures()))
+        errors(simulation, listed, true, figures)
+                .put("lookups_any", errors(simulation, any, true, new Figures()))
+                .put("counts_only", errors(simulation, counts, false, new Figures()))
                 .put("sqlp_as_published", errors(simulation, published, seed))
                 .put("sqlp_tuned", errors(simulation, tuned, seed));
     }
@@ -52,11 +52,12 @@ public final class SqlpComparison {
                 .withEstimation(estimation);
     }
 
-    public static Figures errors(Simulation simulation, Trial trial, Figures figures) {
+    /** Of rows' estimates, or of their counts. */
+    public static Figures errors(Simulation simulation, Trial trial, boolean estimates, Figures figures) {
         return errors(simulation, figures, () -> {
             Releases releases = new Releases(simulation, trial);
             return key -> releases.mayList(key) && releases.publish(key) < MINUTES
-                    ? releases.estimates(key, LAST)[LAST]
+                    ? (estimates ? releases.estimates(key, LAST) : releases.counts())[LAST]
                     : Double.NaN;
         });
     }

@@ -7,6 +7,7 @@ import hushcount.privacy.Estimator;
 import hushcount.privacy.Estimator.Reading;
 import hushcount.privacy.Estimator.Trend;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Lookups;
 import hushcount.privacy.Publisher;
 import hushcount.privacy.Tallies;
 import java.util.Arrays;
@@ -28,6 +29,7 @@ public final class Releases {
 
     private final long[] counts = new long[MINUTES];
     private final long[] estimates = new long[MINUTES];
+    private int readableFrom;
 
     public Releases(Simulation simulation, Trial trial) {
         this.simulation = simulation;
@@ -55,6 +57,12 @@ public final class Releases {
 
     /** Publishes the key's day, and returns the minute from which it is listed, or 1440. */
     public int publish(KeyDay key) {
+        int listed = publishAndList(key);
+        readableFrom = calibration.parameters().lookups() == Lookups.ANY ? 0 : listed;
+        return listed;
+    }
+
+    private int publishAndList(KeyDay key) {
         byte[] name = KeyCodec.encode(0, List.of(Long.toString(key.key())));
         long[] exact = key.counted(bounding);
         System.arraycopy(exact, 0, counts, 0, MINUTES);
@@ -81,7 +89,9 @@ public final class Releases {
         boolean grouped = !calibration.parameters().estimation().by().isEmpty();
         Trend[] trend = trends(grouped ? key.group() : simulation.groups());
         for (int minute = first; minute < MINUTES; minute++) {
-            estimates[minute] = estimators.get(minute).estimate(0, reading(counts, minute), trend[minute]);
+            estimates[minute] = Estimator.anchor(minute) < readableFrom
+                    ? Estimator.scaleUp((double) counts[minute], trend[minute])
+                    : estimators.get(minute).estimate(0, reading(counts, minute), trend[minute]);
         }
         return estimates;
     }

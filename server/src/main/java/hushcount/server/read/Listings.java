@@ -16,8 +16,10 @@ import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Answers that name keys, and so hold listed keys only. */
 public final class Listings {
@@ -33,21 +35,18 @@ public final class Listings {
      */
     public Table all(Release release, Selection selection, boolean minuteInRows) {
         KeyFilter filter = selection.in(release.keys());
-        Pages pages =
-                new Pages(after -> counters.listed(release.topology(), release.day(), release.minute(), filter, after));
+        Pages pages = new Pages(
+                after -> counters.listed(release.topology(), release.day(), release.minute(), filter, after),
+                rows -> readings(release, filter, rows, null));
         return table(
-                release,
-                filter,
-                minuteInRows ? Set.of(Extra.MINUTE) : Set.of(),
-                StreamSupport.stream(pages, false),
-                Double.NaN);
+                release, filter, minuteInRows ? Set.of(Extra.MINUTE) : Set.of(), StreamSupport.stream(pages, false));
     }
 
     public Table top(Release release, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys());
         List<Row> rows =
                 Waiting.awaitCounters(counters.top(release.topology(), release.day(), release.minute(), filter, n));
-        return table(release, filter, Set.of(), rows.stream(), Double.NaN);
+        return table(release, filter, Set.of(), readings(release, filter, rows, null).stream());
     }
 
     public Table risers(Release release, int since, Selection selection, int n) {
@@ -62,34 +61,49 @@ public final class Listings {
         List<Row> rows = Waiting.awaitCounters(
                 counters.risers(release.topology(), release.day(), start.minute(), release.minute(), filter, n));
         return table(
-                release, filter, Set.of(Extra.CHANGE), rows.stream(), release.stddevSince(filter.keyIndex(), since));
+                release,
+                filter,
+                Set.of(Extra.CHANGE),
+                readings(release, filter, rows, release.stddevSince(filter.keyIndex(), since)).stream());
     }
 
-    private static Table table(
-            Release release, KeyFilter filter, Set<Extra> extras, Stream<Row> rows, double stddevOfChange) {
-        double stddev = release.stddev(filter.keyIndex());
-        boolean withChange = extras.contains(Extra.CHANGE);
+    private static Table table(Release release, KeyFilter filter, Set<Extra> extras, Stream<Reading> readings) {
         return new RowLayout(release.parameters(), Set.of(filter.keyIndex()), extras)
-                .table(
-                        Map.of("minute", Minutes.format(release.minute())),
-                        rows.map(row -> new Reading(
-                                row.key(),
-                                release.minute(),
-                                true,
-                                Interval.ofRow(row.count(), stddev),
-                                withChange ? Interval.ofChange(row.rise(), stddevOfChange) : null)));
+                .table(Map.of("minute", Minutes.format(release.minute())), readings);
+    }
+
+    private List<Reading> readings(Release release, KeyFilter filter, List<Row> rows, @Nullable Double stddevOfChange) {
+        double stddev = release.stddev(filter.keyIndex());
+        DayLookUp.Answer estimates = release.parameters().estimation().enabled() && !rows.isEmpty()
+                ? new DayLookUp(counters, release, rows.stream().map(Row::key).toList(), new int[] {release.minute()})
+                        .await()
+                : null;
+        return IntStream.range(0, rows.size())
+                .mapToObj(i -> new Reading(
+                        rows.get(i).key(),
+                        release.minute(),
+                        true,
+                        Interval.ofRow(rows.get(i).count(), stddev),
+                        estimates == null ? null : estimates.estimate(i, 0),
+                        stddevOfChange == null
+                                ? null
+                                : Interval.ofChange(rows.get(i).rise(), stddevOfChange)))
+                .toList();
     }
 
     /** Fetches each page while the one before it is written. */
-    private static final class Pages extends Spliterators.AbstractSpliterator<Row> {
+    private static final class Pages extends Spliterators.AbstractSpliterator<Reading> {
         private final Function<byte[], CompletableFuture<Page>> fetch;
+        private final Function<List<Row>, List<Reading>> read;
         private CompletableFuture<Page> ahead;
+        private List<Reading> readings = List.of();
         private Page page;
         private int next;
 
-        Pages(Function<byte[], CompletableFuture<Page>> fetch) {
+        Pages(Function<byte[], CompletableFuture<Page>> fetch, Function<List<Row>, List<Reading>> read) {
             super(Long.MAX_VALUE, Spliterator.ORDERED);
             this.fetch = fetch;
+            this.read = read;
             ahead = fetch.apply(new byte[0]);
             page = turn();
         }
@@ -99,18 +113,19 @@ public final class Listings {
             if (!turned.last()) {
                 ahead = fetch.apply(turned.next());
             }
+            readings = read.apply(turned.rows());
             next = 0;
             return turned;
         }
 
         @Override
-        public boolean tryAdvance(Consumer<? super Row> action) {
+        public boolean tryAdvance(Consumer<? super Reading> action) {
             if (next == page.rows().size() && !page.last()) {
                 page = turn();
             }
             boolean more = next < page.rows().size();
             if (more) {
-                action.accept(page.rows().get(next++));
+                action.accept(readings.get(next++));
             }
             return more;
         }

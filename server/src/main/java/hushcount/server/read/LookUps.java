@@ -39,7 +39,8 @@ public final class LookUps {
     public Table many(Release release, @Nullable Integer since, Catalogue catalogue) {
         Catalogue.Keys keys = catalogue.keysOf(release);
         Found found = new Found(release, since, keys.encoded());
-        Sum sum = new Sum(found.roundingsOfChange);
+        boolean estimates = release.parameters().estimation().enabled();
+        Sum sum = new Sum(found.roundingsOfChange, estimates);
         found.readings().forEach(sum::add);
         Map<String, Object> summary = new LinkedHashMap<>();
         summary.put("minute", Minutes.format(release.minute()));
@@ -50,7 +51,7 @@ public final class LookUps {
         }
         Map<List<String>, Sum> groups = new LinkedHashMap<>();
         for (int i = 0; i < keys.encoded().size(); i++) {
-            groups.computeIfAbsent(keys.groups().get(i), _ -> new Sum(found.roundingsOfChange))
+            groups.computeIfAbsent(keys.groups().get(i), _ -> new Sum(found.roundingsOfChange, estimates))
                     .add(found.reading(i));
         }
         return new Table(
@@ -65,7 +66,7 @@ public final class LookUps {
         private final List<byte[]> keys;
         private final List<Span> spans;
         private final int roundingsOfChange;
-        private final List<List<KeyCounts>> bySpan;
+        private final List<DayLookUp.Answer> bySpan;
         private final double[] stddevs;
         private final double[] changeVariances;
 
@@ -108,7 +109,7 @@ public final class LookUps {
 
         Reading reading(int i) {
             int keyIndex = KeyCodec.keyIndex(keys.get(i), 0);
-            KeyCounts counts = bySpan.getLast().get(i);
+            KeyCounts counts = bySpan.getLast().counts(i);
             int last = spans.getLast().since() == null ? 0 : 1;
             Interval count = counts.hasCount(last) ? Interval.ofRow(counts.count(last), stddevs[keyIndex]) : null;
             return new Reading(
@@ -116,13 +117,14 @@ public final class LookUps {
                     release.minute(),
                     counts.listed(last),
                     count,
+                    bySpan.getLast().estimate(i, last),
                     roundingsOfChange > 0 ? change(i, keyIndex) : null);
         }
 
         private @Nullable Interval change(int i, int keyIndex) {
             long change = 0;
             for (int span = 0; span < spans.size(); span++) {
-                KeyCounts counts = bySpan.get(span).get(i);
+                KeyCounts counts = bySpan.get(span).counts(i);
                 if (!counts.hasCount(0)) {
                     return null;
                 }

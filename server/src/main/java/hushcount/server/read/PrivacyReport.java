@@ -3,6 +3,7 @@ package hushcount.server.read;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Guarantee;
+import hushcount.privacy.Estimation;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Day;
@@ -44,6 +45,7 @@ public final class PrivacyReport {
         report.put("delta", parameters.delta());
         report.put("lookups", parameters.lookups().name().toLowerCase(Locale.ROOT));
         report.put("caps", describe(parameters.caps()));
+        report.put("estimate", describe(parameters.estimation()));
         report.putAll(describe(calibration, 0));
         report.put(
                 "rollups",
@@ -95,6 +97,13 @@ public final class PrivacyReport {
         report.put("per_key", caps.perKey());
         report.put("per_hour", caps.perHour() == 0 ? null : caps.perHour());
         report.put("repeats", caps.repeats().name().toLowerCase(Locale.ROOT));
+        return report;
+    }
+
+    private static Map<String, Object> describe(Estimation estimation) {
+        Map<String, Object> report = new LinkedHashMap<>();
+        report.put("share", estimation.share());
+        report.put("by", estimation.by());
         return report;
     }
 

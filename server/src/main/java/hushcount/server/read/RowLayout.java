@@ -23,9 +23,10 @@ final class RowLayout {
     static final List<Column> COUNT = intervalColumns("count", "");
     static final List<Column> CHANGE = intervalColumns("change", "change_");
     static final Column KEYS = new Column("keys", Column.Type.INTEGER);
+    static final Column ESTIMATE = new Column("estimate", Column.Type.INTEGER);
     private static final Column MINUTE = new Column("minute", Column.Type.MINUTE);
     private static final Column LISTED = new Column("listed", Column.Type.FLAG);
-    private static final List<String> OWN_NAMES = Stream.of(COUNT, CHANGE, List.of(KEYS, MINUTE, LISTED))
+    private static final List<String> OWN_NAMES = Stream.of(COUNT, CHANGE, List.of(KEYS, ESTIMATE, MINUTE, LISTED))
             .flatMap(List::stream)
             .map(Column::name)
             .toList();
@@ -34,6 +35,7 @@ final class RowLayout {
     private final int[][] fieldColumns;
     private final int minuteColumn;
     private final int countColumn;
+    private final int estimateColumn;
     private final int changeColumn;
     private final int listedColumn;
 
@@ -49,6 +51,7 @@ final class RowLayout {
                                 columns.contains(column) ? columns.indexOf(column) : add(true, List.of(column)))
                         .toArray());
         countColumn = add(true, COUNT);
+        estimateColumn = add(parameters.estimation().enabled(), List.of(ESTIMATE));
         changeColumn = add(extras.contains(Extra.CHANGE), CHANGE);
         listedColumn = add(extras.contains(Extra.LISTED), List.of(LISTED));
     }
@@ -93,6 +96,9 @@ final class RowLayout {
         }
         putInterval(cells, countColumn, reading.count());
         putInterval(cells, changeColumn, reading.change());
+        if (estimateColumn >= 0) {
+            cells[estimateColumn] = reading.estimate();
+        }
         if (minuteColumn >= 0) {
             cells[minuteColumn] = reading.minute();
         }

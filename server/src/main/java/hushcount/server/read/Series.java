@@ -85,17 +85,18 @@ public final class Series {
         for (int day = 0; day < days.size(); day++) {
             lookUp.ask(days.get(day), List.of(encoded.get(day)), minutes.get(day));
         }
-        List<List<KeyCounts>> answers = lookUp.await();
+        List<DayLookUp.Answer> answers = lookUp.await();
         byte[] shown = encoded.getFirst();
         List<Reading> readings = new ArrayList<>();
         for (int day = 0; day < days.size(); day++) {
-            KeyCounts counts = answers.get(day).getFirst();
+            KeyCounts counts = answers.get(day).counts(0);
             int keyIndex = KeyCodec.keyIndex(encoded.get(day), 0);
             for (int i = 0; i < minutes.get(day).length; i++) {
                 int minute = minutes.get(day)[i];
                 double stddev = days.get(day).calibration().stddev(keyIndex, Minutes.ofDay(minute));
                 Interval count = counts.hasCount(i) ? Interval.ofRow(counts.count(i), stddev) : null;
-                readings.add(new Reading(shown, minute, counts.listed(i), count, null));
+                readings.add(new Reading(
+                        shown, minute, counts.listed(i), count, answers.get(day).estimate(0, i), null));
             }
         }
         return new RowLayout(

@@ -1,10 +1,8 @@
 package hushcount.server.read;
 
 import hushcount.server.counter.query.CounterReader;
-import hushcount.server.counter.query.KeyCounts;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -18,7 +16,7 @@ final class SteadyLookUp {
 
     private final CounterReader counters;
     private final long startNanos = System.nanoTime();
-    private final List<CompletableFuture<List<KeyCounts>>> asked = new ArrayList<>();
+    private final List<DayLookUp> asked = new ArrayList<>();
     private long stepNanos = BASE_NANOS;
 
     SteadyLookUp(CounterReader counters) {
@@ -26,14 +24,15 @@ final class SteadyLookUp {
     }
 
     void ask(Release release, List<byte[]> keys, int[] minutes) {
-        stepNanos += keys.size() * (NANOS_PER_KEY + minutes.length * NANOS_PER_VALUE);
-        asked.add(counters.lookUp(release.topology(), release.day(), keys, minutes));
+        DayLookUp lookUp = new DayLookUp(counters, release, keys, minutes);
+        stepNanos += lookUp.keysAsked() * (NANOS_PER_KEY + lookUp.minutesAsked() * NANOS_PER_VALUE);
+        asked.add(lookUp);
     }
 
     /** The answers, in the order asked. A failure, too, waits for the deadline. */
-    List<List<KeyCounts>> await() {
+    List<DayLookUp.Answer> await() {
         try {
-            return asked.stream().map(Waiting::awaitCounters).toList();
+            return asked.stream().map(DayLookUp::await).toList();
         } finally {
             long deadline = startNanos + Math.ceilDiv(System.nanoTime() - startNanos, stepNanos) * stepNanos;
             while (deadline - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up distinct keys, whose noises are independent. A key whose count or change is null adds nothing to it. */
@@ -25,23 +26,28 @@ final class Sum {
     }
 
     private final int roundingsOfChange;
+    private final boolean withEstimate;
     private final Total counts = new Total();
     private final Total changes = new Total();
+    private long estimate;
 
     /** @param roundingsOfChange how many published counts go into one key's change; 0 if none is asked for */
-    Sum(int roundingsOfChange) {
+    Sum(int roundingsOfChange, boolean withEstimate) {
+        this.withEstimate = withEstimate;
         this.roundingsOfChange = roundingsOfChange;
     }
 
     void add(Reading reading) {
         counts.add(reading.count());
         changes.add(reading.change());
+        estimate += Objects.requireNonNullElse(reading.estimate(), 0L);
     }
 
     List<Column> columns(List<String> labels) {
         List<Column> columns =
                 new ArrayList<>(labels.stream().map(RowLayout::fieldColumn).toList());
         columns.addAll(RowLayout.COUNT);
+        columns.addAll(withEstimate ? List.of(RowLayout.ESTIMATE) : List.of());
         columns.addAll(roundingsOfChange > 0 ? RowLayout.CHANGE : List.of());
         columns.add(RowLayout.KEYS);
         return columns;
@@ -49,10 +55,14 @@ final class Sum {
 
     @Nullable
     Object[] cells(List<String> labels) {
-        int changeColumn = labels.size() + RowLayout.COUNT.size();
+        int estimateColumn = labels.size() + RowLayout.COUNT.size();
+        int changeColumn = estimateColumn + (withEstimate ? 1 : 0);
         int keysColumn = changeColumn + (roundingsOfChange > 0 ? RowLayout.CHANGE.size() : 0);
         @Nullable Object[] cells = labels.toArray(new Object[keysColumn + 1]);
         RowLayout.putInterval(cells, labels.size(), Interval.ofSum(counts.sum, counts.variance, counts.rows));
+        if (withEstimate) {
+            cells[estimateColumn] = estimate;
+        }
         if (roundingsOfChange > 0) {
             RowLayout.putInterval(
                     cells,

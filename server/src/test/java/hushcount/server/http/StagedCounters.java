@@ -3,6 +3,7 @@ package hushcount.server.http;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Publisher;
+import hushcount.privacy.Tallies;
 import hushcount.server.cluster.Topology;
 import hushcount.server.cluster.View.Published;
 import hushcount.server.config.Minutes;
@@ -53,7 +54,7 @@ final class StagedCounters implements CounterReader {
                     int firstListed = playsAMinute.containsKey(key) ? 0 : minutes.length;
                     return new KeyCounts(
                             firstListed,
-                            any ? 0 : firstListed,
+                            any || Tallies.isTally(KeyCodec.keyIndex(key, 0)) ? 0 : firstListed,
                             Arrays.stream(minutes)
                                     .mapToLong(minute -> count(publisher, key, minute))
                                     .toArray());

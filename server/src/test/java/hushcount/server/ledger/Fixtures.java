@@ -2,8 +2,10 @@ package hushcount.server.ledger;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.Estimation;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Tallies;
 import hushcount.server.cluster.Origin;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.Minutes;
@@ -75,7 +77,7 @@ public final class Fixtures {
     public static DayRules rules(int day, Caps caps) {
         return new DayRules(
                 day,
-                Calibration.of(Parameters.DEFAULT.withCaps(caps)),
+                Calibration.of(Parameters.DEFAULT.withCaps(caps).withEstimation(Estimation.NONE)),
                 Duration.ofHours(1).toMillis(),
                 Duration.ofMinutes(5).toMillis());
     }
@@ -104,7 +106,11 @@ public final class Fixtures {
         for (Slice slice : slices) {
             while (slice.next()) {
                 List<String> values = KeyCodec.decode(slice.array(), slice.keyOffset(), slice.keyLength());
-                sums.merge(String.join("/", values), slice.delta(), Long::sum);
+                int index = KeyCodec.keyIndex(slice.array(), slice.keyOffset());
+                sums.merge(
+                        (Tallies.isTally(index) ? index + ":" : "") + String.join("/", values),
+                        slice.delta(),
+                        Long::sum);
             }
         }
         return sums;

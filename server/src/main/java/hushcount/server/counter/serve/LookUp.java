@@ -1,7 +1,9 @@
 package hushcount.server.counter.serve;
 
+import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Publisher;
+import hushcount.privacy.Tallies;
 import hushcount.server.config.Minutes;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.KeyIndex;
@@ -23,6 +25,9 @@ import java.util.List;
 final class LookUp implements Run.Points {
     /** From this many minutes on, deriving the noise of their whole span is cheaper than deriving each. */
     private static final int SERIES_MINUTES = 8;
+
+    /** So it is for minutes this close together, such as a minute and its anchor. */
+    private static final int SERIES_SPAN = 32;
 
     private final History history;
     private final int[] minutes;
@@ -120,6 +125,7 @@ final class LookUp implements Run.Points {
         boolean anyKey = history.plan().calibration().parameters().lookups() == Lookups.ANY;
         Publisher publisher = history.plan().publisher();
         long[] byMinute = new long[minutes[minutes.length - 1] + 1];
+        boolean asSeries = minutes.length >= SERIES_MINUTES || byMinute.length - minutes[0] <= SERIES_SPAN;
         ByteWriter out = new ByteWriter();
         for (int i = 0; i < keys.size(); i++) {
             byte[] bytes = keys.get(i);
@@ -127,14 +133,12 @@ final class LookUp implements Run.Points {
             for (int position = 0; position < minutes.length; position++) {
                 int minute = minutes[position];
                 count = Math.max(count, exact[i * minutes.length + position]);
-                byMinute[minute] = minutes.length < SERIES_MINUTES
-                        ? publisher.publish(bytes, 0, bytes.length, minute, count)
-                        : count;
+                byMinute[minute] = asSeries ? count : publisher.publish(bytes, 0, bytes.length, minute, count);
             }
-            if (minutes.length >= SERIES_MINUTES) {
+            if (asSeries) {
                 publisher.publishSeries(bytes, 0, bytes.length, minutes[0], byMinute.length - 1, byMinute);
             }
-            int firstValue = anyKey ? 0 : firstListed[i];
+            int firstValue = anyKey || Tallies.isTally(KeyCodec.keyIndex(bytes, 0)) ? 0 : firstListed[i];
             out.writeVarint(firstListed[i]).writeVarint(firstValue);
             for (int position = firstValue; position < minutes.length; position++) {
                 out.writeSignedVarint(byMinute[minutes[position]]);

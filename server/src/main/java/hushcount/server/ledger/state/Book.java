@@ -1,6 +1,7 @@
 package hushcount.server.ledger.state;
 
 import hushcount.privacy.CapRule;
+import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
@@ -14,6 +15,9 @@ final class Book {
     final int[] keyStates;
 
     private final List<KeySpec> keys;
+    /** For each field that estimates are grouped by, its position in the main key. */
+    private final int[] groupFields;
+
     private List<String> fields = List.of();
     /** For each key, where its fields are in the batch; no keys if the batch lacks one. */
     private int[][] places = {};
@@ -23,6 +27,9 @@ final class Book {
         this.caps = new CapRule(rules.calibration());
         this.keys = rules.calibration().parameters().keys();
         this.keyStates = new int[keys.size()];
+        this.groupFields = rules.calibration().parameters().estimation().by().stream()
+                .mapToInt(keys.getFirst().fields()::indexOf)
+                .toArray();
     }
 
     void turnTo(EventBatch batch) {
@@ -45,6 +52,18 @@ final class Book {
         out.writeByte(keyIndex);
         for (int field : places[keyIndex]) {
             out.writeRaw(event.array(), event.encodedOffset(field), event.encodedLength(field));
+        }
+    }
+
+    boolean hasGroups() {
+        return groupFields.length > 0;
+    }
+
+    /** Appends the values of an event's group, copied from its encoded main key. */
+    void writeGroup(byte[] mainKey, int offset, ByteWriter out) {
+        for (int field : groupFields) {
+            int start = KeyCodec.fieldOffset(mainKey, offset, field);
+            out.writeRaw(mainKey, start, KeyCodec.fieldOffset(mainKey, offset, field + 1) - start);
         }
     }
 }

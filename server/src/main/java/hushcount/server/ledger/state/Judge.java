@@ -2,6 +2,7 @@ package hushcount.server.ledger.state;
 
 import hushcount.privacy.CapRule;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Tallies;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.Minutes;
 import hushcount.server.ledger.table.EventBlock;
@@ -34,6 +35,7 @@ final class Judge {
     private final Verdict[] provisional = new Verdict[EventBlock.CAPACITY];
 
     private final ByteWriter keyBytes = new ByteWriter();
+    private final ByteWriter tallyKey = new ByteWriter();
     private final int[] keyStarts = new int[EventBlock.CAPACITY * MOST_KEYS];
     private final int[] keyLengths = new int[EventBlock.CAPACITY * MOST_KEYS];
     private final long[] keyHashes = new long[EventBlock.CAPACITY * MOST_KEYS];
@@ -145,6 +147,10 @@ final class Judge {
         table.keyStates(listener, block, event, keyStates);
         CapRule.Fit fit = book.caps.fit(capState, keyStates, minuteOfDay);
         if (fit != CapRule.Fit.FITS) {
+            if (book.caps.tallies(capState, block.id(event)) && outflow.hasRoomFor(minutes[event])) {
+                table.setCapState(listener, block, event, book.caps.afterTally(capState));
+                tally(event, book, Tallies.ALL_CAPPED, Tallies.GROUP_CAPPED);
+            }
             return verdictFor(fit);
         }
         if (table.isFull() || !outflow.hasRoomFor(minutes[event])) {
@@ -156,8 +162,29 @@ final class Judge {
             int at = key * EventBlock.CAPACITY + event;
             outflow.add(minutes[event], keyHashes[at], keyBytes.array(), keyStarts[at], keyLengths[at]);
         }
+        if (book.caps.tallies(charged, block.id(event))) {
+            charged = book.caps.afterTally(charged);
+            tally(event, book, Tallies.ALL_COUNTED, Tallies.GROUP_COUNTED);
+        }
         table.count(listener, block, event, minuteOfDay, charged, keyStates);
         return Verdict.COUNTED;
+    }
+
+    private void tally(int event, Book book, int ofAll, int ofGroup) {
+        tallyKey.clear();
+        tallyKey.writeByte(ofAll);
+        addTallyKey(minutes[event]);
+        if (book.hasGroups()) {
+            tallyKey.clear();
+            tallyKey.writeByte(ofGroup);
+            book.writeGroup(keyBytes.array(), keyStarts[event], tallyKey);
+            addTallyKey(minutes[event]);
+        }
+    }
+
+    private void addTallyKey(int minute) {
+        long hash = SipHash.hash64(countKey.k0(), countKey.k1(), tallyKey.array(), 0, tallyKey.size());
+        outflow.add(minute, hash, tallyKey.array(), 0, tallyKey.size());
     }
 
     private static Verdict verdictFor(CapRule.Fit fit) {

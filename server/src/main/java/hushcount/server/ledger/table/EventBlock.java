@@ -32,6 +32,10 @@ public final class EventBlock {
         return size++;
     }
 
+    public long id(int event) {
+        return ids[event];
+    }
+
     /** A key's fingerprint depends on the listener too, so that no two keys are confused for everyone. */
     public void setKey(int event, int keyIndex, long keyHash) {
         keys[event * mostKeys + keyIndex] = (int) (Scramble.of(keyHash ^ hashes[event]) >>> Integer.SIZE);

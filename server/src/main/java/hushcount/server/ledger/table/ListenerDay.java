@@ -131,6 +131,14 @@ public final class ListenerDay implements AutoCloseable {
         }
     }
 
+    /** Changes the cap state of a listener who has had an event counted. */
+    public void setCapState(int listener, EventBlock block, int event, long capState) {
+        for (int index = 0; index < dumps.size(); index++) {
+            dumps.get(index).beforeChange(listener, block, event, 0);
+        }
+        memory.putLong(listeners.record(listener) + CAP_STATE, capState);
+    }
+
     /** Starts to write out the listeners in a range as they are now. Events may be counted between its steps. */
     public Dump dump(HashRange range) {
         Dump dump = new Dump(range);

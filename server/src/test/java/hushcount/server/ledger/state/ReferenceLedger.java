@@ -1,7 +1,7 @@
 package hushcount.server.ledger.state;
 
 import hushcount.privacy.CapRule;
-import hushcount.privacy.KeySpec;
+import hushcount.privacy.Tallies;
 import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.wire.Verdict;
@@ -64,27 +64,43 @@ final class ReferenceLedger {
     private Ruling charge(Event event, DayRules day, int minute) {
         CapRule caps = new CapRule(day.calibration());
         List<Holder> keys = day.calibration().parameters().keys().stream()
-                .map(key -> new Holder(day.day(), event.user(), name(key, event)))
+                .map(key -> new Holder(day.day(), event.user(), name(key.fields(), event)))
                 .toList();
         int[] states =
                 keys.stream().mapToInt(key -> keyStates.getOrDefault(key, 0)).toArray();
         Holder listener = new Holder(day.day(), event.user(), "");
         long state = listenerStates.getOrDefault(listener, 0L);
         CapRule.Fit fit = caps.fit(state, states, Minutes.ofDay(minute));
+        if (caps.tallies(state, event.id())) {
+            state = caps.afterTally(state);
+            listenerStates.put(listener, state);
+            tally(event, day, minute, fit == CapRule.Fit.FITS);
+        }
         if (fit != CapRule.Fit.FITS) {
             return new Ruling(Verdict.valueOf("CAPPED_" + fit.name()), 0);
         }
         listenerStates.put(listener, caps.charge(state, states, Minutes.ofDay(minute)));
         for (int index = 0; index < states.length; index++) {
             keyStates.put(keys.get(index), caps.nextKeyState(states[index], Minutes.ofDay(minute)));
-            counts.computeIfAbsent(minute, _ -> new HashMap<>())
-                    .merge(keys.get(index).key(), 1L, Long::sum);
+            count(minute, keys.get(index).key());
         }
         counted.put(new Id(event.user(), event.id()), minute);
         return new Ruling(Verdict.COUNTED, minute);
     }
 
-    private static String name(KeySpec key, Event event) {
-        return key.fields().stream().map(event::valueOf).collect(Collectors.joining("/"));
+    private void tally(Event event, DayRules day, int minute, boolean fits) {
+        count(minute, (fits ? Tallies.ALL_COUNTED : Tallies.ALL_CAPPED) + ":");
+        List<String> by = day.calibration().parameters().estimation().by();
+        if (!by.isEmpty()) {
+            count(minute, (fits ? Tallies.GROUP_COUNTED : Tallies.GROUP_CAPPED) + ":" + name(by, event));
+        }
+    }
+
+    private void count(int minute, String key) {
+        counts.computeIfAbsent(minute, _ -> new HashMap<>()).merge(key, 1L, Long::sum);
+    }
+
+    private static String name(List<String> fields, Event event) {
+        return fields.stream().map(event::valueOf).collect(Collectors.joining("/"));
     }
 }

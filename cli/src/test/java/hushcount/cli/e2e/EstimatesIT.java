@@ -1,0 +1,99 @@
+package hushcount.cli.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.local.LocalCluster;
+import hushcount.client.HushcountClient;
+import hushcount.server.config.Json;
+import hushcount.server.config.Role;
+import hushcount.server.config.SettingsToml;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Caps refuse half of one region's events and none of another's. Estimates must restore both regions' raw counts. */
+class EstimatesIT {
+    private static final Instant START = Instant.parse("2026-03-06T05:10:00Z");
+    private static final Instant LATER = START.plusSeconds(20 * 60);
+    private static final int LISTENERS = 12_000;
+    private static final String SETTINGS = """
+            privacy.epsilon = 2000
+            privacy.lookups = "listed"
+            caps.points = 2
+            estimate.share = 0.5
+            """;
+
+    @Test
+    void everyKindOfReadGivesTheSameEstimateOfTheRawCount(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work)
+            throws Exception {
+        try (LocalCluster cluster = LocalCluster.builder(work.resolve("cluster"))
+                .nodes(1)
+                .settings(SettingsToml.parse(SETTINGS))
+                .testClock(START)
+                .javaOptions(Cli.QUICK_START)
+                .start()) {
+            try (HushcountClient client = cluster.client().connect()) {
+                assertThat(new Tally().send(client, plays("US", 4))).containsOnly("counted", "capped");
+                assertThat(new Tally().send(client, plays("SE", 2))).containsOnly("counted");
+            }
+            cluster.setClock(LATER.plusSeconds(60));
+            cluster.awaitPublished(LATER);
+            Api analyst = cluster.api(Role.ANALYST);
+
+            // The first minute's anchor lies before the cluster began; the later one's does not.
+            for (Instant minute : List.of(START, LATER)) {
+                JsonNode row = analyst.read("/v1/counts?track=t0&region=US&minute=" + minute)
+                        .require();
+                assertThat(row.required("count").asLong()).isCloseTo(LISTENERS / 2, withinPercentage(5));
+                assertThat(row.required("estimate").asLong()).isCloseTo(LISTENERS, withinPercentage(10));
+                assertThat(Stream.of(
+                                rows(analyst, "/v1/top?region=US&minute=" + minute),
+                                rows(analyst, "/v1/series?day=2026-03-06&track=t0&region=US")
+                                        .filter(each -> each.required("minute")
+                                                .asString()
+                                                .equals(minute.toString())),
+                                ExactCountsIT.listing(analyst, minute).lines().map(Json.MAPPER::readTree)))
+                        .allSatisfy(rows -> assertThat(rows.filter(each -> each.required("track")
+                                                        .asString()
+                                                        .equals("t0")
+                                                && each.required("region")
+                                                        .asString()
+                                                        .equals("US"))
+                                        .map(each -> each.required("estimate")))
+                                .containsExactly(row.required("estimate")));
+            }
+            JsonNode sweden = analyst.query(
+                            "/v1/counts",
+                            Map.of(
+                                    "minute",
+                                    LATER,
+                                    "keys",
+                                    Stream.of("t0", "t1", "unplayed")
+                                            .map(track -> Map.of("track", track, "region", "SE"))
+                                            .toList()))
+                    .require();
+            assertThat(sweden.at("/sum/estimate").asLong()).isCloseTo(2 * LISTENERS, withinPercentage(3));
+            assertThat(sweden.at("/rows/2/estimate").isNull()).isTrue();
+        }
+    }
+
+    private static Stream<JsonNode> rows(Api analyst, String path) {
+        return analyst.read(path).require().required("rows").valueStream();
+    }
+
+    /** Each listener plays every track once, beginning with a track of their own. */
+    private static List<Play> plays(String region, int tracks) {
+        return IntStream.range(0, LISTENERS * tracks)
+                .mapToObj(i -> new Play("e" + i, region + i / tracks, "t" + (i + i / tracks) % tracks, region, START))
+                .toList();
+    }
+}

@@ -1,0 +1,40 @@
+package hushcount.privacy;
+
+/**
+ * How far computing noise in doubles can move the probabilities of one listener's keys; docs/privacy.md derives it.
+ *
+ * @param sum over those keys, of the largest log-ratio between a key's computed and ideal distribution
+ * @param sumOfSquares of the same log-ratios
+ */
+record SamplerError(double sum, double sumOfSquares) {
+    static final SamplerError NONE = new SamplerError(0, 0);
+
+    /** The most by which computed noise differs from the real-valued noise, as a multiple of its scale. */
+    static final double NOISE_ERROR = 5e-13;
+
+    /** The chance that some key of a day has noise too far out for that bound. */
+    private static final double UNCOVERED = 0x1p-83;
+
+    /** The sampler has 1% of delta: half for that chance, and half for errors that all happen to lean one way. */
+    private static final double HALF_OF_SHARE = 0.005;
+
+    static SamplerError ofKeys(int keys, double scale) {
+        double logRatio = 4 * Tree.MINUTES * NOISE_ERROR * (scale + 16 + 4 * Tree.MINUTES / scale);
+        return new SamplerError(keys * logRatio, keys * logRatio * logRatio);
+    }
+
+    SamplerError plus(SamplerError other) {
+        return new SamplerError(sum + other.sum, sumOfSquares + other.sumOfSquares);
+    }
+
+    /** What the error adds to epsilon, within a guarantee of at most this epsilon and delta. */
+    double cost(double epsilon, double delta) {
+        double logOdds = epsilon + StrictMath.log(2 / (HALF_OF_SHARE * delta));
+        return 2 * Math.min(sum, sumOfSquares / 2 + Math.sqrt(2 * sumOfSquares * logOdds));
+    }
+
+    /** Whether the sampler's share of a day's delta covers its far tail at this epsilon. */
+    static boolean tailIsCovered(double epsilon, double dailyDelta) {
+        return (1 + StrictMath.exp(epsilon)) * UNCOVERED <= HALF_OF_SHARE * dailyDelta;
+    }
+}
