@@ -39,7 +39,7 @@ class EstimatesIT {
                 .nodes(1)
                 .settings(SettingsToml.parse(SETTINGS))
                 .testClock(START)
-                .javaOptions(Cli.QUICK_START)
+                .javaOptions(LocalCluster.QUICK_START)
                 .start()) {
             try (HushcountClient client = cluster.client().connect()) {
                 assertThat(new Tally().send(client, plays("US", 4))).containsOnly("counted", "capped");
