@@ -2,8 +2,8 @@ package hushcount.server.read;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
-import hushcount.privacy.Guarantee;
 import hushcount.privacy.Estimation;
+import hushcount.privacy.Guarantee;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Day;
