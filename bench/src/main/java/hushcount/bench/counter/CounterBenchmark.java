@@ -13,8 +13,11 @@ import hushcount.server.counter.query.Page;
 import hushcount.server.ledger.outbox.Slice;
 import hushcount.server.store.Directories;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -86,15 +89,23 @@ public final class CounterBenchmark implements Callable<Integer> {
         double newShare = Math.min(1, (double) keys / minutes / rowsPerMinute);
         Histogram chunks = new Histogram(3);
         Histogram ends = new Histogram(3);
+        long rowCpu = 0;
+        long endCpu = 0;
         for (int minute = MIDNIGHT; minute < MIDNIGHT + minutes; minute++) {
+            long opened = countingCpuNanos();
             for (int sent = 0; sent < rowsPerMinute; sent += CHUNK_ROWS) {
                 List<Slice> chunk = rows.chunk(CHUNK_ROWS, newShare);
                 chunks.recordValue(nanos(() -> counter.send(chunk)));
             }
             int closing = minute;
+            long sealed = countingCpuNanos();
             ends.recordValue(nanos(() -> counter.publishThrough(closing)));
+            rowCpu += sealed - opened;
+            endCpu = Math.max(endCpu, countingCpuNanos() - sealed);
         }
-        figures.put("row_ns_median", chunks.getValueAtPercentile(50) / CHUNK_ROWS)
+        figures.put("row_cpu_ns", (double) rowCpu / minutes / rowsPerMinute)
+                .put("minute_end_cpu_ms_worst", endCpu / NANOS_PER_MILLI)
+                .put("row_ns_median", chunks.getValueAtPercentile(50) / CHUNK_ROWS)
                 .put("row_ns_mean", chunks.getMean() / CHUNK_ROWS)
                 .put("chunk_ms_worst", chunks.getMaxValue() / NANOS_PER_MILLI)
                 .put("minute_end_ms_median", ends.getValueAtPercentile(50) / NANOS_PER_MILLI)
@@ -139,6 +150,15 @@ public final class CounterBenchmark implements Callable<Integer> {
                     .join()));
         }
         return took;
+    }
+
+    /** Of the threads that add rows and close minutes. Unlike elapsed time, a busy machine changes it little. */
+    private static long countingCpuNanos() {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        return Arrays.stream(threads.getThreadInfo(threads.getAllThreadIds()))
+                .filter(thread -> thread != null && thread.getThreadName().matches("counter(-\\d+)?"))
+                .mapToLong(thread -> threads.getThreadCpuTime(thread.getThreadId()))
+                .sum();
     }
 
     private static long size(Path directory) throws IOException {

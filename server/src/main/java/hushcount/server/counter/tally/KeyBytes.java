@@ -4,8 +4,12 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import hushcount.server.counter.file.DamageException;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.LittleEndian;
 import hushcount.wire.Varint;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * The keys themselves, each after its length. Saved keys are read from the log's mapping, so the system may page cold
@@ -15,6 +19,7 @@ import java.lang.foreign.MemorySegment;
 final class KeyBytes implements AutoCloseable {
     static final int PLACE_BITS = 40;
     private static final long UNSAVED = 1L << (PLACE_BITS - 1);
+    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private MemorySegment log = MemorySegment.NULL;
     private OffHeap waiting = OffHeap.NONE;
@@ -39,22 +44,39 @@ final class KeyBytes implements AutoCloseable {
         return UNSAVED + start;
     }
 
-    int length(long place) {
+    /** Brings a key of about this length into the processor's cache. */
+    int touch(long place, int length) {
         MemorySegment memory = memory(place);
-        int low = memory.get(JAVA_BYTE, offset(place));
-        return low >= 0 ? low : (low & 0x7f) | (memory.get(JAVA_BYTE, offset(place) + 1) & 0x7f) << 7;
+        long end = Math.min(offset(place) + length, memory.byteSize() - 1);
+        return memory.get(JAVA_BYTE, offset(place)) + memory.get(JAVA_BYTE, end);
     }
 
-    /** Copies the key to the start of the array, and returns its length. */
-    int read(long place, byte[] into) {
-        int length = length(place);
-        long start = offset(place) + Varint.size(length);
+    boolean holds(long place, byte[] bytes, int offset, int length) {
         MemorySegment memory = memory(place);
-        if (start + length > memory.byteSize()) {
+        long start = offset(place) + Varint.size(length);
+        if (length(memory, offset(place)) != length || start + length > memory.byteSize()) {
+            return false;
+        }
+        if (length < Long.BYTES) {
+            return Arrays.equals(read(place), 0, length, bytes, offset, offset + length);
+        }
+        int lastWord = length - Long.BYTES;
+        long difference = memory.get(WORD, start + lastWord) ^ LittleEndian.getLong(bytes, offset + lastWord);
+        for (int at = 0; at < lastWord; at += Long.BYTES) {
+            difference |= memory.get(WORD, start + at) ^ LittleEndian.getLong(bytes, offset + at);
+        }
+        return difference == 0;
+    }
+
+    byte[] read(long place) {
+        MemorySegment memory = memory(place);
+        byte[] key = new byte[length(memory, offset(place))];
+        long start = offset(place) + Varint.size(key.length);
+        if (start + key.length > memory.byteSize()) {
             throw new DamageException("a saved key's length is damaged");
         }
-        MemorySegment.copy(memory, JAVA_BYTE, start, into, 0, length);
-        return length;
+        MemorySegment.copy(memory, JAVA_BYTE, start, key, 0, key.length);
+        return key;
     }
 
     long waitingBytes() {
@@ -92,6 +114,11 @@ final class KeyBytes implements AutoCloseable {
     @Override
     public void close() {
         waiting.close();
+    }
+
+    private static int length(MemorySegment memory, long at) {
+        int low = memory.get(JAVA_BYTE, at);
+        return low >= 0 ? low : (low & 0x7f) | (memory.get(JAVA_BYTE, at + 1) & 0x7f) << 7;
     }
 
     private MemorySegment memory(long place) {

@@ -9,7 +9,6 @@ import hushcount.server.counter.file.KeyIndex;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.Varint;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -25,14 +24,11 @@ final class KeyTable implements KeyIndex, AutoCloseable {
     private static final long LARGE = (1L << COUNT_BITS) - 1;
     private static final double MOST_LOAD = 0.8;
 
-    /** Any length that two bytes can claim, so that even a damaged key fits. */
-    private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[1 << 14]);
-
     private final KeyHasher hasher;
     private final KeyBytes keys = new KeyBytes();
     private final Map<Integer, Long> largeCounts = new HashMap<>();
+    private final Entries entries = new Entries();
     private OffHeap slots;
-    private OffHeap entries;
     private long slotCount;
     private int size;
     private int savedSize;
@@ -41,7 +37,6 @@ final class KeyTable implements KeyIndex, AutoCloseable {
         this.hasher = hasher;
         slotCount = (long) (1.1 * expectedKeys / MOST_LOAD) + 16;
         slots = OffHeap.allocate(slotCount * Long.BYTES);
-        entries = OffHeap.allocate((long) expectedKeys * Long.BYTES);
     }
 
     /** Takes in a log's keys, each with a count of 0, and returns their hashes by ordinal. */
@@ -49,7 +44,7 @@ final class KeyTable implements KeyIndex, AutoCloseable {
         long[] hashes = new long[log.commit().keyCount()];
         log.forEachKey(hasher, (ordinal, hash, offset, length) -> {
             hashes[ordinal] = hash;
-            setEntry(ordinal, (offset - Varint.size(length)) << COUNT_BITS);
+            entries.append(ordinal, (offset - Varint.size(length)) << COUNT_BITS);
         });
         for (; size < hashes.length; size++) {
             place(slots.memory(), slotCount, slot(hashes[size], size));
@@ -66,8 +61,10 @@ final class KeyTable implements KeyIndex, AutoCloseable {
     /**
      * Reads the slots, then the entries, then the keys that these hashes lead to. The reads of one pass do not depend
      * on each other, so their cache misses overlap. The result means nothing, but must be kept.
+     *
+     * @param keyLength a guess, which tells whether a key runs into a second cache line
      */
-    long warm(long[] hashes, int count, long[] work) {
+    long warm(long[] hashes, int count, int keyLength, long[] work) {
         MemorySegment table = slots.memory();
         for (int i = 0; i < count; i++) {
             work[i] = table.getAtIndex(JAVA_LONG, home(hashes[i], slotCount));
@@ -83,54 +80,49 @@ final class KeyTable implements KeyIndex, AutoCloseable {
             found += slot == 0 ? 0 : 1;
         }
         for (int i = 0; i < found; i++) {
-            work[i] = entry((int) work[i]);
+            work[i] = entries.get((int) work[i]);
         }
         long sum = 0;
         for (int i = 0; i < found; i++) {
-            sum += keys.length(work[i] >>> COUNT_BITS);
+            sum += keys.touch(work[i] >>> COUNT_BITS, keyLength);
         }
         return sum;
     }
 
     /** The key's ordinal, which is the next one if the key is new. */
-    int intern(byte[] bytes, int offset, int length, long hash, byte[] scratch) {
-        int ordinal = find(bytes, offset, length, hash, scratch);
+    int intern(byte[] bytes, int offset, int length, long hash) {
+        int ordinal = find(bytes, offset, length, hash);
         if (ordinal != ABSENT) {
             return ordinal;
         }
         if (size >= slotCount * MOST_LOAD) {
             growSlots();
         }
-        long used = (long) size * Long.BYTES;
-        if (used == entries.memory().byteSize()) {
-            entries = entries.move(0, used, entries.grownBytes());
-        }
-        setEntry(size, keys.append(bytes, offset, length) << COUNT_BITS);
+        entries.append(size, keys.append(bytes, offset, length) << COUNT_BITS);
         place(slots.memory(), slotCount, slot(hash, size));
         return size++;
     }
 
     @Override
     public int ordinalOf(byte[] key, long hash) {
-        int ordinal = find(key, 0, key.length, hash, scratch());
+        int ordinal = find(key, 0, key.length, hash);
         if (ordinal == ABSENT && size > 0) {
-            keys.read(entry((int) home(hash, size)) >>> COUNT_BITS, scratch());
+            var _ = keys.read(entries.get((int) home(hash, size)) >>> COUNT_BITS);
         }
         return ordinal;
     }
 
     /** The key's bytes, verified. */
     byte[] key(int ordinal) {
-        byte[] scratch = scratch();
-        byte[] key = Arrays.copyOf(scratch, keys.read(entry(ordinal) >>> COUNT_BITS, scratch));
-        if (find(key, 0, key.length, hasher.hash(key), scratch) != ordinal) {
+        byte[] key = keys.read(entries.get(ordinal) >>> COUNT_BITS);
+        if (find(key, 0, key.length, hasher.hash(key)) != ordinal) {
             throw new DamageException("a saved key is damaged");
         }
         return key;
     }
 
     long count(int ordinal) {
-        long count = entry(ordinal) & LARGE;
+        long count = entries.get(ordinal) & LARGE;
         return count == LARGE ? largeCounts.getOrDefault(ordinal, LARGE) : count;
     }
 
@@ -138,7 +130,7 @@ final class KeyTable implements KeyIndex, AutoCloseable {
         if (count > LARGE) {
             largeCounts.put(ordinal, count);
         }
-        setEntry(ordinal, (entry(ordinal) & ~LARGE) | Math.min(count, LARGE));
+        entries.set(ordinal, (entries.get(ordinal) & ~LARGE) | Math.min(count, LARGE));
     }
 
     /** The keys below an ordinal that the log lacks. */
@@ -153,19 +145,15 @@ final class KeyTable implements KeyIndex, AutoCloseable {
         long logOffset = log.newestKeysOffset();
         keys.saved(log.file(), bytes);
         for (int ordinal = savedSize; ordinal < size; ordinal++) {
-            long place = entry(ordinal) >>> COUNT_BITS;
+            long place = entries.get(ordinal) >>> COUNT_BITS;
             long moved = ordinal < keyCount ? logOffset + KeyBytes.offset(place) : place - bytes;
-            setEntry(ordinal, moved << COUNT_BITS | (entry(ordinal) & LARGE));
+            entries.set(ordinal, moved << COUNT_BITS | (entries.get(ordinal) & LARGE));
         }
         savedSize = keyCount;
     }
 
     long offHeapBytes() {
-        return slots.memory().byteSize() + entries.memory().byteSize() + keys.offHeapBytes();
-    }
-
-    static byte[] scratch() {
-        return SCRATCH.get();
+        return slots.memory().byteSize() + entries.bytes() + keys.offHeapBytes();
     }
 
     @Override
@@ -175,7 +163,7 @@ final class KeyTable implements KeyIndex, AutoCloseable {
         keys.close();
     }
 
-    private int find(byte[] bytes, int offset, int length, long hash, byte[] scratch) {
+    private int find(byte[] bytes, int offset, int length, long hash) {
         MemorySegment table = slots.memory();
         for (long at = home(hash, slotCount); ; at = at + 1 == slotCount ? 0 : at + 1) {
             long slot = table.getAtIndex(JAVA_LONG, at);
@@ -183,12 +171,12 @@ final class KeyTable implements KeyIndex, AutoCloseable {
                 return ABSENT;
             }
             if (sameBits(slot, hash)) {
-                int storedLength = keys.read(entry(ordinal(slot)) >>> COUNT_BITS, scratch);
-                if (Arrays.equals(bytes, offset, offset + length, scratch, 0, storedLength)) {
+                long place = entries.get(ordinal(slot)) >>> COUNT_BITS;
+                if (keys.holds(place, bytes, offset, length)) {
                     return ordinal(slot);
                 }
                 // Another key with the same bits is possible. A damaged key would look absent, and be counted twice.
-                if (!sameBits(slot, hasher.hash(scratch, 0, storedLength))) {
+                if (!sameBits(slot, hasher.hash(keys.read(place)))) {
                     throw new DamageException("a saved key is damaged");
                 }
             }
@@ -210,15 +198,7 @@ final class KeyTable implements KeyIndex, AutoCloseable {
     }
 
     private long waitingBytesBefore(int ordinal) {
-        return ordinal == size ? keys.waitingBytes() : KeyBytes.offset(entry(ordinal) >>> COUNT_BITS);
-    }
-
-    private long entry(int ordinal) {
-        return entries.memory().getAtIndex(JAVA_LONG, ordinal);
-    }
-
-    private void setEntry(int ordinal, long entry) {
-        entries.memory().setAtIndex(JAVA_LONG, ordinal, entry);
+        return ordinal == size ? keys.waitingBytes() : KeyBytes.offset(entries.get(ordinal) >>> COUNT_BITS);
     }
 
     private static void place(MemorySegment table, long slotCount, long slot) {

@@ -35,7 +35,6 @@ final class OpenMinute {
         final long[] deltas = new long[BATCH_ROWS];
         final long[] hashes = new long[BATCH_ROWS];
         final long[] work = new long[BATCH_ROWS];
-        final byte[] scratch = KeyTable.scratch();
 
         int fill(Slice rows, KeyHasher hasher) {
             int count = 0;
@@ -82,9 +81,9 @@ final class OpenMinute {
         Batch batch = BATCHES.get();
         byte[] bytes = rows.array();
         for (int count; (count = batch.fill(rows, hasher)) > 0; ) {
-            batch.work[0] = keys.warm(batch.hashes, count, batch.work);
+            batch.work[0] = keys.warm(batch.hashes, count, batch.lengths[0], batch.work);
             for (int i = 0; i < count; i++) {
-                int ordinal = keys.intern(bytes, batch.offsets[i], batch.lengths[i], batch.hashes[i], batch.scratch);
+                int ordinal = keys.intern(bytes, batch.offsets[i], batch.lengths[i], batch.hashes[i]);
                 long before = keys.count(ordinal);
                 keys.setCount(ordinal, before + batch.deltas[i]);
                 changed.set(ordinal);

@@ -22,8 +22,7 @@ class KeyTableTest {
                     byte[] key = Reference.key(number);
                     long hash = hasher.hash(key);
                     bits.add((int) hash);
-                    assertThat(table.intern(key, 0, key.length, hash, KeyTable.scratch()))
-                            .isEqualTo(number);
+                    assertThat(table.intern(key, 0, key.length, hash)).isEqualTo(number);
                 }
             }
             assertThat(bits.size()).isLessThan(keys);
