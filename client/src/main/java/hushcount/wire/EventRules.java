@@ -49,6 +49,11 @@ public final class EventRules {
         return isAscii(bytes, offset, length) || isUtf8(bytes, offset, offset + length);
     }
 
+    /** The nearest time that an event can have. A spelled-out date has no wrong unit: a far one is just late or early. */
+    public static long nearestTime(long millis) {
+        return Math.clamp(millis, FIRST_MILLIS, END_MILLIS - 1);
+    }
+
     /** Returns why no event can have this time, or null if one can. */
     public static @Nullable String checkTime(long millis) {
         if (millis < FIRST_MILLIS) {

@@ -32,7 +32,7 @@ final class Admission {
         return new Ticket();
     }
 
-    private static Refusal busy() {
+    static Refusal busy() {
         return new Refusal(429, "This node has too many such requests in hand. Try again, or ask another node.");
     }
 

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
@@ -26,6 +27,7 @@ import org.eclipse.jetty.util.thread.Scheduler;
  */
 final class Reply extends OutputStream {
     private static final int CHUNK_BYTES = 64 << 10;
+    private static final Duration FOR_TURN = Duration.ofSeconds(20);
     private static final Duration FOR_UNREAD_BODY = Duration.ofSeconds(10);
 
     /** RFC 9457. */
@@ -97,8 +99,10 @@ final class Reply extends OutputStream {
 
     /** Waits for a turn at bulk work. It is given up whenever the reader's connection is waited for. */
     void takeTurn() throws InterruptedException {
-        turns.acquire();
-        hasTurn = true;
+        hasTurn = turns.tryAcquire(FOR_TURN.toNanos(), TimeUnit.NANOSECONDS);
+        if (!hasTurn) {
+            throw Admission.busy();
+        }
     }
 
     void endTurn() {

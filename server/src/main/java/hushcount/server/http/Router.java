@@ -54,6 +54,8 @@ final class Router extends Handler.Abstract {
     @Override
     public boolean handle(Request request, Response response, Callback callback) {
         long startNanos = System.nanoTime();
+        // A connection is not idle while its request waits for the cluster. Stalled reads and writes still time out.
+        request.addIdleTimeoutListener(_ -> false);
         Reply reply = new Reply(request, response, testCluster, turns);
         String name = "other";
         try (reply) {

@@ -1,11 +1,9 @@
 package hushcount.server.ingest;
 
+import hushcount.wire.LittleEndian;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A window on a stream that always holds the current record whole. Offsets count from the record's start. */
@@ -13,7 +11,6 @@ final class Input {
     static final int END = -1;
     static final int TOO_FAR = -2;
 
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101010101010101L;
 
     private final InputStream in;
@@ -75,23 +72,30 @@ final class Input {
         }
     }
 
-    /** The offset of the first line feed, or of where {@link #at} gives no more. */
     int lineFeed() throws IOException {
-        int offset = 0;
-        while (true) {
+        return find(0, '\n', '\n');
+    }
+
+    /** The next offset that has either ASCII character, or at which {@link #at} gives no more. */
+    int find(int from, char one, char other) throws IOException {
+        for (int offset = from; ; offset++) {
             for (; start + offset + Long.BYTES <= end; offset += Long.BYTES) {
-                long word = (long) WORD.get(bytes, start + offset) ^ ('\n' * ONES);
-                long found = (word - ONES) & ~word & (ONES << 7);
+                long word = LittleEndian.getLong(bytes, start + offset);
+                long found = zeroBytes(word ^ (one * ONES)) | zeroBytes(word ^ (other * ONES));
                 if (found != 0) {
                     return offset + Long.numberOfTrailingZeros(found) / Byte.SIZE;
                 }
             }
             int b = at(offset);
-            if (b == '\n' || b < 0) {
+            if (b == one || b == other || b < 0) {
                 return offset;
             }
-            offset++;
         }
+    }
+
+    /** Its lowest set bit is in the word's first zero byte. */
+    private static long zeroBytes(long word) {
+        return (word - ONES) & ~word & (ONES << 7);
     }
 
     /** The offset of the first byte that is not white space, at most the limit. */

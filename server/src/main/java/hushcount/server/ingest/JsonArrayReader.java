@@ -33,29 +33,23 @@ final class JsonArrayReader implements EventReader {
             }
             return null;
         }
+        long firstLine = line;
         int length = elementLength();
         int from = input.start();
-        ParsedEvent event = parser.parse(input.bytes(), from, from + length, line);
-        int taken = input.at(length) == ',' ? length + 1 : length;
-        for (int offset = 0; offset < length; offset++) {
-            line += input.at(offset) == '\n' ? 1 : 0;
-        }
-        input.consume(taken);
+        ParsedEvent event = parser.parse(input.bytes(), from, from + length, firstLine);
+        input.consume(input.at(length) == ',' ? length + 1 : length);
         return event;
     }
 
-    /** Up to the comma or bracket that follows the element. */
+    /** Up to the comma or bracket that follows the element. Counts its lines too. */
     private int elementLength() throws IOException {
         int depth = 0;
-        boolean inString = false;
+
         boolean whole = false;
         for (int offset = 0; ; offset++) {
             int b = input.at(offset);
             if (b < 0) {
                 throw broken(b == Input.TOO_FAR ? TOO_LONG : "malformed JSON: the input ends before the array does");
-            } else if (inString) {
-                inString = b != '"';
-                offset += b == '\\' ? 1 : 0;
             } else if (depth == 0 && offset > 0 && (b == ',' || b == ']')) {
                 return offset;
             } else if (depth == 0 && (b == ',' || b == '}' || (whole && !Input.isBlank(b)))) {
@@ -64,10 +58,20 @@ final class JsonArrayReader implements EventReader {
                 depth++;
             } else if (b == '}' || b == ']') {
                 whole = --depth == 0;
-            } else {
-                inString = b == '"';
+            } else if (b == '"') {
+                offset = closingQuote(offset + 1);
+            } else if (b == '\n') {
+                line++;
             }
         }
+    }
+
+    private int closingQuote(int from) throws IOException {
+        int offset = input.find(from, '"', '\\');
+        while (input.at(offset) == '\\') {
+            offset = input.find(offset + 2, '"', '\\');
+        }
+        return offset;
     }
 
     private int skipBlanks() throws IOException {

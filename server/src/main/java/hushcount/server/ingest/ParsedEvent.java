@@ -140,7 +140,7 @@ public final class ParsedEvent {
         if (problem == null) {
             Value time = values[layout.timeSource];
             try {
-                timeMillis = layout.timeFormat().parseMillis(time.bytes, time.length);
+                timeMillis = EventRules.nearestTime(layout.timeFormat().parseMillis(time.bytes, time.length));
             } catch (DateTimeException e) {
                 refuse(layout.timeSource, String.valueOf(e.getMessage()));
             }

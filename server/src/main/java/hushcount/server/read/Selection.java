@@ -39,6 +39,10 @@ public record Selection(@Nullable Set<String> key, Map<String, String> filters, 
             if (!fields.contains(field)) {
                 throw new Refusal(400, "The key " + fields + " has no field \"" + field + "\" to filter by.");
             }
+            if (value.isEmpty()) {
+                throw new Refusal(
+                        400, "The filter \"" + field + "\" must not be empty. Leave it out to get every value.");
+            }
             byPosition.put(fields.indexOf(field), value);
         });
         return new KeyFilter(keyIndex, byPosition, search);

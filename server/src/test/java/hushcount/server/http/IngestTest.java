@@ -60,7 +60,7 @@ class IngestTest extends WithStagedNode {
                 .isEqualTo("{\"results\":[{\"status\":\"counted\",\"minute\":\"2026-03-06T05:00:00Z\"}]}\n");
         StagedNode.Answer answer = post(
                 NDJSON,
-                event("1") + "\n{oops\n[]\n" + event("2").replace("2026", "2025")
+                event("1") + "\n{oops\n[]\n" + event("2").replace("2026", "1969")
                         + event("3").replace("05:00", "05:02"));
         assertThat(answer.status()).isEqualTo(207);
         assertThat(statuses(answer)).containsExactly("duplicate", "invalid", "invalid", "late", "counted");

@@ -125,6 +125,7 @@ class ReadTest extends WithStagedNode {
                 /v1/top?n=99999999999 -> from 1 to
                 /v1/top?regoin=US -> match no key
                 /v1/top?key=track&region=US -> no field
+                /v1/top?region= -> must not be empty
                 /v1/top?format=xml -> format must be
                 /v1/risers -> need since
                 /v1/risers?since=2026-03-05T23:30:00Z -> own day

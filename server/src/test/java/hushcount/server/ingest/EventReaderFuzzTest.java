@@ -12,6 +12,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.ingest.EventReader.Format;
+import hushcount.wire.EventRules;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,8 +64,8 @@ class EventReaderFuzzTest {
             assertThat(events).as("seed %d", seed).hasSize(3).startsWith(READ).endsWith(READ);
             if (!events.get(1).startsWith("line 2: ")) {
                 JsonNode tree = mapper.readTree(new String(line.getBytes(ISO_8859_1), UTF_8));
-                Instant time = Instant.ofEpochMilli(
-                        Rfc3339.parseMillis(tree.get("time").asString()));
+                Instant time = Instant.ofEpochMilli(EventRules.nearestTime(
+                        Rfc3339.parseMillis(tree.get("time").asString())));
                 String expected = String.join(
                         "|",
                         tree.get("event_id").asString(),
