@@ -14,15 +14,18 @@ import hushcount.server.ledger.state.Ledger;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** One ledger replica's state machine on one thread, without Raft or a disk. Only the machine's own time is counted. */
+/** One ledger replica's state machine on one thread, without Raft or a disk. Only the machine's own CPU time is counted. */
 @Command(name = "ledger", description = "Time and memory per counted event in one ledger replica.")
 final class LedgerBenchmark implements Runnable {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int EVENTS_PER_ENTRY = 5_000;
     private static final int MILLIS_PER_ENTRY = 125;
     private static final int DAY = 20_517;
@@ -56,11 +59,11 @@ final class LedgerBenchmark implements Runnable {
             long nanos = 0;
             long slowest = 0;
             long counted = 0;
-            for (; counted < events; time += MILLIS_PER_ENTRY) {
+            for (int sent = 0; sent < events; sent += EVENTS_PER_ENTRY, time += MILLIS_PER_ENTRY) {
                 byte[] entry = new Entry(List.of(), time, 0, List.of(batch(listeners, time))).encode();
-                long start = System.nanoTime();
+                long start = THREADS.getCurrentThreadCpuTime();
                 Ledger.Effects effects = ledger.apply(Entry.decode(entry));
-                long took = System.nanoTime() - start;
+                long took = THREADS.getCurrentThreadCpuTime() - start;
                 nanos += took;
                 slowest = Math.max(slowest, took);
                 counted += effects.verdicts().getFirst().count(Verdict.COUNTED);
@@ -92,12 +95,12 @@ final class LedgerBenchmark implements Runnable {
         long bytes = 0;
         try (Image image = ledger.image();
                 Ledger restored = Ledger.restore(genesis, Objects.requireNonNull(image.next()))) {
-            long start = System.nanoTime();
+            long start = THREADS.getCurrentThreadCpuTime();
             for (byte[] piece = image.next(); piece != null; piece = image.next()) {
-                long written = System.nanoTime();
+                long written = THREADS.getCurrentThreadCpuTime();
                 writing += written - start;
                 restored.load(piece);
-                start = System.nanoTime();
+                start = THREADS.getCurrentThreadCpuTime();
                 loading += start - written;
                 bytes += piece.length;
             }

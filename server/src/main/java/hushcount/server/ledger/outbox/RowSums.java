@@ -30,9 +30,19 @@ public final class RowSums {
         return rows.size();
     }
 
-    /** Loads the slot at which a search starts, for its effect on the cache. */
-    public long touchSlot(long hash) {
-        return slots[(int) hash & slots.length - 1];
+    /** Loads what adding keys with these hashes will need, and returns a number that only shows that it did. */
+    public long touch(long[] hashes, int from, int to) {
+        long sum = 0;
+        for (int index = from; index < to; index++) {
+            sum += slots[(int) hashes[index] & slots.length - 1];
+        }
+        byte[] bytes = rows.array();
+        for (int index = from; index < to; index++) {
+            long slot = slots[(int) hashes[index] & slots.length - 1];
+            int row = (slot & HASH_HALF) == hashes[index] << Integer.SIZE ? (int) slot : 0;
+            sum += (long) bytes[row] + bytes[Math.min(row + 2 * KEY, bytes.length - 1)];
+        }
+        return sum;
     }
 
     public void add(long hash, byte[] key, int offset, int length, long delta) {

@@ -115,9 +115,7 @@ final class Judge {
         }
         long sum = 0;
         for (int key = 0; key < today.keyStates.length; key++) {
-            for (int event = 0; event < block.size(); event++) {
-                sum += outflow.touch(keyHashes[key * EventBlock.CAPACITY + event]);
-            }
+            sum += outflow.touch(keyHashes, key * EventBlock.CAPACITY, key * EventBlock.CAPACITY + block.size());
         }
         touched = sum;
     }

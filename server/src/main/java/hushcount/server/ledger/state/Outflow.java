@@ -40,9 +40,9 @@ final class Outflow {
         return minute == end.openMinute() || futureBytes < MOST_FUTURE_BYTES;
     }
 
-    /** Loads what {@link #add} will need first, for its effect on the cache. */
-    long touch(long keyHash) {
-        return open.touchSlot(keyHash);
+    /** Loads what {@link #add} will need, for its effect on the cache. */
+    long touch(long[] keyHashes, int from, int to) {
+        return open.touch(keyHashes, from, to);
     }
 
     void add(int minute, long keyHash, byte[] key, int offset, int length) {

@@ -2,7 +2,6 @@ package hushcount.server.ledger.table;
 
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
-import java.lang.foreign.MemorySegment;
 
 /**
  * Very many small maps from a fingerprint to 16 bits, where 0 means absent. Each listener has one for its event ids and
@@ -49,49 +48,68 @@ final class FingerprintMaps {
 
     int get(long map, long fingerprint) {
         long rest = find(bucketOf(map, fingerprint), fingerprint);
-        return rest == 0 ? 0 : memory.getChar(rest);
+        return rest == 0 ? 0 : Memory.getChar(rest);
     }
 
     void put(long map, long fingerprint, int value) {
         long rest = find(bucketOf(map, fingerprint), fingerprint);
-        if (rest == 0) {
+        if (rest != 0) {
+            Memory.putChar(rest, value);
+        } else if (value != 0) {
             add(map, fingerprint, value);
-        } else {
-            memory.putChar(rest, value);
         }
     }
 
-    /** The bucket that holds the fingerprint if the map does, or 0. */
-    long bucketOf(long map, long fingerprint) {
-        return memory.getAddress(cellOf(map, fingerprint));
-    }
-
-    /** Loads the start of a bucket, for its effect on the cache. */
-    int touchHead(long bucket) {
-        return bucket == 0 ? 0 : memory.getInt(bucket + COUNT);
-    }
-
-    /** Loads the last tag and the last rest, next to which a new entry goes. */
-    int touchTail(long bucket) {
-        if (bucket == 0) {
-            return 0;
+    /** Like {@link #put}, for a fingerprint that is known to be absent. */
+    void add(long map, long fingerprint, int value) {
+        long cell = cellOf(map, fingerprint);
+        long bucket = memory.getAddress(cell);
+        int count = countOf(bucket);
+        if (count % STEP == 0) {
+            if (count == MOST_ENTRIES) {
+                deepen(map);
+                put(map, fingerprint, value);
+                return;
+            }
+            bucket = grow(cell, bucket, count);
         }
-        int count = memory.getInt(bucket + COUNT);
-        int middleTag = memory.getByte(bucket + TAGS + count);
-        return middleTag + memory.getByte(tagAt(bucket, count - 1)) + memory.getByte(restAt(bucket, count, count) - 1);
+        Memory.putInt(bucket + COUNT, count + 1);
+        putEntry(bucket, count + 1, count, fingerprint, (fingerprint & ~TAG_MASK) | value);
+    }
+
+    /** The cell that points to the bucket where the fingerprint belongs. A bucket may be empty. */
+    long cellOf(long map, long fingerprint) {
+        int depth = Memory.getByte(map + depthOffset);
+        return depth == 0 ? map : memory.getAddress(map) + (Scramble.of(fingerprint ^ salt) >>> -depth) * Integer.BYTES;
+    }
+
+    static int countOf(long bucket) {
+        return Memory.getInt(bucket + COUNT);
+    }
+
+    /** Loads the lines of a bucket that adding to it will need, for the effect on the cache. */
+    int touch(long bucket) {
+        int count = countOf(bucket);
+        long last = restAt(bucket, count, count) - 1;
+        long needed = count % STEP == 0 ? last : tagAt(bucket, count) - 1;
+        int sum = Memory.getByte(last);
+        for (long line = bucket | Memory.LINE_BYTES - 1; line < needed; line += Memory.LINE_BYTES) {
+            sum += Memory.getByte(line + 1);
+        }
+        return sum;
     }
 
     /** Writes each bucket as its count, tags and rests, and then a count of 0. */
     void write(long map, ByteWriter out) {
-        int depth = memory.getByte(map + depthOffset);
+        int depth = Memory.getByte(map + depthOffset);
         long cells = depth == 0 ? map : memory.getAddress(map);
         for (long index = 0; index < 1L << depth; index++) {
             long bucket = memory.getAddress(cells + index * Integer.BYTES);
-            if (bucket != 0) {
-                int count = memory.getInt(bucket + COUNT);
+            int count = countOf(bucket);
+            if (count > 0) {
                 out.writeByte(count);
-                memory.copyTo(out, bucket + TAGS, count * Character.BYTES);
-                memory.copyTo(out, restAt(bucket, count, 0), count * restBytes);
+                Memory.copyTo(out, bucket + TAGS, count * Character.BYTES);
+                Memory.copyTo(out, restAt(bucket, count, 0), count * restBytes);
             }
         }
         out.writeByte(0);
@@ -108,40 +126,42 @@ final class FingerprintMaps {
         }
     }
 
-    /** Puts what {@link #write} wrote. */
+    /** Puts what {@link #write} wrote. A map that was empty needs no search for each entry. */
     void read(long map, ByteReader in) {
+        boolean wasEmpty = Memory.getInt(map) == 0;
         byte[] bytes = in.array();
         for (int count = in.readByte(); count != 0; count = in.readByte()) {
             int tags = in.skip(count * Character.BYTES);
             for (int index = 0; index < count; index++) {
                 int tag = (bytes[tags + 2 * index] & 0xff) | (bytes[tags + 2 * index + 1] & 0xff) << Byte.SIZE;
                 long rest = restBytes == Long.BYTES ? in.readLong() : Integer.toUnsignedLong(in.readInt());
-                put(map, (rest & ~TAG_MASK) | tag, (int) rest & TAG_MASK);
+                long fingerprint = (rest & ~TAG_MASK) | tag;
+                if (wasEmpty && (char) rest != 0) {
+                    add(map, fingerprint, (char) rest);
+                } else if (!wasEmpty) {
+                    put(map, fingerprint, (char) rest);
+                }
             }
         }
     }
 
-    private long cellOf(long map, long fingerprint) {
-        int depth = memory.getByte(map + depthOffset);
-        return depth == 0 ? map : memory.getAddress(map) + (Scramble.of(fingerprint ^ salt) >>> -depth) * Integer.BYTES;
+    private long bucketOf(long map, long fingerprint) {
+        return memory.getAddress(cellOf(map, fingerprint));
     }
 
-    /** The address of the fingerprint's rest, or 0. Compares four tags at a time. */
+    /** The address of the fingerprint's rest, or 0. Compares four tags at a time, and passes over entries set to 0. */
     private long find(long bucket, long fingerprint) {
-        if (bucket == 0) {
-            return 0;
-        }
-        MemorySegment slab = memory.slab(bucket);
-        long tags = Memory.offset(bucket) + TAGS;
-        int count = memory.getInt(bucket + COUNT);
+        int count = countOf(bucket);
         long wanted = (fingerprint & TAG_MASK) * EACH_LANE;
         for (int first = 0; first < count; first += STEP) {
-            long differences = slab.get(Memory.LONG, tags + 2L * first) ^ wanted;
+            long differences = Memory.getLong(tagAt(bucket, first)) ^ wanted;
             long zeroLanes = ~((differences & ~LANE_SIGNS) + ~LANE_SIGNS | differences) & LANE_SIGNS;
             for (; zeroLanes != 0; zeroLanes &= zeroLanes - 1) {
                 int index = first + Long.numberOfTrailingZeros(zeroLanes) / Character.SIZE;
                 long rest = restAt(bucket, count, index);
-                if (index < count && (getRest(rest) ^ fingerprint) >>> Character.SIZE == 0) {
+                if (index < count
+                        && (getRest(rest) ^ fingerprint) >>> Character.SIZE == 0
+                        && Memory.getChar(rest) != 0) {
                     return rest;
                 }
             }
@@ -149,27 +169,11 @@ final class FingerprintMaps {
         return 0;
     }
 
-    private void add(long map, long fingerprint, int value) {
-        long cell = cellOf(map, fingerprint);
-        long bucket = memory.getAddress(cell);
-        int count = bucket == 0 ? 0 : memory.getInt(bucket + COUNT);
-        if (count == MOST_ENTRIES) {
-            deepen(map);
-            add(map, fingerprint, value);
-            return;
-        }
-        if (count % STEP == 0) {
-            bucket = grow(cell, bucket, count);
-        }
-        memory.putInt(bucket + COUNT, count + 1);
-        putEntry(bucket, count + 1, count, fingerprint, (fingerprint & ~TAG_MASK) | value);
-    }
-
     private long grow(long cell, long bucket, int count) {
         long grown = poolFor(count + 1).allocate(cell);
         if (count > 0) {
-            memory.copy(bucket + TAGS, grown + TAGS, count * Character.BYTES);
-            memory.copy(restAt(bucket, count, 0), restAt(grown, count + 1, 0), count * restBytes);
+            Memory.copy(bucket + TAGS, grown + TAGS, count * Character.BYTES);
+            Memory.copy(restAt(bucket, count, 0), restAt(grown, count + 1, 0), count * restBytes);
             poolFor(count).free(bucket);
         }
         return grown;
@@ -177,25 +181,25 @@ final class FingerprintMaps {
 
     /** Splits every bucket in two. The old array is left behind: it is a few bytes for each hundred entries. */
     private void deepen(long map) {
-        int depth = memory.getByte(map + depthOffset);
+        int depth = Memory.getByte(map + depthOffset);
         long cells = depth == 0 ? map : memory.getAddress(map);
         long doubled = memory.allocate((2 * Integer.BYTES) << depth);
         for (long index = 0; index < 1L << depth; index++) {
             long bucket = memory.getAddress(cells + index * Integer.BYTES);
-            if (bucket != 0) {
+            if (countOf(bucket) > 0) {
                 split(bucket, depth, doubled + 2 * index * Integer.BYTES);
             }
         }
         memory.putAddress(map, doubled);
-        memory.putByte(map + depthOffset, depth + 1);
+        Memory.putByte(map + depthOffset, depth + 1);
     }
 
     private void split(long bucket, int depth, long twoCells) {
-        int count = memory.getInt(bucket + COUNT);
+        int count = countOf(bucket);
         int lower = 0;
         int upper = count;
         for (int index = 0; index < count; index++) {
-            long tag = memory.getChar(tagAt(bucket, index));
+            long tag = Memory.getChar(tagAt(bucket, index));
             long rest = getRest(restAt(bucket, count, index));
             int place = Scramble.of(((rest & ~TAG_MASK) | tag) ^ salt) << depth < 0 ? --upper : lower++;
             movingTags[place] = tag;
@@ -209,7 +213,7 @@ final class FingerprintMaps {
     private void fill(long cell, int from, int count) {
         if (count > 0) {
             long bucket = poolFor(count).allocate(cell);
-            memory.putInt(bucket + COUNT, count);
+            Memory.putInt(bucket + COUNT, count);
             for (int index = 0; index < count; index++) {
                 putEntry(bucket, count, index, movingTags[from + index], movingRests[from + index]);
             }
@@ -217,16 +221,16 @@ final class FingerprintMaps {
     }
 
     private void putEntry(long bucket, int count, int index, long tag, long rest) {
-        memory.putChar(tagAt(bucket, index), (int) tag);
+        Memory.putChar(tagAt(bucket, index), (int) tag);
         if (restBytes == Long.BYTES) {
-            memory.putLong(restAt(bucket, count, index), rest);
+            Memory.putLong(restAt(bucket, count, index), rest);
         } else {
-            memory.putInt(restAt(bucket, count, index), (int) rest);
+            Memory.putInt(restAt(bucket, count, index), (int) rest);
         }
     }
 
     private long getRest(long address) {
-        return restBytes == Long.BYTES ? memory.getLong(address) : Integer.toUnsignedLong(memory.getInt(address));
+        return restBytes == Long.BYTES ? Memory.getLong(address) : Integer.toUnsignedLong(Memory.getInt(address));
     }
 
     private RecordPool poolFor(int count) {

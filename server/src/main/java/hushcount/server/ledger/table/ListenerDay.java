@@ -65,32 +65,35 @@ public final class ListenerDay implements AutoCloseable {
             sum += listeners.touchSlot(block.hashes[event]);
         }
         for (int event = 0; event < size; event++) {
-            int listener = listeners.guess(block.hashes[event]);
-            records[event] = listener == NONE ? 0 : listeners.record(listener);
+            records[event] = listeners.record(listeners.guess(block.hashes[event]));
         }
         for (int event = 0; event < size; event++) {
-            sum += records[event] == 0 ? 0 : memory.getInt(records[event] + TAG);
+            sum += Memory.getInt(records[event] + TAG);
         }
         for (int event = 0; event < size; event++) {
-            buckets[event] = records[event] == 0 ? 0 : ids.bucketOf(records[event] + IDS, block.ids[event]);
+            buckets[event] = ids.cellOf(records[event] + IDS, block.ids[event]);
         }
-        sum += touch(ids, size);
+        sum += touchBuckets(ids, size);
         for (int key = 0; key < keyCount; key++) {
             for (int event = 0; event < size; event++) {
-                buckets[event] = records[event] == 0 ? 0 : keys.bucketOf(records[event] + KEYS, block.key(event, key));
+                buckets[event] = keys.cellOf(records[event] + KEYS, block.key(event, key));
             }
-            sum += touch(keys, size);
+            sum += touchBuckets(keys, size);
         }
         touched = sum;
     }
 
-    private int touch(FingerprintMaps maps, int size) {
+    /** Starts from the buckets' cells. */
+    private int touchBuckets(FingerprintMaps maps, int size) {
         int sum = 0;
         for (int event = 0; event < size; event++) {
-            sum += maps.touchHead(buckets[event]);
+            buckets[event] = memory.getAddress(buckets[event]);
         }
         for (int event = 0; event < size; event++) {
-            sum += maps.touchTail(buckets[event]);
+            sum += FingerprintMaps.countOf(buckets[event]);
+        }
+        for (int event = 0; event < size; event++) {
+            sum += maps.touch(buckets[event]);
         }
         return sum;
     }
@@ -102,17 +105,17 @@ public final class ListenerDay implements AutoCloseable {
 
     /** The minute of the day in which the event's id was counted, or -1. */
     public int countedMinute(int listener, EventBlock block, int event) {
-        return listener == NONE ? -1 : ids.get(listeners.record(listener) + IDS, block.ids[event]) - 1;
+        return ids.get(listeners.record(listener) + IDS, block.ids[event]) - 1;
     }
 
     public long capState(int listener) {
-        return listener == NONE ? 0 : memory.getLong(listeners.record(listener) + CAP_STATE);
+        return Memory.getLong(listeners.record(listener) + CAP_STATE);
     }
 
     /** Fills the array with the states of the event's keys. */
     public void keyStates(int listener, EventBlock block, int event, int[] states) {
         for (int key = 0; key < states.length; key++) {
-            states[key] = listener == NONE ? 0 : keys.get(listeners.record(listener) + KEYS, block.key(event, key));
+            states[key] = keys.get(listeners.record(listener) + KEYS, block.key(event, key));
         }
     }
 
@@ -124,8 +127,8 @@ public final class ListenerDay implements AutoCloseable {
         weight += 1L + keyStates.length + (listener == NONE ? LISTENER_WEIGHT : 0);
         long record =
                 listeners.record(listener == NONE ? listeners.add(block.hashes[event], block.tags[event]) : listener);
-        memory.putLong(record + CAP_STATE, capState);
-        ids.put(record + IDS, block.ids[event], minuteOfDay + 1);
+        Memory.putLong(record + CAP_STATE, capState);
+        ids.add(record + IDS, block.ids[event], minuteOfDay + 1);
         for (int key = 0; key < keyStates.length; key++) {
             keys.put(record + KEYS, block.key(event, key), keyStates[key]);
         }
@@ -154,7 +157,7 @@ public final class ListenerDay implements AutoCloseable {
             int tag = piece.readInt();
             int listener = listeners.find(hash, tag);
             long record = listeners.record(listener == NONE ? listeners.add(hash, tag) : listener);
-            memory.putLong(record + CAP_STATE, piece.readLong());
+            Memory.putLong(record + CAP_STATE, piece.readLong());
             ids.read(record + IDS, piece);
             keys.read(record + KEYS, piece);
         }
@@ -177,10 +180,10 @@ public final class ListenerDay implements AutoCloseable {
         private static final int PIECE_BYTES = 1 << 17;
 
         private final HashRange range;
-        private final int end = listeners.count();
+        private final int end = listeners.end();
         private final long weightThen = weight;
         private final ByteWriter undo = new ByteWriter();
-        private int next;
+        private int next = NONE + 1;
 
         private Dump(HashRange range) {
             this.range = range;
@@ -191,7 +194,7 @@ public final class ListenerDay implements AutoCloseable {
             out.writeVarint(weightThen);
             while (next < end && out.size() < PIECE_BYTES) {
                 long record = listeners.record(next++);
-                if (range.contains(memory.getLong(record + HASH))) {
+                if (range.contains(Memory.getLong(record + HASH))) {
                     writeHead(record, out);
                     ids.write(record + IDS, out);
                     keys.write(record + KEYS, out);
@@ -221,9 +224,9 @@ public final class ListenerDay implements AutoCloseable {
         }
 
         private void writeHead(long record, ByteWriter out) {
-            out.writeLong(memory.getLong(record + HASH))
-                    .writeInt(memory.getInt(record + TAG))
-                    .writeLong(memory.getLong(record + CAP_STATE));
+            out.writeLong(Memory.getLong(record + HASH))
+                    .writeInt(Memory.getInt(record + TAG))
+                    .writeLong(Memory.getLong(record + CAP_STATE));
         }
 
         @Override

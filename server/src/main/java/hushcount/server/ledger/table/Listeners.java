@@ -4,7 +4,8 @@ import java.util.Arrays;
 
 /** A day's listeners, numbered in order of arrival and found by their 96-bit hash. Each has a record that never moves. */
 final class Listeners {
-    static final int NONE = -1;
+    /** Its record stays all zeros, like that of a listener with no events. */
+    static final int NONE = 0;
 
     // A record is half a cache line.
     static final int HASH = 0;
@@ -17,21 +18,23 @@ final class Listeners {
     private static final int RECORD_BYTES = 32;
 
     private static final int PAGE_BITS = 10;
-    // A slot of the index holds a listener's number plus one, below some bits of its hash.
+    // A slot of the index holds a listener's number, below some bits of its hash.
     private static final int NUMBER_MASK = (1 << 26) - 1;
 
     private final Memory memory;
     private final long salt;
     private long[] pages = new long[8];
     private int[] index = new int[1 << 10];
-    private int count;
+    private int count = 1;
 
     Listeners(Memory memory, long salt) {
         this.memory = memory;
         this.salt = salt;
+        pages[0] = memory.allocate(RECORD_BYTES << PAGE_BITS);
     }
 
-    int count() {
+    /** The number that the next listener will get. */
+    int end() {
         return count;
     }
 
@@ -47,9 +50,9 @@ final class Listeners {
         long scrambled = Scramble.of(hash ^ salt);
         for (int slot = home(scrambled); index[slot] != 0; slot = next(slot)) {
             if (resembles(index[slot], scrambled)) {
-                int number = (index[slot] & NUMBER_MASK) - 1;
+                int number = index[slot] & NUMBER_MASK;
                 long record = record(number);
-                if (memory.getLong(record + HASH) == hash && memory.getInt(record + TAG) == tag) {
+                if (Memory.getLong(record + HASH) == hash && Memory.getInt(record + TAG) == tag) {
                     return number;
                 }
             }
@@ -69,7 +72,7 @@ final class Listeners {
         while (index[slot] != 0 && !resembles(index[slot], scrambled)) {
             slot = next(slot);
         }
-        return (index[slot] & NUMBER_MASK) - 1;
+        return index[slot] & NUMBER_MASK;
     }
 
     /** Adds a listener that is not there yet. */
@@ -83,23 +86,23 @@ final class Listeners {
         }
         if (count > index.length / 4 * 3) {
             index = new int[2 * index.length];
-            for (int number = 0; number < count; number++) {
+            for (int number = 1; number < count; number++) {
                 enter(number);
             }
         }
-        memory.putLong(record(count) + HASH, hash);
-        memory.putInt(record(count) + TAG, tag);
+        Memory.putLong(record(count) + HASH, hash);
+        Memory.putInt(record(count) + TAG, tag);
         enter(count);
         return count++;
     }
 
     private void enter(int number) {
-        long scrambled = Scramble.of(memory.getLong(record(number) + HASH) ^ salt);
+        long scrambled = Scramble.of(Memory.getLong(record(number) + HASH) ^ salt);
         int slot = home(scrambled);
         while (index[slot] != 0) {
             slot = next(slot);
         }
-        index[slot] = ((int) scrambled & ~NUMBER_MASK) | number + 1;
+        index[slot] = ((int) scrambled & ~NUMBER_MASK) | number;
     }
 
     private static boolean resembles(int entry, long scrambled) {

@@ -9,35 +9,54 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
-/** One off-heap address space that only grows, and is freed as a whole. Address 0 is never handed out. */
+/**
+ * Off-heap memory that only grows, and is freed as a whole. An address is a native one, with its slab's number in the
+ * top 16 bits so that it can be stored in four bytes. A zeroed cell points to a line of zeros.
+ *
+ * <p>Accesses are not checked, as that cost a third of the ledger's time. Addresses come from {@link #allocate} alone,
+ * never from input, and none may be used after {@link #close}.
+ */
 final class Memory implements AutoCloseable {
-    static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
+    static final int LINE_BYTES = 64;
 
+    @SuppressWarnings("restricted")
+    private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
     private static final ValueLayout.OfChar CHAR = ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(LITTLE_ENDIAN);
-    private static final int SLAB_BITS = 20;
-    private static final int SLAB_BYTES = 1 << SLAB_BITS;
-    private static final int LINE_BYTES = 64;
+
+    private static final int NATIVE_BITS = 48;
+    private static final long NATIVE_MASK = (1L << NATIVE_BITS) - 1;
+    private static final int SLAB_BYTES = 1 << 20;
+    // A cell holds a slab's number above an offset in units of four bytes, which reaches 16 GiB.
+    private static final int OFFSET_BITS = 18;
     private static final int ALIGNMENT = 32;
 
     private final Arena arena = Arena.ofShared();
-    private MemorySegment[] slabs = new MemorySegment[8];
+    private long[] slabs = new long[8];
     private int slabCount;
-    private long top = ALIGNMENT;
+    private int used = SLAB_BYTES;
+
+    Memory() {
+        allocate(LINE_BYTES);
+    }
 
     /** Returns the address of that many zero bytes, a megabyte at most. */
     long allocate(int bytes) {
-        if (offset(top) + bytes > SLAB_BYTES) {
-            top += SLAB_BYTES - offset(top);
+        if (bytes > SLAB_BYTES) {
+            throw new IllegalArgumentException(bytes + " bytes do not fit in a slab");
         }
-        if (top >>> SLAB_BITS == slabCount) {
+        if (used + bytes > SLAB_BYTES) {
             if (slabCount == slabs.length) {
                 slabs = Arrays.copyOf(slabs, 2 * slabCount);
             }
-            slabs[slabCount++] = arena.allocate(SLAB_BYTES, LINE_BYTES);
+            slabs[slabCount] = arena.allocate(SLAB_BYTES, LINE_BYTES).address() | (long) slabCount << NATIVE_BITS;
+            slabCount++;
+            used = 0;
         }
-        long address = top;
-        top += Math.ceilDiv(bytes, ALIGNMENT) * (long) ALIGNMENT;
+        long address = slabs[slabCount - 1] + used;
+        used += Math.ceilDiv(bytes, ALIGNMENT) * ALIGNMENT;
         return address;
     }
 
@@ -45,63 +64,57 @@ final class Memory implements AutoCloseable {
         return (long) slabCount * SLAB_BYTES;
     }
 
-    /** The segment that holds an address, at {@link #offset}. An allocation lies within one. */
-    MemorySegment slab(long address) {
-        return slabs[(int) (address >>> SLAB_BITS)];
-    }
-
-    static long offset(long address) {
-        return address & (SLAB_BYTES - 1);
-    }
-
-    int getByte(long address) {
-        return slab(address).get(JAVA_BYTE, offset(address));
-    }
-
-    void putByte(long address, int value) {
-        slab(address).set(JAVA_BYTE, offset(address), (byte) value);
-    }
-
-    int getChar(long address) {
-        return slab(address).get(CHAR, offset(address));
-    }
-
-    void putChar(long address, int value) {
-        slab(address).set(CHAR, offset(address), (char) value);
-    }
-
-    int getInt(long address) {
-        return slab(address).get(INT, offset(address));
-    }
-
-    void putInt(long address, int value) {
-        slab(address).set(INT, offset(address), value);
-    }
-
-    long getLong(long address) {
-        return slab(address).get(LONG, offset(address));
-    }
-
-    void putLong(long address, long value) {
-        slab(address).set(LONG, offset(address), value);
-    }
-
-    /** Reads an address that is stored in four bytes. It is a multiple of 4 and under 16 GiB. */
+    /** Reads an address from the four bytes of a cell. */
     long getAddress(long cell) {
-        return Integer.toUnsignedLong(getInt(cell)) << 2;
+        int stored = getInt(cell);
+        return slabs[stored >>> OFFSET_BITS] + (stored << 2 & SLAB_BYTES - 1);
     }
 
+    /** The address is a multiple of 4. */
     void putAddress(long cell, long address) {
-        putInt(cell, (int) (address >>> 2));
+        int slab = (int) (address >>> NATIVE_BITS);
+        putInt(cell, slab << OFFSET_BITS | (int) (address - slabs[slab]) >>> 2);
     }
 
-    void copy(long from, long to, int bytes) {
-        MemorySegment.copy(slab(from), offset(from), slab(to), offset(to), bytes);
+    static int getByte(long address) {
+        return ALL.get(JAVA_BYTE, address & NATIVE_MASK);
     }
 
-    void copyTo(ByteWriter out, long from, int bytes) {
+    static void putByte(long address, int value) {
+        ALL.set(JAVA_BYTE, address & NATIVE_MASK, (byte) value);
+    }
+
+    static int getChar(long address) {
+        return ALL.get(CHAR, address & NATIVE_MASK);
+    }
+
+    static void putChar(long address, int value) {
+        ALL.set(CHAR, address & NATIVE_MASK, (char) value);
+    }
+
+    static int getInt(long address) {
+        return ALL.get(INT, address & NATIVE_MASK);
+    }
+
+    static void putInt(long address, int value) {
+        ALL.set(INT, address & NATIVE_MASK, value);
+    }
+
+    static long getLong(long address) {
+        return ALL.get(LONG, address & NATIVE_MASK);
+    }
+
+    static void putLong(long address, long value) {
+        ALL.set(LONG, address & NATIVE_MASK, value);
+    }
+
+    static void copy(long from, long to, int bytes) {
+        MemorySegment.copy(ALL, from & NATIVE_MASK, ALL, to & NATIVE_MASK, bytes);
+    }
+
+    static void copyTo(ByteWriter out, long from, int bytes) {
         int at = out.reserve(bytes);
-        MemorySegment.copy(slab(from), JAVA_BYTE, offset(from), out.array(), at, bytes);
+        MemorySegment.copy(ALL, JAVA_BYTE, from & NATIVE_MASK, out.array(), at, bytes);
     }
 
     @Override

@@ -3,15 +3,17 @@ package hushcount.server.ledger.table;
 import java.util.Arrays;
 
 /**
- * Records of one size, kept dense: freeing one moves the last into its place. All listeners grow through the same sizes
- * as a day goes on, so a free list would strand every size that they have outgrown.
+ * Records of one size, kept dense. All listeners grow through the same sizes as a day goes on, so a free list would
+ * strand every size that they have outgrown. Only a few holes are kept for reuse, being still in the cache; beyond
+ * those, the last record moves into the hole.
  *
- * <p>A record starts with the address of the one cell that points to it.
+ * <p>A record starts with the address of the one cell that points to it, and a hole with 0.
  */
 final class RecordPool {
     static final int OWNER_BYTES = Integer.BYTES;
 
     private static final int PAGE_BYTES = 1 << 15;
+    private static final int MOST_HOLES = 32;
 
     /** Pages that pools have emptied, for any pool to take. */
     static final class Pages {
@@ -27,12 +29,12 @@ final class RecordPool {
                 return memory.allocate(PAGE_BYTES);
             }
             long page = firstFree;
-            firstFree = memory.getLong(page);
+            firstFree = Memory.getLong(page);
             return page;
         }
 
         private void giveBack(long page) {
-            memory.putLong(page, firstFree);
+            Memory.putLong(page, firstFree);
             firstFree = page;
         }
     }
@@ -41,6 +43,8 @@ final class RecordPool {
     private final Pages source;
     private final int recordBytes;
     private final int perPage;
+    private final long[] holes = new long[MOST_HOLES];
+    private int holeCount;
     private long[] pages = new long[4];
     private int pageCount;
     private int inLastPage;
@@ -55,6 +59,34 @@ final class RecordPool {
 
     /** Makes a record, with arbitrary content, and points the cell to it. */
     long allocate(long cell) {
+        long record = holeCount > 0 ? holes[--holeCount] : append();
+        memory.putAddress(record, cell);
+        memory.putAddress(cell, record);
+        return record;
+    }
+
+    /** Another record of this pool may move. */
+    void free(long record) {
+        if (holeCount < MOST_HOLES) {
+            Memory.putInt(record, 0);
+            holes[holeCount++] = record;
+            return;
+        }
+        long last = last();
+        if (Memory.getInt(last) == 0) {
+            Memory.putInt(record, 0);
+            holes[indexOfHole(last)] = record;
+        } else if (record != last) {
+            Memory.copy(last, record, recordBytes);
+            memory.putAddress(memory.getAddress(record), record);
+        }
+        if (--inLastPage == 0) {
+            source.giveBack(pages[--pageCount]);
+            inLastPage = perPage;
+        }
+    }
+
+    private long append() {
         if (inLastPage == perPage) {
             if (pageCount == pages.length) {
                 pages = Arrays.copyOf(pages, 2 * pageCount);
@@ -63,23 +95,15 @@ final class RecordPool {
             inLastPage = 0;
         }
         inLastPage++;
-        long record = last();
-        memory.putAddress(record, cell);
-        memory.putAddress(cell, record);
-        return record;
+        return last();
     }
 
-    /** Another record of this pool may move. */
-    void free(long record) {
-        long last = last();
-        if (record != last) {
-            memory.copy(last, record, recordBytes);
-            memory.putAddress(memory.getAddress(record), record);
+    private int indexOfHole(long record) {
+        int index = 0;
+        while (holes[index] != record) {
+            index++;
         }
-        if (--inLastPage == 0) {
-            source.giveBack(pages[--pageCount]);
-            inLastPage = perPage;
-        }
+        return index;
     }
 
     private long last() {

@@ -49,9 +49,9 @@ class ListenerDayTest {
         try (ListenerDay day = new ListenerDay(1)) {
             day.count(ListenerDay.NONE, load(5, 0, 0), 0, 9, 1, new int[] {1});
             for (int bit = 0; bit < Long.SIZE; bit++) {
-                assertThat(day.countedMinute(0, load(5, 1L << bit, 0), 0)).isEqualTo(-1);
+                assertThat(day.countedMinute(1, load(5, 1L << bit, 0), 0)).isEqualTo(-1);
             }
-            assertThat(day.countedMinute(0, load(5, 0, 0), 0)).isEqualTo(9);
+            assertThat(day.countedMinute(1, load(5, 0, 0), 0)).isEqualTo(9);
         }
     }
 
