@@ -139,7 +139,7 @@ public final class ListenerDay implements AutoCloseable {
         for (int index = 0; index < dumps.size(); index++) {
             dumps.get(index).beforeChange(listener, block, event, 0);
         }
-        memory.putLong(listeners.record(listener) + CAP_STATE, capState);
+        Memory.putLong(listeners.record(listener) + CAP_STATE, capState);
     }
 
     /** Starts to write out the listeners in a range as they are now. Events may be counted between its steps. */
