@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 /** One fresh local cluster under a workload. Closing it stops the nodes and deletes their data. */
 final class ClusterTrial implements AutoCloseable {
     private static final double NOISELESS_EPSILON = 1e7;
+    private static final double SUSPICIOUS_LAG_SECONDS = 5;
     private static final Instant TEST_CLOCK = Instant.parse("2026-03-05T12:00:00Z");
     private static final Duration EXACT_RUN = Duration.ofSeconds(10);
 
@@ -65,6 +66,9 @@ final class ClusterTrial implements AutoCloseable {
             Window window = Window.measure(driver, workload, nodes);
             keepTally(driver);
             List<Double> sorted = lags.seconds().stream().sorted().toList();
+            if (sorted.getLast() > SUSPICIOUS_LAG_SECONDS) {
+                showLogs();
+            }
             return window.figures()
                     .put("lag_p50_s", percentile(sorted, 50))
                     .put("lag_p99_s", percentile(sorted, 99))
@@ -72,10 +76,13 @@ final class ClusterTrial implements AutoCloseable {
                     .put("lags_s", lags.seconds())
                     .put("checked", CountCheck.run(cluster.api(Role.ANALYST), tally, lags.minutes()));
         } catch (RuntimeException e) {
-            cluster.nodes()
-                    .forEach(node -> System.err.println("The end of " + node.id() + "'s log:\n" + node.logTail()));
+            showLogs();
             throw e;
         }
+    }
+
+    private void showLogs() {
+        cluster.nodes().forEach(node -> System.err.printf("The end of %s's log:%n%s%n", node.id(), node.logTail()));
     }
 
     /** Waits for the release that holds the run's last event, and checks it. */

@@ -1,0 +1,57 @@
+# The generator
+
+## The problem
+
+Three users want different things. The accuracy benchmark wants the whole day of each of 10 million listeners, one
+listener at a time. Load tests want events in order of time, from 200 machines that do not talk, with one listener's
+events spread over them. Speed benchmarks want every event counted, which a realistic day does not give.
+
+## Events as a function of their index
+
+| Option | Why not |
+|---|---|
+| Simulate listeners, with a timer for each session | 3 million sessions at once, on every producer that shares a listener. |
+| Number all sessions by start time, and map them to listeners with an invertible permutation | Both views would give the very same events. But the stream needs a cursor for each region, session length and position, and cannot run at a rate of the caller's choosing. |
+| Draw each event's listener independently | No sessions, so repeats are not close in time, and that decides what they cost under spaced caps. |
+| **Lanes** | Chosen. |
+
+These were weighed on paper; only lanes were built. Indexes are dealt round a prime number of lanes, and each lane plays
+a fixed cycle of 512 session lengths from its own offset. A division and two table reads turn an index into a session
+and a position, and hashes of those give the rest. A resent event is an earlier index, and a replay or a save walks back
+to the position where the track was chosen. Nothing is stored, so a backlog of 130 million events cost no memory.
+
+The price is that the two views share their habits and not their events. A test holds their statistics together.
+
+## Speed
+
+The guess was 25 ns an event as numbers and 55 ns as bytes. It measured 90 and 133 ns (`counted`: 51 and 99), on a
+machine with other work. That was not profiled. In `bench/run main` the generator with its scorekeeping takes 0.2 CPU-µs
+an event, against 9 for the system, so it was left alone.
+
+## Realism
+
+No data set was used. The numbers are a model's recollection of public figures: a top track with a few tenths of a
+percent of plays, a top 200 with about a tenth, most tracks played hardly at all, a third or more skipped, 1 to 3% fraud.
+A log-normal rank fits such a curve with two parameters. Its median was set from the customer's 300 million keys: at 40
+million listeners and 2.0 billion events, a median rank of 80,000 gave 345 million keys and 60,000 gave 324 million
+(counted on one track in 61).
+
+Three parts are there because they hurt the useful share: bot farms, whose keys are large raw and small capped; sessions
+on a loop; and local charts, which spread the head over more keys.
+
+The full-rate day cannot have the same catalogue, or its 130 billion events would touch billions of keys. It has 1.8
+million tracks, to stay near 300 million.
+
+## A shape in which every event counts
+
+Raising the caps would have been simplest, but it raises the noise and the floor, so fewer keys are tested each minute
+and the lag looks better than it is. The `counted` shape keeps default caps instead. Each session is a new listener's,
+has at most 32 events, and takes the low five bits of each track from the position, so its tracks differ. That flattens
+the top 32 tracks to equal shares, which is why there is a separate hot key.
+
+Bug, found by the statistics test: lanes get through sessions at different speeds, so the fastest wrapped round the
+population early and a listener had 41 events. The benchmarks now use 2³¹ listener numbers, and the number of lanes comes
+from the length of the run.
+
+A hot key with a third of the traffic cannot be counted under default caps: 40 million listeners at 4 each is 160 million
+events, under two minutes of that key at 4.5 million a second.
