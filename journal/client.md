@@ -45,6 +45,9 @@ The aim was 0.2 µs. All figures are from `bench/run client` at 1.5 million even
 | Selector RPC, and a step every 5 ms while busy | 0.63–0.69 |
 | Encoded as they are routed | 0.43–0.49 |
 
+The machine's load differed between rows. Run side by side under the last version, the two RPC layers cost the same per
+event, so the second row's gain is not the selectors'.
+
 The first guess was that hashing would dominate. It was the gathering: each shard's events lay scattered over buffers
 that another core had written, and over 40% of the profile sat on those reads. Reading each buffer once, in order, costs a
 second copy in memory (130 bytes an event instead of 80).

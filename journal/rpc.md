@@ -24,9 +24,9 @@ belong to threads instead of connections. Handshakes stay on virtual threads, wh
 | `bench/run client`, caller / server | Virtual threads | Selectors |
 |---|---|---|
 | 100-byte call, 32 cores with some idle (load average about 10, and about 40) | 500–516 / 481–483 µs | 78–80 / 46–47 µs |
-| The same, all cores busy, run side by side (load about 100) | 86–98 / 91–106 µs | 24–39 / 17 µs |
+| The same, all cores busy, run side by side (load about 100) | 86–98 / 91–106 µs | 24–39 / 17–20 µs |
 | The same, both ends pinned to one core | 53 / 38–40 µs | 21–27 / 14–18 µs |
-| Each byte of 1 MiB, side by side | 1.1 / 1.4 ns | 0.75–0.96 / 0.64–0.88 ns |
+| Each byte of 1 MiB, side by side | 1.1 / 1.4 ns | 0.75–1.1 / 0.64–1.0 ns |
 | Heap of an idle connection, caller | 47 KB | 5.5 KB |
 
 The machine was shared, and the first row compares runs under different loads, which flatters the selectors. The price
