@@ -17,10 +17,13 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.List;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
@@ -31,7 +34,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
         name = "hushcount",
         description = "Differentially private running counts over a live event stream.",
         footer = {"", "New here? Run 'hushcount demo'. 'hushcount COMMAND --help' explains a command."},
-        subcommands = {
+        versionProvider = Main.Version.class)
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             UpCommand.class,
             GenerateCommand.class,
@@ -42,9 +47,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             TopCommand.class,
             ExportCommand.class,
             StatusCommand.class,
-            AdminCommand.class,
-        })
-public final class Main {
+            AdminCommand.class);
+
     @CommandLine.Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -52,12 +56,29 @@ public final class Main {
             description = "Show this help.")
     boolean help;
 
-    public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+    @CommandLine.Option(names = "--version", versionHelp = true, description = "Show the version.")
+    boolean version;
+
+    static final class Version implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"hushcount " + Main.class.getPackage().getImplementationVersion()};
+        }
     }
 
-    static CommandLine commandLine() {
-        return new CommandLine(new Main())
+    public static void main(String[] args) {
+        System.exit(commandLine(args).execute(args));
+    }
+
+    private static CommandLine commandLine(String[] args) {
+        CommandLine root = new CommandLine(new Main());
+        // Reflecting on every command's options would be a fifth of a short command's time.
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> args.length > 0
+                        && command.getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
+        return root.registerConverter(ZoneId.class, Times::zone)
                 .registerConverter(Instant.class, Times::instant)
                 .registerConverter(LocalDate.class, Times::day)
                 .registerConverter(Duration.class, Times::duration)

@@ -20,11 +20,13 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
-import javax.net.ssl.SSLHandshakeException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -198,11 +200,13 @@ public final class Api {
                 return response;
             } catch (ConnectException | HttpConnectTimeoutException e) {
                 // Nothing was sent, so any request may go to the next node.
-            } catch (SSLHandshakeException e) {
-                throw new Failure("cannot trust " + url
-                        + ". Give the cluster's ca.pem with --ca, and the host as 'init' was given it." + " The cause: "
-                        + String.valueOf(e.getMessage()).replaceFirst(".*Exception: ", ""));
             } catch (IOException e) {
+                if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(CertificateException.class::isInstance)) {
+                    throw new Failure("cannot trust " + url + ". Give the cluster's ca.pem with --ca, and the host as"
+                            + " 'init' was given it. The cause: "
+                            + Failure.describe(e).replaceFirst(".*Exception: ", ""));
+                }
                 current = (index + 1) % urls.size();
                 throw Failure.outage("no answer from " + url, e);
             } catch (InterruptedException e) {

@@ -1,10 +1,12 @@
 package hushcount.cli.api;
 
 import hushcount.server.config.Durations;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.format.DateTimeParseException;
 import picocli.CommandLine.TypeConversionException;
 
@@ -24,6 +26,14 @@ public final class Times {
         return Durations.parse(text)
                 .orElseThrow(
                         () -> new TypeConversionException("'" + text + "' is not a length of time, such as 90s or 5m"));
+    }
+
+    public static ZoneId zone(String text) {
+        try {
+            return ZoneId.of(text);
+        } catch (DateTimeException e) {
+            throw new TypeConversionException("'" + text + "' is not a zone, such as UTC, Europe/Oslo or +01:00");
+        }
     }
 
     public static LocalDate day(String text) {

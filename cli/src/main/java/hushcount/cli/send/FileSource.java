@@ -5,6 +5,7 @@ import hushcount.server.ingest.EventLayout;
 import hushcount.server.ingest.EventReader;
 import hushcount.server.ingest.ParsedEvent;
 import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.FileInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -41,6 +42,8 @@ record FileSource(Path file) {
             for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
                 destination.add(name, event);
             }
+        } catch (EOFException e) {
+            throw new Failure(name + " is cut short: its gzip stream has no end");
         } catch (IOException e) {
             throw new Failure(name, e);
         }

@@ -42,6 +42,9 @@ public final class CreationOptions {
     }
 
     public static Settings readSettings(Path file) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new Failure(file + " is a folder, not a settings file");
+        }
         try {
             return SettingsToml.parse(Files.readString(file));
         } catch (CharacterCodingException e) {
