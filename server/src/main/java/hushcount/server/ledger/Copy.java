@@ -54,7 +54,7 @@ final class Copy implements FeedServer.Source {
      *
      * @throws hushcount.wire.MalformedException if the batch must never be logged
      */
-    CompletableFuture<Ingest.Outcome> ingest(EventBatch batch, boolean diskHasRoom) {
+    CompletableFuture<Ingest.Outcome> ingest(EventBatch batch, boolean hasRoom) {
         Standing standing = machine.standing();
         Ingest.Outcome atOnce;
         if (standing == null || !replica.isLeader()) {
@@ -63,7 +63,7 @@ final class Copy implements FeedServer.Source {
             atOnce = new Ingest.Judged(new Verdicts(0));
         } else if (!batch.validate(standing.range()) || standing.lacksField(batch)) {
             atOnce = new Ingest.StaleRoute();
-        } else if (!diskHasRoom) {
+        } else if (!hasRoom) {
             atOnce = new Ingest.Busy();
         } else {
             return proposer.submit(batch);
@@ -86,7 +86,7 @@ final class Copy implements FeedServer.Source {
         return conflict != null;
     }
 
-    NodeReport.LedgerCopy report() {
+    NodeReport.LedgerCopy report(boolean memoryHasRoom) {
         ReplicaStatus status = replica.status();
         Standing standing = machine.standing();
         boolean running = status.role() == ReplicaStatus.Role.FOLLOWER || status.role() == ReplicaStatus.Role.LEADER;
@@ -97,6 +97,13 @@ final class Copy implements FeedServer.Source {
                 status.membersSettled() ? status.members() : List.of(),
                 standing == null ? 0 : standing.openMinute() - 1,
                 standing == null ? List.of() : standing.children(),
-                status.problem().isEmpty() ? conflict : status.problem());
+                trouble(status, memoryHasRoom));
+    }
+
+    private @Nullable String trouble(ReplicaStatus status, boolean memoryHasRoom) {
+        if (!status.problem().isEmpty()) {
+            return status.problem();
+        }
+        return memoryHasRoom ? conflict : "the listeners fill this node's memory, so it takes no events; add nodes";
     }
 }

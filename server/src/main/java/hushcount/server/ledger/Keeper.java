@@ -16,12 +16,16 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Opens the copies that the topology gives this node, removes the others, and obeys rescue orders. */
 final class Keeper {
     private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+    private static final long NO_VERSION = -1;
+    private static final long RESCUE_SECONDS = 30;
     private static final FileFormat RESCUE_FORMAT = new FileFormat("HCLR", 1);
 
     private final Genesis genesis;
@@ -31,7 +35,7 @@ final class Keeper {
     private final Map<Integer, Copy> copies;
     private final LedgerMachine.Surroundings surroundings;
     private final Runnable wakeLeader;
-    private boolean swept;
+    private long followedVersion = NO_VERSION;
 
     Keeper(
             Genesis genesis,
@@ -51,9 +55,11 @@ final class Keeper {
     }
 
     void follow(View view) throws IOException, InterruptedException {
-        if (!swept) {
+        if (view.version() == followedVersion) {
+            return;
+        }
+        if (followedVersion == NO_VERSION && copies.isEmpty()) {
             Directories.deleteTree(scratch());
-            swept = true;
         }
         // A controller that was rolled back may have forgotten shards that hold the only record of a day.
         if (!view.progress().halted()) {
@@ -64,6 +70,7 @@ final class Keeper {
                 keep(view, shard);
             }
         }
+        followedVersion = view.version();
     }
 
     /** Whether the view gives this node a copy of that shard. */
@@ -86,8 +93,8 @@ final class Keeper {
         } else if (shard.placement().members().size() == 1) {
             LOG.warn("Ledger {} goes on from this node's copy alone, on the operator's order", shard.id());
             try {
-                open(view, shard).continueAlone().get();
-            } catch (ExecutionException e) {
+                open(view, shard).continueAlone().get(RESCUE_SECONDS, TimeUnit.SECONDS);
+            } catch (ExecutionException | TimeoutException e) {
                 throw new IOException("cannot go on alone with ledger " + shard.id(), e);
             }
         }

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import com.sun.management.OperatingSystemMXBean;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.NodeReport;
@@ -21,6 +22,7 @@ import hushcount.wire.Ingest;
 import hushcount.wire.MalformedException;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +40,9 @@ public final class LedgerService implements AutoCloseable {
     private static final Duration UPKEEP_GAP = Duration.ofMillis(500);
     /** How soon a new leader seals a minute that is over. */
     private static final Duration LEADER_GAP = Duration.ofMillis(25);
+    /** Beyond this the node would soon be killed for lack of memory, and again after each restart. */
+    private static final long MOST_LISTENER_BYTES =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 3 * 2;
 
     private final Genesis genesis;
     private final ClusterView cluster;
@@ -53,6 +58,7 @@ public final class LedgerService implements AutoCloseable {
     private final LedgerMetrics metrics;
     private volatile List<DayRules> openDays = List.of();
     private volatile boolean diskHasRoom = true;
+    private volatile boolean memoryHasRoom = true;
 
     /** Starts at once. The directory must be on the same file system as Raft's, which links to files in it. */
     public LedgerService(
@@ -100,7 +106,7 @@ public final class LedgerService implements AutoCloseable {
     }
 
     public List<NodeReport.LedgerCopy> report() {
-        return copies.values().stream().map(Copy::report).toList();
+        return copies.values().stream().map(copy -> copy.report(memoryHasRoom)).toList();
     }
 
     /** Completes once every shard of the cluster judges events by that time or a later one. Fails after 30 s. */
@@ -133,7 +139,7 @@ public final class LedgerService implements AutoCloseable {
     private CompletableFuture<Ingest.Outcome> ingest(Ingest.Part part) {
         Copy copy = copies.get(part.shard());
         if (copy != null) {
-            return copy.ingest(part.batch(), diskHasRoom);
+            return copy.ingest(part.batch(), diskHasRoom && memoryHasRoom);
         }
         View view = cluster.current();
         boolean starting = view == null || keeper.gives(view, part.shard());
@@ -142,6 +148,10 @@ public final class LedgerService implements AutoCloseable {
 
     private Duration keepUp() throws IOException, InterruptedException {
         diskHasRoom = disk.hasRoom();
+        memoryHasRoom = copies.values().stream()
+                        .mapToLong(copy -> copy.machine.listenerBytes())
+                        .sum()
+                < MOST_LISTENER_BYTES;
         View view = cluster.current();
         if (view == null) {
             return UPKEEP_GAP;

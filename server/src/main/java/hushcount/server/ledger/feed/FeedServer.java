@@ -96,8 +96,12 @@ public final class FeedServer implements AutoCloseable {
     private void reply(Poll.Ask ask) {
         Source source = sources.get(ask.from().shard());
         int start = answer.size();
-        if (source == null || start >= ANSWER_BYTES) {
-            Reply.writeNothing(ask, source == null ? "" : source.leader().orElse(""), answer);
+        if (source == null || source.outbox().end() == null) {
+            Reply.writeNothing(ask, "", answer);
+            return;
+        }
+        if (start >= ANSWER_BYTES) {
+            Reply.writeNothing(ask, source.leader().orElse(""), answer);
             return;
         }
         try {

@@ -1,0 +1,194 @@
+package hushcount.server.ledger;
+
+import static hushcount.server.ledger.Fixtures.DAY;
+import static hushcount.server.ledger.Fixtures.GENESIS;
+import static hushcount.server.ledger.Fixtures.NOON;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.privacy.Caps;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.DaySecret;
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.Day;
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.NodeReport;
+import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.Progress;
+import hushcount.server.cluster.Roster;
+import hushcount.server.cluster.Schedule;
+import hushcount.server.cluster.Topology;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Minutes;
+import hushcount.server.ledger.Fixtures.Event;
+import hushcount.server.peer.Peers;
+import hushcount.server.raft.RatisHost;
+import hushcount.server.store.DiskGuard;
+import hushcount.server.store.FileCopier;
+import hushcount.server.store.MemoryNetwork;
+import hushcount.wire.HashRange;
+import hushcount.wire.Ingest;
+import hushcount.wire.Verdicts;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Ledger services on real Raft in one process, with the test in the controller's place. */
+final class BareLedgers implements ClusterView, AutoCloseable {
+    private static final Caps CAPS = new Caps(100, 2, 0);
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private record Node(FileCopier copier, RatisHost raft, LedgerService service) {}
+
+    final MemoryNetwork network = new MemoryNetwork();
+    volatile long freeBytes = 1;
+
+    private final Path root;
+    private final Map<String, Node> nodes = new ConcurrentHashMap<>();
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private volatile View view;
+
+    /** Starts those nodes, with shard 1 on all of them. */
+    BareLedgers(Path root, List<String> members) throws IOException {
+        this.root = root;
+        Schedule schedule = new Schedule(1, NOON, 0, List.of(day(DAY, CAPS), day(DAY + 1, CAPS)));
+        view = new View(
+                1,
+                topology(1, List.of(new LedgerShard(1, HashRange.ALL, Placement.on(members), 0, 0, null))),
+                schedule,
+                new Progress(null, NOON, 0, Minutes.startMillis(NOON), 0));
+        for (String member : members) {
+            start(member);
+        }
+    }
+
+    @Override
+    public View current() {
+        return view;
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public void reportSoon() {}
+
+    void start(String id) throws IOException {
+        Peers peers = network.join(id);
+        FileCopier copier = new FileCopier(peers);
+        PrometheusRegistry registry = new PrometheusRegistry();
+        RatisHost raft = new RatisHost(directoryOf(id).resolve("raft"), peers, copier, registry);
+        LedgerService service = new LedgerService(
+                GENESIS,
+                directoryOf(id).resolve("ledger"),
+                raft,
+                peers,
+                this,
+                _ -> OptionalLong.of(view.progress().testClockMillis()),
+                new DiskGuard(() -> freeBytes, 0),
+                registry);
+        nodes.put(id, new Node(copier, raft, service));
+    }
+
+    void stop(String id) throws IOException {
+        network.leave(id);
+        Node node = Objects.requireNonNull(nodes.remove(id));
+        node.raft().close();
+        node.service().close();
+        node.copier().close();
+    }
+
+    Path directoryOf(String id) {
+        return root.resolve(id);
+    }
+
+    LedgerService on(String id) {
+        return Objects.requireNonNull(nodes.get(id)).service();
+    }
+
+    Optional<NodeReport.LedgerCopy> copy(String id, int shard) {
+        return on(id).report().stream().filter(copy -> copy.shard() == shard).findFirst();
+    }
+
+    void place(LedgerShard... shards) {
+        publish(topology(view.version() + 1, List.of(shards)), view.schedule(), view.progress());
+    }
+
+    void set(Progress progress) {
+        publish(view.topology(), view.schedule(), progress);
+    }
+
+    void replan(Caps caps) {
+        publish(view.topology(), new Schedule(2, NOON, 0, List.of(day(DAY, caps))), view.progress());
+    }
+
+    void setClock(int minute) {
+        set(new Progress(null, minute, view.progress().durableMinute(), Minutes.startMillis(minute), 0));
+    }
+
+    Ingest.Outcome offer(String id, int shard, Event... events) {
+        byte[] request = Ingest.encodeRequest(List.of(new Ingest.Part(shard, Fixtures.batch(events))));
+        return Ingest.decodeAnswer(on(id).ingest(request).join()).getFirst();
+    }
+
+    /** Offers the events to each node in turn until one judges them. */
+    Verdicts send(int shard, Event... events) {
+        return await(() -> Stream.of(nodes.keySet().toArray(String[]::new))
+                .map(id -> offer(id, shard, events))
+                .filter(Ingest.Judged.class::isInstance)
+                .map(outcome -> ((Ingest.Judged) outcome).verdicts())
+                .findFirst());
+    }
+
+    static void until(BooleanSupplier condition) {
+        await(() -> Optional.of(true).filter(_ -> condition.getAsBoolean()));
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (String id : List.copyOf(nodes.keySet())) {
+            stop(id);
+        }
+    }
+
+    private static <T> T await(Supplier<Optional<T>> attempt) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        for (Optional<T> result = attempt.get(); ; result = attempt.get()) {
+            if (result.isPresent()) {
+                return result.get();
+            }
+            assertThat(System.nanoTime() - deadline).as("waited in vain").isNegative();
+            LockSupport.parkNanos(20_000_000);
+        }
+    }
+
+    private void publish(Topology topology, Schedule schedule, Progress progress) {
+        view = new View(view.version() + 1, topology, schedule, progress);
+        listeners.forEach(Runnable::run);
+    }
+
+    private static Topology topology(long version, List<LedgerShard> shards) {
+        Roster roster = new Roster(1, List.of(), Placement.on(List.of()));
+        return new Topology(version, roster, Fixtures.origin(NOON, 0), shards, List.of(), List.of());
+    }
+
+    private static Day day(int number, Caps caps) {
+        DayPlan plan =
+                new DayPlan(number, Fixtures.rules(number, caps).calibration(), DaySecret.generate(new SecureRandom()));
+        return new Day(plan, Duration.ofHours(1), Duration.ofMinutes(5), false, null);
+    }
+}

@@ -1,0 +1,211 @@
+package hushcount.server.ledger;
+
+import static hushcount.server.ledger.BareLedgers.until;
+import static hushcount.server.ledger.Fixtures.DAY;
+import static hushcount.server.ledger.Fixtures.NOON;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.privacy.Caps;
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.NodeReport.LedgerCopy;
+import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.Progress;
+import hushcount.server.config.Minutes;
+import hushcount.server.ledger.Fixtures.Event;
+import hushcount.server.ledger.feed.DeltaFeed;
+import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.ledger.outbox.Outbox;
+import hushcount.server.ledger.outbox.Slice;
+import hushcount.server.store.Directories;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.HashRange;
+import hushcount.wire.Ingest;
+import hushcount.wire.MalformedException;
+import hushcount.wire.Verdict;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LedgerServiceTest {
+    private static final long T0 = Minutes.startMillis(NOON);
+    private static final List<String> THREE = List.of("a", "b", "c");
+    private static final Cursor START = Cursor.first(1, NOON);
+
+    @TempDir
+    Path root;
+
+    @Test
+    void refusesWhatItMustNotLogAndStillSeals() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, List.of("a"))) {
+            Event event = new Event(1, 1, T0, "x");
+            assertThat(ledgers.send(1, event).verdict(0)).isEqualTo(Verdict.COUNTED);
+            assertThat(ledgers.offer("a", 9, event)).isInstanceOf(Ingest.StaleRoute.class);
+            assertThatThrownBy(() -> ledgers.offer("a", 1, new Event(1, 2, T0, "")))
+                    .hasCauseInstanceOf(MalformedException.class);
+
+            ledgers.freeBytes = 0;
+            until(() -> ledgers.offer("a", 1, event) instanceof Ingest.Busy);
+            ledgers.setClock(NOON + 1);
+            DeltaFeed.Deltas sealed = minuteAfter(ledgers.on("a"), START);
+            assertThat(Fixtures.sums(sealed.slices())).isEqualTo(Map.of("x/US", 1L));
+            ledgers.freeBytes = 1;
+            assertThat(ledgers.send(1, event).verdict(0)).isEqualTo(Verdict.DUPLICATE);
+
+            Cursor forged = new Cursor(1, sealed.next().seq(), 7, NOON);
+            assertThat(pull(ledgers.on("a"), forged).join()).isEqualTo(DeltaFeed.DeadEnd.DIVERGED);
+
+            ledgers.set(new Progress(null, NOON + 1, 0, T0 + 2 * Minutes.MILLIS, NOON + 5));
+            assertThat(ledgers.offer("a", 1, event)).isInstanceOf(Ingest.Busy.class);
+            assertThat(ledgers.copy("a", 1).orElseThrow().sealedMinute()).isEqualTo(NOON);
+
+            ledgers.setClock(NOON + 1);
+            ledgers.replan(new Caps(50, 2, 0));
+            until(() -> ledgers.copy("a", 1).orElseThrow().trouble() != null);
+            assertThat(ledgers.offer("a", 1, event)).isInstanceOf(Ingest.Busy.class);
+        }
+    }
+
+    @Test
+    void erasesListenersFromTheDiskOnceTheirDayIsPastTheHorizon() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, List.of("a"))) {
+            Event event = new Event(1, 0x0123_4567_89ab_cdefL, T0, "x");
+            ledgers.send(1, event);
+            assertThat(onDisk(event.listenerHash())).isTrue();
+            int horizon = Minutes.firstOf(DAY + 1) + 60;
+            ledgers.set(new Progress(null, horizon, horizon - 1, Minutes.startMillis(horizon), 0));
+            until(() -> !onDisk(event.listenerHash()));
+            until(() -> pull(ledgers.on("a"), START).join() == DeltaFeed.DeadEnd.TRIMMED);
+        }
+    }
+
+    @Test
+    void aSealReachesTheCountersWhenTheLeaderFallsSilent() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
+            until(() -> ledgers.copy("a", 1).filter(LedgerCopy::leader).isPresent());
+            ledgers.send(1, new Event(1, 1, T0, "x"));
+            var first = pull(ledgers.on("c"), START);
+            ledgers.network.isolate("a");
+            ledgers.setClock(NOON + 1);
+            ledgers.on("b").awaitTime(T0 + Minutes.MILLIS).join();
+            assertThat(Fixtures.sums(((DeltaFeed.Deltas) first.join()).slices()))
+                    .isEqualTo(Map.of("x/US", 1L));
+            assertThat(ledgers.offer("a", 1, new Event(1, 1, T0, "x"))).isNotInstanceOf(Ingest.Judged.class);
+            ledgers.network.heal();
+            until(() -> ledgers.copy("a", 1)
+                    .filter(copy -> copy.leader() && copy.sealedMinute() == NOON)
+                    .isPresent());
+        }
+    }
+
+    @Test
+    void capsIdsAndTheChainSurviveASplitAMoveAndARescue() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
+            List<HashRange> halves = HashRange.ALL.split(2);
+            int user = IntStream.range(0, 99)
+                    .filter(each -> halves.getLast().contains(new Event(each, 0, 0, "").listenerHash()))
+                    .findFirst()
+                    .orElseThrow();
+            Event[] events = {
+                new Event(user, 1, T0, "x"), new Event(user, 2, T0 + Minutes.MILLIS, "x"), new Event(user, 3, T0, "x")
+            };
+            assertThat(ledgers.send(1, events).count(Verdict.COUNTED)).isEqualTo(2);
+
+            Placement three = Placement.on(THREE);
+            ledgers.place(new LedgerShard(1, HashRange.ALL, three, 0, 2, null));
+            int minute = NOON;
+            DeltaFeed.Deltas sealed = new DeltaFeed.Deltas(List.of(), START, null);
+            List<Slice> rows = new ArrayList<>();
+            while (sealed.child() == null || minute < NOON + 2) {
+                Cursor child = sealed.child();
+                ledgers.setClock(++minute);
+                sealed = minuteAfter(ledgers.on("b"), sealed.next());
+                rows.addAll(sealed.slices());
+                sealed = child == null ? sealed : new DeltaFeed.Deltas(List.of(), sealed.next(), child);
+            }
+            assertThat(Fixtures.sums(rows)).isEqualTo(Map.of("x/US", 2L));
+            until(() -> THREE.stream().anyMatch(id -> ledgers.offer(id, 1, events) instanceof Ingest.StaleRoute));
+
+            LedgerShard parent = new LedgerShard(1, halves.getFirst(), three, 0, 0, null);
+            LedgerShard child = new LedgerShard(2, halves.getLast(), three, 1, 0, null);
+            ledgers.place(parent, child);
+            assertRemembers(ledgers, events);
+
+            List<String> target = List.of("d", "b", "c");
+            ledgers.start("d");
+            ledgers.place(parent, child.with(new Placement(THREE, target)));
+            until(() -> ledgers.copy("d", 2)
+                    .filter(copy -> copy.leader() && copy.members().size() == 3)
+                    .isPresent());
+            ledgers.place(parent, child.with(Placement.on(target)));
+            until(() -> ledgers.copy("a", 2).isEmpty());
+            assertRemembers(ledgers, events);
+            ledgers.setClock(++minute);
+            Cursor published = minuteAfter(ledgers.on("a"), Objects.requireNonNull(sealed.child()))
+                    .next();
+
+            ledgers.stop("b");
+            ledgers.stop("c");
+            assertThat(ledgers.on("a").locate("d", published).join())
+                    .isIn(Outbox.Relation.BEHIND, Outbox.Relation.AT_END);
+            ledgers.place(
+                    parent,
+                    new LedgerShard(
+                            2, child.range(), Placement.on(List.of("d")), 1, 0, new LedgerShard.Rescue("d", 5)));
+            assertRemembers(ledgers, events);
+            ledgers.stop("d");
+            ledgers.start("d");
+            assertRemembers(ledgers, events);
+            ledgers.setClock(minute + 1);
+            assertThat(minuteAfter(ledgers.on("a"), published).next().sealedMinute())
+                    .isGreaterThan(published.sealedMinute());
+        }
+    }
+
+    private static void assertRemembers(BareLedgers ledgers, Event[] events) {
+        var verdicts = ledgers.send(2, events);
+        assertThat(IntStream.range(0, 3).mapToObj(verdicts::verdict))
+                .containsExactly(Verdict.DUPLICATE, Verdict.DUPLICATE, Verdict.CAPPED_PER_KEY);
+        assertThat(verdicts.minute(1)).isEqualTo(NOON + 1);
+    }
+
+    private static CompletableFuture<DeltaFeed.Outcome> pull(LedgerService node, Cursor from) {
+        return node.feed().pull(from, Fixtures.allCounterShards());
+    }
+
+    /** Everything up to the next seal. */
+    private static DeltaFeed.Deltas minuteAfter(LedgerService node, Cursor from) {
+        List<Slice> slices = new ArrayList<>();
+        DeltaFeed.Deltas last = new DeltaFeed.Deltas(slices, from, null);
+        while (last.next().sealedMinute() == from.sealedMinute()) {
+            last = (DeltaFeed.Deltas) pull(node, last.next()).join();
+            slices.addAll(last.slices());
+        }
+        return new DeltaFeed.Deltas(slices, last.next(), last.child());
+    }
+
+    private boolean onDisk(long hash) {
+        String wanted = new String(new ByteWriter().writeLong(hash).toByteArray(), StandardCharsets.ISO_8859_1);
+        try {
+            for (Path file : Directories.filesUnder(root)) {
+                if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(wanted)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException changedMeanwhile) {
+            return true;
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package hushcount.server.ledger.leader;
+
+import static hushcount.server.ledger.Fixtures.DAY;
+import static hushcount.server.ledger.Fixtures.NOON;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.privacy.Caps;
+import hushcount.server.config.Minutes;
+import hushcount.server.ledger.Fixtures;
+import hushcount.server.ledger.Fixtures.Event;
+import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Entry;
+import hushcount.server.ledger.state.Standing;
+import hushcount.server.raft.NotLeaderException;
+import hushcount.server.raft.Replica;
+import hushcount.wire.EventBatch;
+import hushcount.wire.HashRange;
+import hushcount.wire.Ingest;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ProposerTest {
+    private static final long T0 = Minutes.startMillis(NOON);
+    private static final List<DayRules> RULES = List.of(Fixtures.rules(DAY, new Caps(10, 2, 0)));
+    private static final Standing STANDING = new Standing(HashRange.ALL, NOON, T0, 0, RULES, List.of());
+
+    private final List<Entry> entries = new ArrayList<>();
+    private final List<CompletableFuture<byte[]>> answers = new ArrayList<>();
+    private final Proposer proposer = new Proposer(replicaThatNeverCommits(), () -> {});
+
+    @Test
+    void aLonePartGoesAtOnceAndThoseBehindItMerge() {
+        var first = proposer.submit(batch(1, user -> user));
+        lead(T0);
+        var second = proposer.submit(batch(2, user -> user));
+        var third = proposer.submit(batch(3, user -> user));
+        lead(T0);
+        answers.getFirst().completeExceptionally(new NotLeaderException(1, Optional.of("b")));
+        assertThat(first).isCompletedWithValue(new Ingest.NotLeader("b"));
+        lead(T0);
+        assertThat(entries).extracting(entry -> entry.batches().size()).containsExactly(1, 2);
+        answers.getLast().complete(Entry.encodeAnswer(List.of(new Verdicts(2), new Verdicts(3))));
+        assertThat(List.of(second, third))
+                .extracting(
+                        outcome -> ((Ingest.Judged) outcome.join()).verdicts().size())
+                .containsExactly(2, 3);
+    }
+
+    @Test
+    void aSealOvertakesAFullQueue() {
+        EventBatch batch = batch(10_000, user -> user);
+        int accepted = 0;
+        while (!proposer.submit(batch).isDone()) {
+            accepted++;
+        }
+        assertThat(accepted * batch.size()).isLessThanOrEqualTo(Backlog.MOST_BYTES);
+        lead(T0);
+        int before = entries.size();
+        lead(T0 + Minutes.MILLIS);
+        lead(T0 + Minutes.MILLIS);
+        assertThat(entries).hasSize(before + 1).allMatch(entry -> entry.encode().length <= Replica.MAX_ENTRY_BYTES);
+        assertThat(entries.getLast()).isEqualTo(new Entry(List.of(), T0 + Minutes.MILLIS, 0, List.of()));
+    }
+
+    @Test
+    void oneListenersFloodLeavesRoomForEveryoneElse() {
+        Backlog backlog = new Backlog();
+        EventBatch flood = batch(10_000, _ -> 0);
+        for (int part = 0; part < 100; part++) {
+            backlog.offer(flood, 0);
+        }
+        assertThat(backlog.bytes()).isLessThan(Backlog.MOST_BYTES / 3);
+
+        Part mixed = Objects.requireNonNull(backlog.offer(batch(4, place -> place % 2 * (place + 1)), 0));
+        Verdicts logged = new Verdicts(mixed.batch.count());
+        logged.set(0, Verdict.COUNTED, NOON);
+        logged.set(1, Verdict.LATE);
+        mixed.answer(logged);
+        assertThat(IntStream.range(0, 4).mapToObj(((Ingest.Judged) mixed.outcome.join()).verdicts()::verdict))
+                .containsExactly(Verdict.RETRY, Verdict.COUNTED, Verdict.RETRY, Verdict.LATE);
+    }
+
+    @Test
+    void aSteadyStreamIsPacedButOneCallerAtATimeIsNot() {
+        Pace pace = new Pace(0);
+        for (int entry = 0; entry <= Pace.BURST; entry++) {
+            assertThat(pace.untilNext(0)).isNotPositive();
+            pace.sent(0, 1, 0);
+        }
+        assertThat(pace.untilNext(0)).isEqualTo(Pace.GAP_NANOS);
+        pace.sent(Pace.GAP_NANOS, 5, Pace.GAP_NANOS);
+        assertThat(pace.untilNext(Pace.GAP_NANOS)).isEqualTo(Pace.GAP_NANOS);
+        pace.sent(2 * Pace.GAP_NANOS, 1, Pace.GAP_NANOS);
+        assertThat(pace.untilNext(2 * Pace.GAP_NANOS)).isNegative();
+    }
+
+    private void lead(long timeMillis) {
+        proposer.lead(STANDING, new Proposer.Orders(timeMillis, false, RULES, 0));
+    }
+
+    private static EventBatch batch(int events, IntUnaryOperator userAt) {
+        return Fixtures.batch(IntStream.range(0, events)
+                .mapToObj(place -> new Event(userAt.applyAsInt(place), place, T0, "track"))
+                .toArray(Event[]::new));
+    }
+
+    private Replica replicaThatNeverCommits() {
+        return (Replica) Proxy.newProxyInstance(
+                Replica.class.getClassLoader(), new Class<?>[] {Replica.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("leaderHint")) {
+                        return Optional.of("b");
+                    }
+                    entries.add(Entry.decode((byte[]) arguments[0]));
+                    answers.add(new CompletableFuture<>());
+                    return answers.getLast();
+                });
+    }
+}
