@@ -38,8 +38,10 @@ final class Caretaker implements AutoCloseable {
     private long nextArchiveNanos = System.nanoTime();
     private long nextRepairNanos = System.nanoTime();
     private long nextScrubNanos = System.nanoTime() + BETWEEN_ROUNDS.toNanos();
-    private int retainedFromDay;
+    private Retention enforced = new Retention(0, 0);
     private boolean warnedOfRepair;
+
+    private record Retention(int firstDay, int shards) {}
 
     private record ShardDay(Archivist shard, int day) {}
 
@@ -66,11 +68,12 @@ final class Caretaker implements AutoCloseable {
         if (view == null || shards.isEmpty()) {
             return REST;
         }
-        if (view.schedule().firstRetainedDay() != retainedFromDay) {
+        Retention due = new Retention(view.schedule().firstRetainedDay(), shards.size());
+        if (!due.equals(enforced)) {
             for (Archivist shard : shards) {
                 shard.deleteExpiredDays(view);
             }
-            retainedFromDay = view.schedule().firstRetainedDay();
+            enforced = due;
         }
         if (System.nanoTime() - nextArchiveNanos >= 0) {
             archive(shards.stream().filter(shard -> shard.hasClosedDays(view)).toList(), view);

@@ -45,7 +45,7 @@ public final class CounterService implements AutoCloseable {
         KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
         copies = new Copies(directory, peers.self(), hasher);
-        PeerFiles peerFiles = new PeerFiles(copier, peers.self(), copies::get);
+        PeerFiles peerFiles = new PeerFiles(peers, copier, copies::get);
         driver = new Driver(copies, views, feed, peerFiles);
         saver = new Saver(copies, views, driver::wake);
         caretaker = new Caretaker(copies, views, peerFiles, driver::wake);

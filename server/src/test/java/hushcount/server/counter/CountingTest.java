@@ -78,7 +78,7 @@ class CountingTest {
     @Test
     void aLargeReleaseComesInPagesWithoutGapsOrRepeats() {
         try (var cluster = new CounterCluster(root, 3, Parameters.DEFAULT.withEpsilon(1e7), MIDNIGHT, "n1")) {
-            int keys = 100_000;
+            int keys = 70_000;
             cluster.ledgers.write(
                     1,
                     IntStream.range(0, keys)

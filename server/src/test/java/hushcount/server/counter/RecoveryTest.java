@@ -86,6 +86,25 @@ class RecoveryTest {
     }
 
     @Test
+    void aCopyThatLacksTheEndOfYesterdayIsNotCompleteAndIsRebuiltPastASilentPeer() throws IOException {
+        cluster.awaitWhole();
+        cluster.stop("n2");
+        cluster.playThrough(MORNING);
+        cluster.trim();
+        awaitArchives("n1", "n3");
+        cluster.network.isolate("n3");
+        Path hidden = Files.move(cluster.file("n1", 0, DAY, "archive"), root.resolve("hidden"));
+        cluster.start("n2");
+        await(
+                "today is copied",
+                () -> cluster.service("n2").report().stream()
+                        .anyMatch(copy -> copy.shard() == 0 && copy.durableMinute() == MORNING));
+        assertThat(cluster.service("n2").report().getFirst().complete()).isFalse();
+        Files.move(hidden, cluster.file("n1", 0, DAY, "archive"));
+        expectOnlyFrom("n2", DAY, DAY + 1);
+    }
+
+    @Test
     void aCopyThatMiscountsIsNeverReadAndHeals() throws IOException {
         AtomicBoolean losing = new AtomicBoolean(true);
         cluster.stop("n1");

@@ -17,11 +17,13 @@ public final class Reference {
     public final DayPlan plan;
 
     private final Publisher publisher;
+    private final long[] thresholds = new long[Minutes.PER_DAY];
     private final NavigableMap<byte[], long[]> exact = new TreeMap<>(Arrays::compareUnsigned);
 
     public Reference(int day, Parameters parameters) {
         plan = new DayPlan(day, Calibration.of(parameters), new DaySecret("%064x".formatted(day)));
         publisher = new Publisher(plan);
+        Arrays.setAll(thresholds, minute -> plan.calibration().threshold(0, minute));
     }
 
     /** Keys of many lengths, some past the 127 bytes that one byte of length can tell. */
@@ -59,7 +61,7 @@ public final class Reference {
         Calibration calibration = plan.calibration();
         int minute = 0;
         while (minute < Minutes.PER_DAY
-                && (counts[minute] < calibration.floor(0) || published[minute] < calibration.threshold(0, minute))) {
+                && (counts[minute] < calibration.floor(0) || published[minute] < thresholds[minute])) {
             minute++;
         }
         return minute;

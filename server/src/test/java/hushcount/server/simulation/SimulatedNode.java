@@ -48,7 +48,7 @@ final class SimulatedNode implements Peers, AutoCloseable {
         this.id = id;
         this.disk = world.newPath();
         this.copier = new FileCopier(this);
-        this.peerFiles = new PeerFiles(copier, id, shard -> Optional.ofNullable(counters.get(shard)));
+        this.peerFiles = new PeerFiles(this, copier, shard -> Optional.ofNullable(counters.get(shard)));
     }
 
     boolean up() {

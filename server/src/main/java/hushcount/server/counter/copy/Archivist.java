@@ -65,6 +65,7 @@ public final class Archivist {
                 live.verifyLog();
             } else if (store.archivedDays().contains(day)) {
                 scrubArchive(view, day);
+                store.noteSoundArchive(day);
             }
         } catch (IOException | DamageException | InternalError e) {
             store.noteDamage(day, e);
@@ -104,7 +105,7 @@ public final class Archivist {
         Path draft = store.directory.scratch("draft");
         try {
             Archive.write(log, store.hasher, draft);
-            PeerFiles.checkArchive(draft, store.shard(), number, store.hasher, view);
+            FileChecks.checkArchive(draft, store.shard(), number, store.hasher, view);
             store.installArchive(draft, number);
         } catch (DamageException | InternalError e) {
             store.noteDamage(number, e);

@@ -71,7 +71,7 @@ public final class Backups {
         try {
             List<String> holders = view.topology().counters().get(shard).holders();
             peerFiles.fetchArchive(holders, shard, day, scratch.resolve("arriving"), file -> {
-                PeerFiles.checkArchive(file, shard, day, hasher, view);
+                FileChecks.checkArchive(file, shard, day, hasher, view);
                 Directories.move(file, checked);
             });
             return Files.newInputStream(checked);
@@ -90,7 +90,7 @@ public final class Backups {
         Files.deleteIfExists(offered);
         try {
             Files.copy(archive, offered);
-            PeerFiles.checkArchive(offered, shard, day, hasher, view);
+            FileChecks.checkArchive(offered, shard, day, hasher, view);
             byte[] request = new ByteWriter()
                     .writeByte(VERSION)
                     .writeString(peers.self())
@@ -127,8 +127,8 @@ public final class Backups {
         ShardStore store = held.get();
         receiving.lock();
         try {
-            peerFiles.fetch(List.of(sender), KIND, "", store.directory.scratch("restore"), file -> {
-                PeerFiles.checkArchive(file, shard, day, hasher, view);
+            peerFiles.copy(sender, KIND, "", store.directory.scratch("restore"), file -> {
+                FileChecks.checkArchive(file, shard, day, hasher, view);
                 store.installArchive(file, day);
             });
             return new byte[0];

@@ -14,7 +14,7 @@ final class Faults {
 
     private int attempts;
     private int failures;
-    private boolean distrusted;
+    private volatile boolean distrusted;
     private @Nullable String fault;
     private @Nullable String recoveryFailure;
 

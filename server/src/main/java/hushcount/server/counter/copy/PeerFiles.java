@@ -1,164 +1,176 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.cluster.Day;
-import hushcount.server.cluster.Publication;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
-import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
-import hushcount.server.counter.file.DayContents;
-import hushcount.server.counter.file.DayLog;
-import hushcount.server.counter.file.Identity;
-import hushcount.server.counter.file.KeyHasher;
-import hushcount.server.counter.file.Section;
-import hushcount.server.counter.tally.Audit;
+import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.FileCopier.Offer;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.RpcException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Lends a shard's files to its other holders, and takes theirs. What arrives is audited against the releases. */
 public final class PeerFiles {
+    private static final int ASK_METHOD = 52;
+    private static final int VERSION = 1;
+    private static final Duration ASK_TIMEOUT = Duration.ofSeconds(3);
     private static final String KIND = "counter";
     private static final String NEWEST = "newest";
+    private static final String ARCHIVE = "archive";
 
+    private final Peers peers;
     private final FileCopier copier;
-    private final String self;
+    private final IntFunction<Optional<ShardCopy>> copies;
 
     interface Use {
         void arrived(Path file) throws IOException;
     }
 
-    public PeerFiles(FileCopier copier, String self, IntFunction<Optional<ShardCopy>> copies) {
+    private record Reply(String node, @Nullable Throwable refusal) {}
+
+    public PeerFiles(Peers peers, FileCopier copier, IntFunction<Optional<ShardCopy>> copies) {
+        this.peers = peers;
         this.copier = copier;
-        this.self = self;
-        copier.serve(KIND, name -> {
-            String[] parts = name.split("/", 2);
-            ShardCopy copy = copies.apply(Integer.parseInt(parts[0]))
-                    .orElseThrow(() -> new IOException("it has no copy of the shard"));
-            Path file = parts[1].equals(NEWEST) ? newest(copy) : archive(copy.store(), Integer.parseInt(parts[1]));
-            return new Offer(copy.store().directory.root(), List.of(file));
-        });
+        this.copies = copies;
+        copier.serve(KIND, this::offer);
+        peers.register(ASK_METHOD, this::answer);
     }
 
     /** Takes a peer's newest file, if it reaches past a minute. */
     void fetchNewest(ShardStore store, View view, int pastMinute) throws IOException {
-        fetch(others(store, view), KIND, store.shard() + "/" + NEWEST, store.directory.scratch(NEWEST), file -> {
+        fetch(others(store, view), name(store.shard(), NEWEST, pastMinute), store.directory.scratch(NEWEST), file -> {
             boolean isLog = file.toString().endsWith(".log");
-            Commit commit = isLog ? checkLog(file, store, view) : checkArchive(file, store.hasher, view);
-            int day = commit.identity().day();
-            if (commit.identity().shard() != store.shard() || Minutes.firstOf(day) + commit.last() <= pastMinute) {
-                throw new IOException("it has nothing newer");
+            Commit commit =
+                    isLog ? FileChecks.checkLog(file, store, view) : FileChecks.checkArchive(file, store.hasher, view);
+            if (commit.identity().shard() != store.shard() || commit.lastSinceEpoch() <= pastMinute) {
+                throw new DamageException("it is not the file that was offered");
             }
             if (isLog) {
-                store.installLog(file, day);
+                store.installLog(file, commit.identity().day());
             } else {
-                store.installArchive(file, day);
+                store.installArchive(file, commit.identity().day());
             }
         });
     }
 
     void repair(ShardStore store, View view, int day) throws IOException {
         fetchArchive(others(store, view), store.shard(), day, store.directory.scratch("repair"), file -> {
-            checkArchive(file, store.shard(), day, store.hasher, view);
+            FileChecks.checkArchive(file, store.shard(), day, store.hasher, view);
             store.installArchive(file, day);
         });
     }
 
     void fetchArchive(List<String> nodes, int shard, int day, Path scratch, Use use) throws IOException {
-        fetch(nodes, KIND, shard + "/" + day, scratch, use);
+        fetch(nodes, name(shard, ARCHIVE, day), scratch, use);
     }
 
-    static void checkArchive(Path file, int shard, int day, KeyHasher hasher, View view) throws IOException {
-        Identity identity = checkArchive(file, hasher, view).identity();
-        if (identity.shard() != shard || identity.day() != day) {
-            throw new DamageException("it is the archive of another shard or day");
-        }
-    }
-
-    /** Throws unless the file holds exactly what was published of a closed day. */
-    private static Commit checkArchive(Path file, KeyHasher hasher, View view) throws IOException {
-        try (Archive archive = Archive.open(file)) {
-            Commit commit = archive.contents().commit();
-            int day = commit.identity().day();
-            Optional<Publication> closing = view.schedule().day(day).map(Day::closing);
-            if (closing.isEmpty()
-                    || commit.identity().shard() >= closing.get().digests().size()
-                    || Match.of(commit, closing.get()) != Match.SAME) {
-                throw new DamageException("it is not what this cluster published on a closed day");
-            }
-            archive.contents().sections().forEach(Section::verify);
-            Audit.check(archive.contents(), hasher);
-            return commit;
-        }
-    }
-
-    /** A log that is behind the newest release is checked against it once the shard has caught up. */
-    private static Commit checkLog(Path file, ShardStore store, View view) throws IOException {
-        try (DayLog log = new DayLog(file)) {
-            log.recover();
-            DayContents contents = log.contents();
-            if (contents == null || contents.commit().identity().shard() != store.shard()) {
-                throw new DamageException("it holds no checkpoint of the shard");
-            }
-            Commit commit = contents.commit();
-            boolean differs = view.newestOf(commit.identity().day())
-                    .map(published -> Match.of(commit, published.proof()) == Match.DIFFERENT)
-                    .orElse(false);
-            if (differs || ShardStore.planOf(view, commit.identity()).isEmpty()) {
-                throw new DamageException("it differs from what was published");
-            }
-            Audit.check(contents, store.hasher);
-            return commit;
+    void copy(String node, String kind, String name, Path scratch, Use use) throws IOException {
+        try {
+            copier.fetch(node, kind, name, scratch);
+            use.arrived(Directories.list(scratch).getFirst());
+        } finally {
+            Directories.deleteTree(scratch);
         }
     }
 
     private List<String> others(ShardStore store, View view) {
-        List<String> nodes =
-                new ArrayList<>(view.topology().counters().get(store.shard()).holders());
-        nodes.remove(self);
-        Collections.shuffle(nodes);
-        return nodes;
+        return view.topology().counters().get(store.shard()).holders().stream()
+                .filter(node -> !node.equals(peers.self()))
+                .toList();
     }
 
-    /** Tries the nodes in turn, until one's file has arrived and was put to use. */
-    void fetch(List<String> nodes, String kind, String name, Path scratch, Use use) throws IOException {
-        List<String> failures = new ArrayList<>();
+    /** Asks all the nodes, and copies from those that have the file as they answer. So a silent one costs no time. */
+    private void fetch(List<String> nodes, String name, Path scratch, Use use) throws IOException {
+        byte[] request = new ByteWriter().writeByte(VERSION).writeString(name).toByteArray();
+        BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
         for (String node : nodes) {
-            try {
-                copier.fetch(node, kind, name, scratch);
-                use.arrived(Directories.list(scratch).getFirst());
-                return;
-            } catch (IOException | DamageException e) {
-                failures.add(node + ": " + e.getMessage());
-            } finally {
-                Directories.deleteTree(scratch);
-            }
+            var _ = peers.call(Peers.Lane.FILES, node, ASK_METHOD, request, ASK_TIMEOUT)
+                    .whenComplete((_, refusal) -> replies.add(new Reply(node, refusal)));
         }
+        List<String> failures = new ArrayList<>();
+        while (failures.size() < nodes.size()) {
+            Reply reply = take(replies);
+            Throwable failure = reply.refusal();
+            if (failure == null) {
+                try {
+                    copy(reply.node(), KIND, name, scratch, use);
+                    return;
+                } catch (IOException | DamageException e) {
+                    failure = e;
+                }
+            }
+            failures.add(reply.node() + ": " + RpcException.describe(failure));
+        }
+        Collections.sort(failures);
         throw new IOException("no node has a copy to give" + (failures.isEmpty() ? "" : " " + failures));
     }
 
-    private static Path newest(ShardCopy copy) throws IOException {
+    private static Reply take(BlockingQueue<Reply> replies) throws InterruptedIOException {
+        try {
+            return replies.take();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the node is stopping");
+        }
+    }
+
+    /** {@code number} is the minute to reach past for the newest file, and the day for an archive. */
+    private static String name(int shard, String which, int number) {
+        return shard + "/" + which + "/" + number;
+    }
+
+    private CompletableFuture<byte[]> answer(byte[] request) {
+        ByteReader in = new ByteReader(request);
+        in.expectVersion(VERSION, "a question about a counter's file");
+        try {
+            var _ = offer(in.readString());
+            return CompletableFuture.completedFuture(new byte[0]);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** Takes no lock, and touches no file. */
+    private Offer offer(String name) throws IOException {
+        String[] parts = name.split("/", 3);
+        ShardCopy copy = copies.apply(Integer.parseInt(parts[0]))
+                .orElseThrow(() -> new IOException("it has no copy of the shard"));
+        int number = Integer.parseInt(parts[2]);
+        Path file = parts[1].equals(NEWEST) ? newest(copy, number) : archive(copy.store(), number);
+        return new Offer(copy.store().directory.root(), List.of(file));
+    }
+
+    private static Path newest(ShardCopy copy, int pastMinute) throws IOException {
         ShardStore store = copy.store();
-        Optional<Integer> logged = store.liveDays().stream()
-                .filter(day -> day.saved() != null)
-                .map(day -> day.identity().day())
-                .reduce(Math::max);
+        int logged = store.liveDays().stream()
+                .map(LiveDay::saved)
+                .mapToInt(log -> log == null ? 0 : log.commit().lastSinceEpoch())
+                .max()
+                .orElse(0);
         Integer archived = store.archivedDays().floor(Integer.MAX_VALUE);
-        if (archived != null && archived >= logged.orElse(0)) {
+        if (archived != null && Minutes.lastOf(archived) >= logged && Minutes.lastOf(archived) > pastMinute) {
             return archive(store, archived);
         }
-        if (logged.isEmpty() || copy.distrusted() || store.isDamaged(logged.get())) {
-            throw new IOException("it has no sound checkpoint");
+        if (logged <= pastMinute || copy.distrusted() || store.isDamaged(Minutes.day(logged))) {
+            throw new IOException("it has no sound checkpoint that is newer");
         }
-        return store.directory.log(logged.get());
+        return store.directory.log(Minutes.day(logged));
     }
 
     private static Path archive(ShardStore store, int day) throws IOException {

@@ -63,6 +63,6 @@ final class Recovery {
             throw new IOException("its counts of " + Minutes.formatDay(identity.day())
                     + " were published under a plan or secret that the controller does not have");
         }
-        return new Start(Minutes.firstOf(identity.day()) + commit.last() + 1, commit.position());
+        return new Start(commit.lastSinceEpoch() + 1, commit.position());
     }
 }

@@ -159,7 +159,7 @@ public final class ShardCopy {
                 .map(next -> Position.read(next.position()));
     }
 
-    synchronized boolean distrusted() {
+    boolean distrusted() {
         return faults.distrusted();
     }
 

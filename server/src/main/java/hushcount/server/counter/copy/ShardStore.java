@@ -147,6 +147,13 @@ public final class ShardStore implements AutoCloseable {
         return damaged.contains(day);
     }
 
+    /** An error in reading may pass, and an operator may put a sound file back. */
+    void noteSoundArchive(int day) {
+        if (damaged.remove(day)) {
+            openArchives.forget(directory.archive(day));
+        }
+    }
+
     @Nullable
     String saveFailure() {
         return saveFailure;
@@ -159,7 +166,7 @@ public final class ShardStore implements AutoCloseable {
                 .map(Day::number)
                 .filter(day -> day >= view.schedule().firstRetainedDay())
                 .filter(_ -> !closed)
-                .filter(day -> damaged.contains(day) || !(archived.contains(day) || live.containsKey(day)))
+                .filter(day -> damaged.contains(day) || !(archived.contains(day) || isWholeInMemory(day, view)))
                 .toList();
     }
 
@@ -255,6 +262,11 @@ public final class ShardStore implements AutoCloseable {
     /** Frees a day's memory, and leaves its files. */
     synchronized void drop(int day) {
         replace(day, null);
+    }
+
+    private boolean isWholeInMemory(int day, View view) {
+        LiveDay inMemory = live.get(day);
+        return inMemory != null && inMemory.compare(view) == Match.SAME;
     }
 
     private void replace(int day, @Nullable LiveDay fresh) {

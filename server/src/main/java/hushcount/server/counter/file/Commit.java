@@ -1,5 +1,6 @@
 package hushcount.server.counter.file;
 
+import hushcount.server.config.Minutes;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
@@ -16,6 +17,10 @@ import java.util.List;
 public record Commit(Identity identity, int last, int keyCount, List<Stamp> stamps, byte[] position) {
     public int first() {
         return last + 1 - stamps.size();
+    }
+
+    public int lastSinceEpoch() {
+        return Minutes.firstOf(identity.day()) + last;
     }
 
     Section toSection() {

@@ -60,7 +60,7 @@ public final class DayTally implements AutoCloseable {
         this.hasher = hasher;
         this.midnight = Minutes.firstOf(identity.day());
         this.firstMinute = first;
-        this.keys = new KeyTable(hasher, keyCount);
+        this.keys = new KeyTable(hasher, identity.shard(), keyCount);
         this.open = new OpenMinute(plan, hasher, keys, next - midnight);
         this.streams = new Streams(position, next);
         this.savedPosition = position;
@@ -75,7 +75,7 @@ public final class DayTally implements AutoCloseable {
                 plan,
                 hasher,
                 midnight + commit.first(),
-                midnight + commit.last() + 1,
+                commit.lastSinceEpoch() + 1,
                 commit.position(),
                 commit.keyCount());
         try {
@@ -179,7 +179,7 @@ public final class DayTally implements AutoCloseable {
     /** The log now ends with the newest checkpoint, whose minutes and keys are read from it from here on. */
     public void saved(DayContents log) {
         keys.saved(log);
-        List<Unsaved> written = unsaved.subList(0, midnight + log.commit().last() - savedMinute());
+        List<Unsaved> written = unsaved.subList(0, log.commit().lastSinceEpoch() - savedMinute());
         unsavedBytes -= written.stream().mapToLong(Unsaved::bytes).sum();
         written.clear();
         savedSections = log.sections();

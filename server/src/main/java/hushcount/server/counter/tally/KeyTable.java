@@ -23,6 +23,7 @@ final class KeyTable implements KeyIndex, AutoCloseable {
     private static final int COUNT_BITS = Long.SIZE - KeyBytes.PLACE_BITS;
     private static final long LARGE = (1L << COUNT_BITS) - 1;
     private static final double MOST_LOAD = 0.8;
+    private static final double GOLDEN_RATIO = 1.618034;
 
     private final KeyHasher hasher;
     private final KeyBytes keys = new KeyBytes();
@@ -33,9 +34,10 @@ final class KeyTable implements KeyIndex, AutoCloseable {
     private int size;
     private int savedSize;
 
-    KeyTable(KeyHasher hasher, int expectedKeys) {
+    /** Shards fill at the same pace, so each starts with different room, and they do not all pause to grow at once. */
+    KeyTable(KeyHasher hasher, int shard, int expectedKeys) {
         this.hasher = hasher;
-        slotCount = (long) (1.1 * expectedKeys / MOST_LOAD) + 16;
+        slotCount = (long) ((expectedKeys + 64) / MOST_LOAD * (1.02 + 0.25 * (shard * GOLDEN_RATIO % 1)));
         slots = OffHeap.allocate(slotCount * Long.BYTES);
     }
 

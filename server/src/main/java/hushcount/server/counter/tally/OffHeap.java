@@ -23,7 +23,7 @@ record OffHeap(MemorySegment memory, @Nullable Arena owner) implements AutoClose
     /** The size that follows this one: steps are large while memory is cheap, and leave little unused later. */
     long grownBytes() {
         long bytes = memory.byteSize();
-        return bytes <= SMALL_BYTES ? Math.max(256, 4 * bytes) : (bytes + bytes / 4) & -Long.BYTES;
+        return bytes <= SMALL_BYTES ? 4 * bytes : (bytes + bytes / 4) & -Long.BYTES;
     }
 
     /** Moves a range to the start of new memory, and frees this. */

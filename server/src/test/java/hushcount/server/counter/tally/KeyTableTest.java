@@ -16,7 +16,7 @@ class KeyTableTest {
         KeyHasher hasher = new KeyHasher(new HashKey(5, 6));
         Set<Integer> bits = new HashSet<>();
         int keys = 300_000;
-        try (KeyTable table = new KeyTable(hasher, 0)) {
+        try (KeyTable table = new KeyTable(hasher, 0, 0)) {
             for (int round = 0; round < 2; round++) {
                 for (int number = 0; number < keys; number++) {
                     byte[] key = Reference.key(number);
