@@ -44,6 +44,9 @@ final class Appender extends LogAppenderBase {
     /** After a failure, batches wait for an answered heartbeat, so that a dead follower costs next to nothing. */
     private boolean awaitingHeartbeat;
 
+    private long lastSynced;
+    private long diskKeptUpNanos = System.nanoTime();
+
     /** If it succeeds, the follower holds the leader's log up to {@code lastIndex}. */
     private record Call(long lastIndex, long sentNanos, CompletableFuture<AppendEntriesReplyProto> reply) {}
 
@@ -110,6 +113,10 @@ final class Appender extends LogAppenderBase {
             heartbeatAnswered(answered);
         }
         long match = getFollower().getMatchIndex();
+        if (ownDiskHangs(match)) {
+            nextHeartbeatNanos = System.nanoTime() + heartbeatNanos;
+            return;
+        }
         if (batch == null && !awaitingHeartbeat && match < getRaftLog().getNextIndex() - 1) {
             sendBatch();
         }
@@ -120,6 +127,17 @@ final class Appender extends LogAppenderBase {
             announcedCommit = commit;
             heartbeat = send(GroupLink.Method.HEARTBEAT, getPrevious(match + 1), List.of());
         }
+    }
+
+    /** Ratis commits nothing that the leader has not synced. Such a leader falls silent, so that another is elected. */
+    private boolean ownDiskHangs(long match) {
+        long synced = getRaftLog().getFlushIndex();
+        if (synced >= match || synced != lastSynced) {
+            lastSynced = synced;
+            diskKeptUpNanos = System.nanoTime();
+        }
+        return System.nanoTime() - diskKeptUpNanos
+                > parts.link().tuning().diskStall().toNanos();
     }
 
     private void recover(Exception failure) throws InterruptedException {
@@ -222,9 +240,10 @@ final class Appender extends LogAppenderBase {
         }
         AppendEntriesReplyProto reply = call.reply().join();
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
-            if (reply.getTerm() > term && !onFollowerTerm(reply.getTerm())) {
-                // Ratis ignores a newcomer's term, and then the newcomer would refuse it for good.
-                parts.pool().execute(() -> Terms.raise(getServer(), parts.link(), reply.getTerm()));
+            if (!onFollowerTerm(reply.getTerm())) {
+                // Ratis ignores a newcomer's term, and a refusal within this term. Either would last for good.
+                long later = Math.max(reply.getTerm(), term + 1);
+                parts.pool().execute(() -> Terms.raise(getServer(), parts.link(), later));
             }
             return null;
         }

@@ -81,7 +81,7 @@ final class LogFiles {
         Directories.sync(directory);
     }
 
-    void syncNamesIfRolled() throws IOException {
+    synchronized void syncNamesIfRolled() throws IOException {
         Path known = syncedOpenSegment;
         if (known == null || !Files.exists(known)) {
             syncNames();

@@ -1,6 +1,5 @@
 package hushcount.server.raft;
 
-import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.Manifest;
 import java.io.IOException;
@@ -36,6 +35,10 @@ final class RatisReplica implements Replica {
         this.fetcher = new SnapshotFetcher(
                 copier, parts.link().groupId(), parts.files().incoming());
         this.supervisor = new Supervisor(parts, machine, view, fetcher, metrics);
+    }
+
+    ReplicaFiles files() {
+        return parts.files();
     }
 
     Supervisor supervisor() {
@@ -114,15 +117,18 @@ final class RatisReplica implements Replica {
                 .orTimeout(parts.link().tuning().patience().toNanos(), TimeUnit.NANOSECONDS);
     }
 
-    /** The snapshot's files, for a follower. If they have rotted, the state in memory replaces them. */
+    /** The snapshot's files, for a follower. If they have rotted, its copy fails, and the next is of a new snapshot. */
     FileCopier.Offer offerSnapshot() throws IOException {
         Path snapshot = parts.files().snapshot().orElseThrow(() -> new IOException("there is no snapshot"));
-        try {
-            Manifest.verify(snapshot);
-        } catch (DamagedFileException e) {
-            parts.snapshotter().request();
-            throw e;
-        }
+        parts.pool().execute(() -> {
+            try {
+                Manifest.verify(snapshot);
+            } catch (IOException e) {
+                if (parts.files().snapshot().equals(Optional.of(snapshot))) {
+                    parts.snapshotter().request();
+                }
+            }
+        });
         return FileCopier.Offer.wholeDirectory(snapshot);
     }
 

@@ -34,6 +34,7 @@ final class ReplicaFiles {
     private final Path directory;
     private final LogFiles log;
     private volatile SnapshotLabel label = SnapshotLabel.NONE;
+    private volatile boolean intact;
 
     ReplicaFiles(Path directory, RaftGroupId id) {
         this.directory = directory;
@@ -70,13 +71,21 @@ final class ReplicaFiles {
     }
 
     boolean isIntact() {
-        return Files.exists(intactMark());
+        return intact;
+    }
+
+    /** Ratis would go on writing to a deleted segment. */
+    void checkPresent() throws IOException {
+        if (intact && !Files.exists(intactMark())) {
+            throw new IOException("its files were removed");
+        }
     }
 
     void markIntact() throws IOException {
-        if (!isIntact()) {
+        if (!intact) {
             Files.write(intactMark(), new byte[0]);
             Directories.sync(directory);
+            intact = true;
         }
         Directories.deleteTree(damaged());
     }
@@ -90,6 +99,7 @@ final class ReplicaFiles {
     /** Makes the files fit to start from, whatever has happened to them. Returns the last entry that they hold. */
     TermIndex recover() throws IOException {
         Directories.create(directory);
+        intact = Files.exists(intactMark());
         Directories.deleteTree(draft());
         Directories.deleteTree(incoming());
         label = newestSoundSnapshot();
@@ -109,6 +119,7 @@ final class ReplicaFiles {
     /** Takes a damaged file out of use, after recording that this replica no longer vouches for its past. */
     Path setAside(Path path, String why) throws IOException {
         LOGGER.error("Setting {} aside, to be replaced from the other copies: {}", path, why);
+        intact = false;
         Directories.deleteTree(intactMark());
         Path aside = Directories.create(damaged()).resolve(path.getFileName());
         Directories.deleteTree(aside);

@@ -126,9 +126,8 @@ final class Supervisor {
         current.check();
         if (!parts.gate().isOpen()) {
             current.pauseElections();
-        } else if (!files.isIntact()) {
-            throw new IOException("its files were removed");
         }
+        files.checkPresent();
         if (Files.exists(files.seed())) {
             installIfAhead(files.seed(), current.standing().last().getIndex());
         } else if (fetcher.poll(current.commitIndex())) {

@@ -29,6 +29,11 @@ record Tuning(Duration electionTimeout, long leastLogBytes) {
         return electionTimeout.multipliedBy(3);
     }
 
+    /** How long a leader may take over a sync that a follower has finished. */
+    Duration diskStall() {
+        return electionTimeout.multipliedBy(3);
+    }
+
     int segmentBytes() {
         return Math.toIntExact(leastLogBytes / 8);
     }

@@ -26,15 +26,12 @@ public final class FileCopier implements AutoCloseable {
     static final int READ = 21;
     static final int RELEASE = 22;
 
-    /** Long, since a source may check its files before it offers them. */
-    private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(60);
-
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private final Peers peers;
     private final FileLender lender;
 
-    /** Finds the files that a name stands for. Runs on a thread of its own, and may block. */
+    /** Finds the files that a name stands for. May block, but the caller gives up after ten seconds. */
     @FunctionalInterface
     public interface Source {
         Offer find(String name) throws IOException;
@@ -68,7 +65,7 @@ public final class FileCopier implements AutoCloseable {
     public void fetch(String node, String kind, String name, Path target) throws IOException {
         Directories.deleteTree(target);
         var listing =
-                new ByteReader(call(node, OPEN, request().writeString(kind).writeString(name), OPEN_TIMEOUT));
+                new ByteReader(call(node, OPEN, request().writeString(kind).writeString(name)));
         long loan = listing.readLong();
         try {
             Directories.create(target);
@@ -85,7 +82,7 @@ public final class FileCopier implements AutoCloseable {
         } finally {
             // A loan that is not released expires.
             var _ = peers.call(
-                    Peers.Lane.FILES, node, RELEASE, request().writeLong(loan).toByteArray(), READ_TIMEOUT);
+                    Peers.Lane.FILES, node, RELEASE, request().writeLong(loan).toByteArray(), TIMEOUT);
         }
     }
 
@@ -99,7 +96,7 @@ public final class FileCopier implements AutoCloseable {
         try (OutputStream output = Files.newOutputStream(file, CREATE_NEW, WRITE)) {
             for (long offset = 0; offset < size; ) {
                 var request = request().writeLong(loan).writeVarint(number).writeVarint(offset);
-                byte[] piece = call(node, READ, request, READ_TIMEOUT);
+                byte[] piece = call(node, READ, request);
                 output.write(piece);
                 offset += piece.length;
             }
@@ -118,9 +115,9 @@ public final class FileCopier implements AutoCloseable {
         return new ByteWriter().writeByte(VERSION);
     }
 
-    private byte[] call(String node, int method, ByteWriter request, Duration timeout) throws IOException {
+    private byte[] call(String node, int method, ByteWriter request) throws IOException {
         try {
-            return peers.call(Peers.Lane.FILES, node, method, request.toByteArray(), timeout)
+            return peers.call(Peers.Lane.FILES, node, method, request.toByteArray(), TIMEOUT)
                     .get();
         } catch (ExecutionException e) {
             throw new IOException("cannot copy from " + node + ": " + RpcException.describe(e), e);

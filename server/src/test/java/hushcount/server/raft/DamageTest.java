@@ -105,6 +105,20 @@ class DamageTest {
     }
 
     @Test
+    void aLeaderWhoseDiskHangsIsReplaced() {
+        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            var leader = (RatisReplica) group.node(group.leader()).replica();
+            // Every sync of the log first passes through this lock.
+            synchronized (leader.files().log()) {
+                group.write(2, SMALL);
+                assertThat(group.node(group.leader()).replica()).isNotSameAs(leader);
+            }
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
     void aDiskEmptiedUnderARunningReplicaIsRefilled() throws IOException {
         try (var group = withSnapshots("a", "b", "c")) {
             String leader = group.leader();
