@@ -278,7 +278,7 @@ components:
     day: {name: day, in: query, description: A UTC day., schema: {type: string, format: date}, example: "2026-03-06"}
     from: {name: from, in: query, description: A time in the first minute., schema: {type: string}, example: "2026-03-06T04:00:00Z"}
     to: {name: to, in: query, description: "A time in the last minute, or latest.", schema: {type: string}, example: latest}
-    n: {name: n, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10}, example: 5}
+    n: {name: n, in: query, description: "An answer has at most 10,000 rows.", schema: {type: integer, minimum: 1, default: 10}, example: 5}
     key: {name: key, in: query, description: "The fields of a rollup, with commas between.", schema: {type: string}, example: "track,region"}
     search: {name: search, in: query, description: "Text that some field must contain, in any case.", schema: {type: string}, example: hit}
     format: {name: format, in: query, schema: {enum: [json, ndjson, csv, parquet]}}

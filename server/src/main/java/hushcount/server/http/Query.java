@@ -83,10 +83,10 @@ final class Query {
         throw new Refusal(400, "format must be json, ndjson, csv or parquet.");
     }
 
-    int integer(String name, int usual, int most) {
+    int integer(String name, int usual) {
         String text = option(name);
-        if (text != null && !(text.matches("[1-9][0-9]{0,8}") && Integer.parseInt(text) <= most)) {
-            throw new Refusal(400, name + " must be a whole number from 1 to " + most + ".");
+        if (text != null && !text.matches("[1-9][0-9]{0,8}")) {
+            throw new Refusal(400, name + " must be a whole number from 1 to 999,999,999.");
         }
         return text == null ? usual : Integer.parseInt(text);
     }

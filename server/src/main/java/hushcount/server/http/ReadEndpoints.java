@@ -127,7 +127,7 @@ final class ReadEndpoints {
     private void top(Exchange exchange) throws IOException, InterruptedException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
-        int n = query.integer("n", USUAL_TOP_ROWS, CounterReader.MOST_TOP_ROWS);
+        int n = query.integer("n", USUAL_TOP_ROWS);
         Release release = release(exchange, query.option("minute"));
         exchange.reply().takeTurn();
         send(exchange, listings.top(release, query.selection(), n), format);
@@ -136,7 +136,7 @@ final class ReadEndpoints {
     private void risers(Exchange exchange) throws IOException, InterruptedException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
-        int n = query.integer("n", USUAL_TOP_ROWS, CounterReader.MOST_TOP_ROWS);
+        int n = query.integer("n", USUAL_TOP_ROWS);
         Integer since = Query.minute("since", query.option("since"));
         if (since == null) {
             throw new Refusal(400, "Risers need since, the earlier minute.");

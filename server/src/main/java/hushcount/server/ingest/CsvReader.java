@@ -66,6 +66,7 @@ final class CsvReader implements EventReader {
     private void useHeader(List<String> names, List<String> sources) throws BadInputException {
         namedColumns = names.size();
         allColumns = row.cells();
+        row.learnPadding();
         for (int source = 0; source < sources.size(); source++) {
             String wanted = sources.get(source);
             Predicate<String> fits = names.contains(wanted) ? wanted::equals : wanted::equalsIgnoreCase;

@@ -2,6 +2,7 @@ package hushcount.server.ingest;
 
 import hushcount.server.ingest.ParsedEvent.Value;
 import java.io.IOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the cells of the row at the start of the input, without consuming it, so that a bad row can be cut short. */
@@ -12,6 +13,8 @@ final class CsvRow {
     private final int[] starts = new int[MOST_COLUMNS];
     private final int[] ends = new int[MOST_COLUMNS];
     private final boolean[] quoted = new boolean[MOST_COLUMNS];
+    private final boolean[] hadSpaces = new boolean[MOST_COLUMNS];
+    private final boolean[] padded = new boolean[MOST_COLUMNS];
     private int cells;
     private int filledCells;
     private int length;
@@ -19,6 +22,12 @@ final class CsvRow {
 
     CsvRow(Input input) {
         this.input = input;
+        Arrays.fill(padded, true);
+    }
+
+    /** Spaces around a cell are part of its value, except in columns where this row, the header, has them too. */
+    void learnPadding() {
+        System.arraycopy(hadSpaces, 0, padded, 0, cells);
     }
 
     /** Returns what is wrong with the row, or null. Cells past the most must be empty. */
@@ -27,6 +36,9 @@ final class CsvRow {
         cells = filledCells = 0;
         lines = 1;
         for (int offset = 0; ; offset++) {
+            boolean trim = cells == mostCells || padded[cells];
+            int cellStart = offset;
+            offset = trim ? pastSpaces(offset) : offset;
             boolean inQuotes = input.at(offset) == '"';
             int from = inQuotes ? offset + 1 : offset;
             int to = inQuotes ? closingQuote(from) : plainEnd(from, separator);
@@ -34,7 +46,14 @@ final class CsvRow {
                 return "a quote is never closed";
             }
             offset = inQuotes ? to + 1 : to;
+            if (trim) {
+                offset = pastSpaces(offset);
+                while (!inQuotes && to > from && input.at(to - 1) == ' ') {
+                    to--;
+                }
+            }
             if (cells < mostCells) {
+                hadSpaces[cells] = offset - cellStart > to - from + (inQuotes ? 2 : 0);
                 starts[cells] = from;
                 ends[cells] = to;
                 quoted[cells++] = inQuotes;
@@ -52,6 +71,14 @@ final class CsvRow {
                 return "a quote is never closed, or one inside a cell is not doubled";
             }
         }
+    }
+
+    private int pastSpaces(int from) throws IOException {
+        int offset = from;
+        while (input.at(offset) == ' ') {
+            offset++;
+        }
+        return offset;
     }
 
     private int plainEnd(int from, int separator) throws IOException {

@@ -32,13 +32,22 @@ public interface EventReader {
      */
     static EventReader open(InputStream in, @Nullable Format format, EventLayout layout) throws IOException {
         Input input = Input.of(in);
-        int first = input.at(input.pastBlanks(MOST_RECORD_BYTES));
-        Format chosen =
-                format != null ? format : first == '[' ? Format.JSON : first == '{' ? Format.NDJSON : Format.CSV;
-        return switch (chosen) {
+        return switch (format != null ? format : guess(input)) {
             case NDJSON -> new NdjsonReader(input, layout);
             case JSON -> new JsonArrayReader(input, layout);
             case CSV -> new CsvReader(input, layout);
         };
+    }
+
+    private static Format guess(Input input) throws IOException {
+        int offset = input.pastBlanks(MOST_RECORD_BYTES);
+        if (input.at(offset) == '[') {
+            return Format.JSON;
+        }
+        // Pasted NDJSON may start with comments or a code fence.
+        while (input.at(offset) == '#' || input.at(offset) == '`') {
+            offset = input.find(offset, '\n', '\n') + 1;
+        }
+        return input.at(offset) == '{' ? Format.NDJSON : Format.CSV;
     }
 }

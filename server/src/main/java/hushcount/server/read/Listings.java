@@ -16,6 +16,7 @@ import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -45,7 +46,7 @@ public final class Listings {
     public Table top(Release release, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys());
         List<Row> rows =
-                Waiting.awaitCounters(counters.top(release.topology(), release.day(), release.minute(), filter, n));
+                largest(n, most -> counters.top(release.topology(), release.day(), release.minute(), filter, most));
         return table(release, filter, Set.of(), readings(release, filter, rows, null).stream());
     }
 
@@ -58,13 +59,24 @@ public final class Listings {
                     "since must be on the minute's own day, as keys are listed by the day. For the rise since midnight, ask /v1/top.");
         }
         Release start = Releases.in(release.view(), since);
-        List<Row> rows = Waiting.awaitCounters(
-                counters.risers(release.topology(), release.day(), start.minute(), release.minute(), filter, n));
+        List<Row> rows = largest(
+                n,
+                most -> counters.risers(
+                        release.topology(), release.day(), start.minute(), release.minute(), filter, most));
         return table(
                 release,
                 filter,
                 Set.of(Extra.CHANGE),
                 readings(release, filter, rows, release.stddevSince(filter.keyIndex(), since)).stream());
+    }
+
+    /** Any n will do, as long as the answer stays within the limit. */
+    private static List<Row> largest(int n, IntFunction<CompletableFuture<List<Row>>> ask) {
+        List<Row> rows = Waiting.awaitCounters(ask.apply(Math.min(n, CounterReader.MOST_TOP_ROWS)));
+        if (n > rows.size() && rows.size() == CounterReader.MOST_TOP_ROWS) {
+            throw new Refusal(400, "At most 10,000 rows are ranked. Give a smaller n, or download the release.");
+        }
+        return rows;
     }
 
     private static Table table(Release release, KeyFilter filter, Set<Extra> extras, Stream<Reading> readings) {

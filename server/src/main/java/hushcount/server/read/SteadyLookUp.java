@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
  * played key from an unplayed one. Look-ups that miss it end at a whole multiple of it.
  */
 final class SteadyLookUp {
-    private static final long BASE_NANOS = 8_000_000;
+    private static final long BASE_NANOS = 10_000_000;
     private static final long NANOS_PER_KEY = 2_000;
     private static final long NANOS_PER_VALUE = 1_000;
 

@@ -9,6 +9,7 @@ import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.server.config.Json;
 import hushcount.server.config.Minutes;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -222,7 +223,8 @@ class ReadTest extends WithStagedNode {
 
     @Test
     void listingsFilterAndChooseRollups() throws Exception {
-        assertThat(column(node.get("/v1/top?region=US").json(), "track")).containsExactly("hit", "b-side");
+        assertThat(column(node.get("/v1/top?region=US&n=1000000").json(), "track"))
+                .containsExactly("hit", "b-side");
         assertThat(column(node.get("/v1/top?search=SIDE").json(), "track")).containsExactly("b-side");
         assertThat(node.get("/v1/top?key=track").json().at("/rows/0/count"))
                 .isEqualTo(row("latest", "track=hit").get("count"));
@@ -239,6 +241,15 @@ class ReadTest extends WithStagedNode {
                 .containsExactly("2026-03-05T23:30:00Z", "2026-03-06T01:30:00Z", "2026-03-06T03:30:00Z");
         assertThat(series.at("/rows/0")).isEqualTo(row("2026-03-05T23:30:00Z", HIT));
         assertThat(node.get("/v1/series?" + HIT).json().get("rows")).hasSize(301);
+    }
+
+    @Test
+    void aLookUpThatIsReadyAtOnceStillWaitsForItsDeadline() throws Exception {
+        for (int i = 0; i < 20; i++) {
+            long start = System.nanoTime();
+            node.client.send(node.request("analyst", "/v1/counts?track=" + i).build(), BodyHandlers.discarding());
+            assertThat(System.nanoTime() - start).isGreaterThan(10_000_000);
+        }
     }
 
     @Test

@@ -139,6 +139,7 @@ class EventReaderTest {
             strings = {
                 "event_id,user,track,time\ne,u,t,@",
                 "\uFEFFEvent_ID;User; Track ;TIME\r\n;;;\r\n\r\ne;u;t;@\r\n;;;\r\n",
+                "time, event_id, \"user\" , track  \n@, e,  \"u\" , t \n",
                 "sep=;\nevent_id;user;track;time\ne;u;t;@\n",
                 ",,,\n\ntime\ttrack\tuser\tevent_id\r@\tt\tu\te\r",
                 "\"event_id\",\"user\",\"track\",\"time\",note,,\n\"e\",\"u\",\"t\",\"@\",\"two\nlines, \"\"quoted\"\"\"\n",
@@ -157,6 +158,17 @@ class EventReaderTest {
                 read(HEADER + row.replace("@", TIME) + "\n" + ROW + "e,u,\"t\"," + TIME + "\n" + ROW, Format.CSV);
         assertThat(events.getFirst()).startsWith("line 2: ");
         assertThat(events.subList(1, events.size())).containsExactly(READ, READ, READ);
+    }
+
+    @Test
+    void spacesInCsvCountUnlessTheHeaderHasThemToo() throws IOException {
+        assertThat(read("event_id, user,track,time\ne, u, t ," + TIME, Format.CSV))
+                .containsExactly("e|u| t |" + TIME);
+    }
+
+    @Test
+    void aCommentDoesNotMakeNdjsonPassForCsv() throws IOException {
+        assertThat(read("# plays\n```json\n" + GOOD, null)).hasSize(3).endsWith(READ);
     }
 
     @Test
