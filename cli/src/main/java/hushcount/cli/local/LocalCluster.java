@@ -10,6 +10,7 @@ import hushcount.cli.setup.Hosts;
 import hushcount.cli.setup.PrivateFiles;
 import hushcount.client.HushcountClient;
 import hushcount.server.cluster.AdminRequest;
+import hushcount.server.cluster.Status;
 import hushcount.server.config.NodeAddress;
 import hushcount.server.config.NodeDirectory;
 import hushcount.server.config.Role;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -37,6 +39,7 @@ public final class LocalCluster implements AutoCloseable {
     public static final String QUICK_START = "-XX:TieredStopAtLevel=1";
 
     private static final int MOST_NODES = 100;
+    private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(15);
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(8);
 
     private final Path dir;
@@ -175,6 +178,10 @@ public final class LocalCluster implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(stopOnExit);
         startNodes();
         awaitReady();
+        // Until its copies have heard from their peers, a cluster cannot spare a node. One that needs its operator
+        // never gets that far, and must still be served.
+        Api operator = api(Role.OPERATOR);
+        Deadline.after(CATCH_UP_PATIENCE).await(() -> holds(() -> isCaughtUp(operator.status())));
         List<ListedNode> listed = nodes.stream()
                 .map(node -> new ListedNode(
                         node.id(),
@@ -184,6 +191,10 @@ public final class LocalCluster implements AutoCloseable {
                         node.command()))
                 .toList();
         PrivateFiles.writeJson(file(), new Listing(listed, access.tokens()));
+    }
+
+    private static boolean isCaughtUp(Status status) {
+        return status.nodes().stream().allMatch(node -> Set.of("up", "draining").contains(node.state()));
     }
 
     private synchronized void startNodes() {
