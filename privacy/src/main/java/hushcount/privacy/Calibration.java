@@ -23,7 +23,7 @@ public record Calibration(
     private static final double HUNTED_KEYS = 0x1p48;
 
     /** Estimates start from the anchor minutes, whose noise has none of the finest levels, so those get less. */
-    private static final double FINE_LEVELS_WITH_ESTIMATES = 0.25;
+    private static final double FINE_LEVELS_WITH_ESTIMATES = 0.2;
 
     /** Nearly all keys are then listed at an anchor minute, so those minutes get most of listing's delta. */
     private static final double ANCHOR_DELTA_WITH_ESTIMATES = 0.9;

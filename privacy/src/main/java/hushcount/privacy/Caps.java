@@ -15,7 +15,7 @@ public record Caps(int points, int perKey, int perHour, Repeats repeats) {
     public static final int MAX_PER_KEY = 65_535;
     public static final int MAX_PER_KEY_SPACED = 31;
     public static final int MAX_PER_HOUR = 2_047;
-    public static final Caps DEFAULT = new Caps(144, 4, 0, Repeats.SPACED);
+    public static final Caps DEFAULT = new Caps(120, 4, 0, Repeats.SPACED);
 
     public Caps {
         Objects.requireNonNull(repeats, "caps.repeats");

@@ -9,7 +9,7 @@ package hushcount.privacy;
  */
 public final class Estimator {
     /** How far the present value must be from the carried one, in standard deviations, before it counts at all. */
-    private static final double SURPRISE = 2;
+    private static final double SURPRISE = 3;
 
     /** How far a group's pace and its share of capped events are expected to be from everyone's, relative to those. */
     private static final double SPREAD = 0.5;

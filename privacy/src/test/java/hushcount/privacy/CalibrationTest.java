@@ -57,7 +57,7 @@ class CalibrationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {1, 0.25})
+    @ValueSource(doubles = {1, 0.2})
     void oneEventHasNormOneInEveryMinute(double fineWeight) {
         List<Double> shares = Tree.bestShares(fineWeight);
         for (int minute = 0; minute < MINUTES; minute++) {

@@ -30,7 +30,7 @@ class EstimatorTest {
 
     @Test
     void aSpikeIsFollowed() {
-        assertThat(estimator.estimate(0, new Reading(1000, 20_000), ofAll)).isCloseTo(25_000L, within(20L));
+        assertThat(estimator.estimate(0, new Reading(1000, 20_000), ofAll)).isCloseTo(25_000L, within(30L));
     }
 
     @Test

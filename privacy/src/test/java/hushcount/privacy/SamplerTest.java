@@ -93,7 +93,7 @@ class SamplerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {1, 0.25})
+    @ValueSource(doubles = {1, 0.2})
     void theBoundOnTheNoisesErrorHolds(double fineWeight) {
         List<Double> shares = Tree.bestShares(fineWeight);
         for (int minute = 0; minute < MINUTES; minute++) {
