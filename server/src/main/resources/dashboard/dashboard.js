@@ -31,10 +31,11 @@ const chart = new uPlot(
       { label: "count", stroke: "#2f7bd9", width: 2 },
       { label: "high", stroke: "#2f7bd966" },
       { label: "low", stroke: "#2f7bd966" },
+      { label: "estimate before caps", stroke: "#d9822f", width: 2 },
     ],
     bands: [{ series: [2, 3], fill: "#2f7bd933" }],
   },
-  [[], [], [], []],
+  [[], [], [], [], []],
   element("chart"),
 );
 new ResizeObserver(([box]) => chart.setSize({ width: box.contentRect.width, height: 320 })).observe(element("chart"));
@@ -46,9 +47,9 @@ const nameOf = (key) => Object.values(key).join(" · ");
 async function draw(key) {
   chosenKey = key;
   const { rows } = await get("series", { ...key, _day: shownMinute.slice(0, 10) });
-  const column = (name) => rows.map((row) => row[name]);
+  const column = (name) => rows.map((row) => row[name] ?? null);
   element("chosen").textContent = nameOf(key);
-  chart.setData([rows.map((row) => Date.parse(row.minute) / 1000), column("count"), column("high"), column("low")]);
+  chart.setData([rows.map((row) => Date.parse(row.minute) / 1000), ...["count", "high", "low", "estimate"].map(column)]);
 }
 
 function tableRow(key, row) {
