@@ -5,6 +5,7 @@ import hushcount.server.cluster.NodeReport;
 import hushcount.server.config.Minutes;
 import hushcount.server.ledger.feed.FeedServer;
 import hushcount.server.ledger.leader.Proposer;
+import hushcount.server.ledger.leader.Stamina;
 import hushcount.server.ledger.leader.Steward;
 import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.ledger.state.DayRules;
@@ -31,12 +32,12 @@ final class Copy implements FeedServer.Source {
 
     private volatile @Nullable String conflict;
 
-    Copy(LedgerShard shard, LedgerMachine machine, Replica replica, String self, Runnable wakeLeader) {
+    Copy(LedgerShard shard, LedgerMachine machine, Replica replica, Stamina stamina, Runnable wakeLeader) {
         this.shard = shard;
         this.machine = machine;
         this.replica = replica;
         this.proposer = new Proposer(replica, wakeLeader);
-        this.steward = new Steward(replica, self);
+        this.steward = new Steward(replica, stamina);
     }
 
     @Override

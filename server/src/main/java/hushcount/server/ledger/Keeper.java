@@ -4,6 +4,8 @@ import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.Topology;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Genesis;
+import hushcount.server.ledger.leader.Stamina;
+import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.Replica;
 import hushcount.server.store.AtomicFile;
@@ -14,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -34,19 +37,22 @@ final class Keeper {
     private final RaftHost raft;
     private final Map<Integer, Copy> copies;
     private final LedgerMachine.Surroundings surroundings;
+    private final Stamina stamina;
     private final Runnable wakeLeader;
     private long followedVersion = NO_VERSION;
 
     Keeper(
             Genesis genesis,
-            String self,
+            Peers peers,
             Path directory,
             RaftHost raft,
             Map<Integer, Copy> copies,
             LedgerMachine.Surroundings surroundings,
             Runnable wakeLeader) {
         this.genesis = genesis;
-        this.self = self;
+        this.self = peers.self();
+        this.stamina = new Stamina(
+                peers, shard -> Optional.ofNullable(copies.get(shard)).map(copy -> copy.replica));
         this.directory = directory;
         this.raft = raft;
         this.copies = copies;
@@ -114,7 +120,7 @@ final class Keeper {
                 && view.progress().nextMinute() <= topology.origin().firstMinute();
         Replica replica = raft.open(shard.id(), shard.placement().members(), mayStartEmpty, machine);
         if (copy == null) {
-            copies.put(shard.id(), new Copy(shard, machine, replica, self, wakeLeader));
+            copies.put(shard.id(), new Copy(shard, machine, replica, stamina, wakeLeader));
         } else {
             copy.shard = shard;
         }

@@ -78,7 +78,7 @@ public final class LedgerService implements AutoCloseable {
         feed = new PeerFeed(peers, cluster);
         barrier = new TimeBarrier(peers, cluster, copies);
         metrics = new LedgerMetrics(registry, copies.values());
-        keeper = new Keeper(genesis, peers.self(), directory, raft, copies, new Surroundings(raft), leader::wake);
+        keeper = new Keeper(genesis, peers, directory, raft, copies, new Surroundings(raft), leader::wake);
         peers.register(Ingest.METHOD, this::ingest);
         cluster.onChange(upkeep::wake);
         upkeep.start();
@@ -169,7 +169,7 @@ public final class LedgerService implements AutoCloseable {
             copy.compareRules(openDays);
             Proposer.Orders orders = ordersFor(copy);
             if (orders != null) {
-                copy.steward.tend(copy.shard.placement(), orders);
+                copy.steward.tend(copy.shard, orders, copy.proposer.isStrained());
             }
         }
         return UPKEEP_GAP;

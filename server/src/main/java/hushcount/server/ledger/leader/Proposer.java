@@ -28,6 +28,8 @@ public final class Proposer {
     private static final int MOST_IN_FLIGHT = 3;
 
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+    private static final long STRAIN_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final Ingest.Outcome BUSY = new Ingest.Busy();
 
     /**
@@ -44,6 +46,8 @@ public final class Proposer {
     private final Pace pace = new Pace(System.nanoTime());
     private final AtomicInteger inFlight = new AtomicInteger();
     private volatile boolean sealing;
+    /** When it was last idle, or gave a verdict promptly. */
+    private volatile long easeNanos = System.nanoTime();
 
     /** Runs {@code wake} when {@link #lead} has new work. */
     public Proposer(Replica replica, Runnable wake) {
@@ -67,6 +71,9 @@ public final class Proposer {
     public long lead(Standing committed, Orders orders) {
         long now = System.nanoTime();
         answerAll(backlog.takeArrivedBefore(now - PATIENCE_NANOS), BUSY);
+        if (backlog.bytes() == 0 && inFlight.get() == 0) {
+            easeNanos = now;
+        }
         int minute = Math.max(committed.openMinute(), Minutes.of(orders.timeMillis()));
         List<DayRules> news = orders.days().stream()
                 .filter(rules -> rules.day() >= Minutes.day(minute)
@@ -92,6 +99,7 @@ public final class Proposer {
 
     /** Turns away what waits, when the replica does not lead or must log nothing. */
     public void standBy() {
+        easeNanos = System.nanoTime();
         if (backlog.bytes() > 0) {
             answerAll(backlog.take(Backlog.MOST_BYTES * 2), replica.isLeader() ? BUSY : notLeader());
         }
@@ -101,6 +109,10 @@ public final class Proposer {
     public void close() {
         backlog.close();
         standBy();
+    }
+
+    public boolean isStrained() {
+        return System.nanoTime() - easeNanos > STRAIN_NANOS;
     }
 
     public Ingest.Outcome notLeader() {
@@ -142,6 +154,10 @@ public final class Proposer {
             Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
             answerAll(parts, cause instanceof NotLeaderException ? notLeader() : BUSY);
             return;
+        }
+        long now = System.nanoTime();
+        if (now - parts.getFirst().arrivalNanos < PROMPT_NANOS) {
+            easeNanos = now;
         }
         for (int index = 0; index < parts.size(); index++) {
             parts.get(index).answer(verdicts.get(index));

@@ -1,13 +1,18 @@
 package hushcount.server.ledger.leader;
 
-import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.LedgerShard;
 import hushcount.server.config.Minutes;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
+import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** On a shard's leader, brings the members and the leadership to where the placement wants them. */
+/**
+ * On a shard's leader, brings the members to where the placement wants them, and the leadership too, unless that node is
+ * too slow. A slow follower holds nobody up, but a slow leader holds up every producer.
+ */
 public final class Steward {
     // A hand-over that goes wrong costs an election, which must not fall on a seal.
     private static final long FIRST_CALM_MILLIS = 3_000;
@@ -16,33 +21,55 @@ public final class Steward {
     private static final long SHORTEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long LONGEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    /** Before a node that was strained gets its shards back. */
+    private static final Duration FULL_REST = Duration.ofMinutes(5);
+    /** Before it relieves another. When all are strained, nothing moves. */
+    private static final Duration SHORT_REST = Duration.ofSeconds(20);
+
     private final Replica replica;
-    private final String self;
+    private final Stamina stamina;
     private long gapNanos = SHORTEST_GAP_NANOS;
     private long lastTryNanos = System.nanoTime() - SHORTEST_GAP_NANOS;
+    private int reliefTries;
 
-    public Steward(Replica replica, String self) {
+    public Steward(Replica replica, Stamina stamina) {
         this.replica = replica;
-        this.self = self;
+        this.stamina = stamina;
     }
 
-    public void tend(Placement placement, Proposer.Orders orders) {
+    /** A leader is strained if it has long given no prompt verdict. */
+    public void tend(LedgerShard shard, Proposer.Orders orders, boolean strained) {
+        if (strained) {
+            stamina.strained();
+        }
         ReplicaStatus status = replica.status();
         long intoMinute = Math.floorMod(orders.timeMillis(), Minutes.MILLIS);
         boolean calm = orders.exactTime() || (intoMinute >= FIRST_CALM_MILLIS && intoMinute <= LAST_CALM_MILLIS);
         if (!calm || !status.membersSettled()) {
             return;
         }
-        String preferred = placement.target().getFirst();
-        if (!Set.copyOf(status.members()).equals(Set.copyOf(placement.target()))) {
-            replica.changeMembers(placement.target());
-        } else if (!preferred.equals(self) && mayTryHandOver()) {
-            replica.transferLeadership(preferred);
+        List<String> target = shard.placement().target();
+        List<String> others =
+                target.stream().filter(node -> !node.equals(stamina.self())).toList();
+        if (!Set.copyOf(status.members()).equals(Set.copyOf(target))) {
+            replica.changeMembers(target);
+        } else if (strained && !others.isEmpty()) {
+            offerLead(shard, others.get(Math.floorMod(reliefTries++, others.size())), SHORT_REST);
+        } else if (!target.getFirst().equals(stamina.self())) {
+            offerLead(shard, target.getFirst(), FULL_REST);
         }
     }
 
+    private void offerLead(LedgerShard shard, String node, Duration rest) {
+        var _ = stamina.isFit(node, shard.id(), rest).thenAccept(fit -> {
+            if (fit && mayTryHandOver()) {
+                replica.transferLeadership(node);
+            }
+        });
+    }
+
     /** Tries ever more rarely, so that a node that keeps losing the lead does not keep getting it. */
-    private boolean mayTryHandOver() {
+    private synchronized boolean mayTryHandOver() {
         long since = System.nanoTime() - lastTryNanos;
         if (since < gapNanos) {
             return false;
