@@ -249,7 +249,7 @@ paths:
         "200": {description: It does., content: {application/json: {}}}
   /readyz:
     get:
-      summary: Whether this node has reached the cluster
+      summary: Whether this node has reached the cluster and caught up after its start
       security: []
       responses:
         "200": {description: It has., content: {application/json: {}}}

@@ -10,10 +10,12 @@ import hushcount.server.controller.Protocol.Order;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.Replica;
+import hushcount.server.raft.ReplicaStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +69,14 @@ public final class ControllerService implements AutoCloseable {
         peers.register(Protocol.STATUS, _ -> ask(Tenure::status));
         peers.register(Protocol.ADMIN, request -> ask(leader -> leader.carryOut(Json.read(request, Order.class))));
         worker.start();
+    }
+
+    /** Whether this node runs a replica that is past the restart gate. */
+    public boolean ready() {
+        Replica local = replica;
+        return local != null
+                && Set.of(ReplicaStatus.Role.FOLLOWER, ReplicaStatus.Role.LEADER)
+                        .contains(local.status().role());
     }
 
     @Override

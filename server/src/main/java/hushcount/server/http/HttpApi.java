@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -45,6 +46,7 @@ public final class HttpApi implements AutoCloseable {
      * Serves from the moment it is made.
      *
      * @param awaitTime completes once every ledger judges by the given test clock time
+     * @param ready the answer of {@code /readyz}
      */
     public HttpApi(
             NodeConfig config,
@@ -54,6 +56,7 @@ public final class HttpApi implements AutoCloseable {
             CounterReader counters,
             IngestService ingest,
             LongFunction<CompletableFuture<Void>> awaitTime,
+            BooleanSupplier ready,
             PrometheusRegistry registry)
             throws IOException {
         Releases releases = new Releases(views, controller);
@@ -61,7 +64,7 @@ public final class HttpApi implements AutoCloseable {
                         new IngestEndpoints(ingest).routes(),
                         new ReadEndpoints(releases, counters).routes(),
                         new ReleaseStream(releases, counters).routes(),
-                        new OperatorEndpoints(releases, controller, ingest, awaitTime, registry).routes(),
+                        new OperatorEndpoints(releases, controller, ingest, awaitTime, ready, registry).routes(),
                         new FileEndpoints().routes())
                 .flatMap(List::stream)
                 .toList();

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -41,6 +42,7 @@ final class OperatorEndpoints {
     private final ControllerClient controller;
     private final IngestService ingest;
     private final LongFunction<CompletableFuture<Void>> awaitTime;
+    private final BooleanSupplier ready;
     private final PrometheusRegistry registry;
 
     OperatorEndpoints(
@@ -48,11 +50,13 @@ final class OperatorEndpoints {
             ControllerClient controller,
             IngestService ingest,
             LongFunction<CompletableFuture<Void>> awaitTime,
+            BooleanSupplier ready,
             PrometheusRegistry registry) {
         this.releases = releases;
         this.controller = controller;
         this.ingest = ingest;
         this.awaitTime = awaitTime;
+        this.ready = ready;
         this.registry = registry;
     }
 
@@ -66,9 +70,11 @@ final class OperatorEndpoints {
                 Route.get("/readyz", null, this::ready));
     }
 
-    /** A node that knows the cluster can pass on events and serve published minutes, whatever its own copies do. */
     private void ready(Exchange exchange) {
         releases.view();
+        if (!ready.getAsBoolean()) {
+            throw new Refusal(503, "This node's replicas are still catching up after its start.");
+        }
         exchange.reply().json(Map.of("status", "ready"));
     }
 

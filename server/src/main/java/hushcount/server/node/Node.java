@@ -79,10 +79,12 @@ public final class Node implements AutoCloseable {
         keep(raft);
         CounterService counter =
                 keep(new CounterService(genesis, data.resolve("counter"), link, peers, ledger.feed(), copier, metrics));
-        keep(new ControllerService(genesis, peers, raft, rosters, wallClock));
+        ControllerService controller = keep(new ControllerService(genesis, peers, raft, rosters, wallClock));
         IngestService ingest =
                 keep(new IngestService(config, tls, data.resolve("ingest"), link, peers, ledger::ingest, metrics));
-        keep(new HttpApi(config, tls, link, link, counter.reader(), ingest, ledger::awaitTime, metrics));
+        Readiness ready = new Readiness(self.id(), link, controller::ready, ledger::report);
+        new NodeMetrics(metrics, link).register(directory, disk, peers);
+        keep(new HttpApi(config, tls, link, link, counter.reader(), ingest, ledger::awaitTime, ready, metrics));
 
         link.start(() -> new NodeReport(self.id(), !disk.hasRoom(), ledger.report(), counter.report()));
         LOG.info("Node {} of cluster {} listens on port {}", self.id(), genesis.clusterId(), self.port());

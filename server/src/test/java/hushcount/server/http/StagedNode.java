@@ -116,6 +116,7 @@ final class StagedNode implements AutoCloseable {
                 counters,
                 ingest,
                 millis -> CompletableFuture.runAsync(() -> awaitedTimes.add(millis)),
+                () -> true,
                 registry);
         url = (plain ? "http" : "https") + "://127.0.0.1:" + address.port();
         client = HttpClient.newBuilder()

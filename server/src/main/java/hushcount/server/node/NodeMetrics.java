@@ -1,0 +1,62 @@
+package hushcount.server.node;
+
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.NodeDirectory;
+import hushcount.server.peer.PeerNetwork;
+import hushcount.server.store.DiskGuard;
+import hushcount.server.tls.TlsFiles;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.util.function.DoubleSupplier;
+import java.util.function.ToDoubleFunction;
+
+/** The figures that alerts are written against. Every node has them, so they outlive the controller's leader. */
+record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
+    void register(NodeDirectory directory, DiskGuard disk, PeerNetwork peers) {
+        ofView(
+                "next_release_due_timestamp_seconds",
+                "The end of the first unpublished minute that this node knows of",
+                view -> Minutes.startMillis(view.progress().nextMinute() + 1) / 1000.0);
+        ofView(
+                "halted",
+                "1 if a rollback has stopped ingest and releases",
+                view -> view.progress().halted() ? 1 : 0);
+        gauge("disk_free_bytes", "Free space for the data directory", disk::freeBytes);
+        gauge("disk_nearly_full", "1 if the node refuses events for lack of space", () -> disk.hasRoom() ? 0 : 1);
+        gauge("peer_connections", "Connections that other nodes hold to this one", peers::connections);
+        gauge(
+                "heap_used_bytes",
+                "The JVM's heap in use",
+                () -> Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
+        gauge(
+                "certificate_expiry_timestamp_seconds",
+                "When the node's certificate expires; 0 if it cannot be read",
+                () -> expirySeconds(directory));
+    }
+
+    private static long expirySeconds(NodeDirectory directory) {
+        try {
+            return TlsFiles.expiry(directory.tls()).getEpochSecond();
+        } catch (IOException unreadable) {
+            return 0;
+        }
+    }
+
+    private void ofView(String name, String help, ToDoubleFunction<View> value) {
+        gauge(name, help, () -> {
+            View view = views.current();
+            return view == null ? Double.NaN : value.applyAsDouble(view);
+        });
+    }
+
+    private void gauge(String name, String help, DoubleSupplier value) {
+        GaugeWithCallback.builder()
+                .name("hushcount_" + name)
+                .help(help)
+                .callback(gauge -> gauge.call(value.getAsDouble()))
+                .register(registry);
+    }
+}
