@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Placement;
 import hushcount.server.counter.file.DamageException;
+import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.UnavailableException;
 import hushcount.server.ledger.feed.DeltaFeed.Deltas;
 import hushcount.server.ledger.feed.DeltaFeed.Outcome;
@@ -232,6 +233,8 @@ class RecoveryTest {
         cluster.awaitWhole();
         cluster.place(Placement.on(List.of("n2", "n3")));
         cluster.network.isolate("n2");
+        assertThat(new Expect(cluster, DAY).release(EVENING - 1, KeyFilter.all(0)))
+                .isPositive();
         new Expect(cluster, DAY).newest();
         cluster.stop("n2");
         cluster.stop("n3");

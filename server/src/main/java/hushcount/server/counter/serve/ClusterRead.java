@@ -15,6 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterRead {
     private static final Duration SMALL_HEDGE = Duration.ofMillis(20);
-    private static final Duration BULK_HEDGE = Duration.ofSeconds(1);
+    private static final Duration BULK_HEDGE = Duration.ofMillis(250);
+    private static final Duration PING_TIMEOUT = Duration.ofMillis(700);
+
+    /** How long a large read waits for a node that still answers pings. Asking another too would double the work. */
+    private static final Duration BULK_PATIENCE = Duration.ofSeconds(8);
+
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
     private static final Duration RETRY_FOR = Duration.ofSeconds(2);
 
@@ -37,6 +44,7 @@ final class ClusterRead {
     private final Map<Integer, Wanted> wanted = new TreeMap<>();
     private final Map<Integer, byte[]> answers = new HashMap<>();
     private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+    private final Map<String, CompletableFuture<byte[]>> pings = new HashMap<>();
     private String lastRefusal = "no copy answered in time";
 
     private static final class Wanted {
@@ -77,7 +85,7 @@ final class ClusterRead {
             if (now - deadline >= 0) {
                 throw unavailable();
             }
-            ask(now, now - started < RETRY_FOR.toNanos());
+            ask(now, now - started);
             long wait = wanted.values().stream()
                     .mapToLong(shard -> shard.nextAskNanos - now)
                     .reduce(deadline - now, Math::min);
@@ -93,17 +101,23 @@ final class ClusterRead {
         return answers;
     }
 
-    private void ask(long now, boolean mayRetry) {
+    private void ask(long now, long elapsedNanos) {
+        boolean mayRetry = elapsedNanos < RETRY_FOR.toNanos();
+        boolean patient = whole.bulk() && elapsedNanos < BULK_PATIENCE.toNanos();
+        Map<String, Boolean> alive = new HashMap<>();
         Map<String, List<Part>> byNode = new HashMap<>();
         for (Wanted shard : wanted.values()) {
             if (now - shard.nextAskNanos < 0) {
+                continue;
+            }
+            shard.nextAskNanos = now + (whole.bulk() ? BULK_HEDGE : SMALL_HEDGE).toNanos();
+            if (patient && shard.waitingFor.stream().anyMatch(node -> alive.computeIfAbsent(node, this::ping))) {
                 continue;
             }
             if (shard.untried.isEmpty() && mayRetry) {
                 shard.untried.addAll(preference.order(topology, shard.part.shard(), whole.bulk()));
                 shard.untried.removeAll(shard.waitingFor);
             }
-            shard.nextAskNanos = now + (whole.bulk() ? BULK_HEDGE : SMALL_HEDGE).toNanos();
             if (!shard.untried.isEmpty()) {
                 String node = shard.untried.removeFirst();
                 shard.waitingFor.forEach(preference::avoid);
@@ -114,6 +128,17 @@ final class ClusterRead {
             }
         }
         byNode.forEach(this::send);
+    }
+
+    /** Keeps an empty read on its way to the node, and returns false once one has failed. */
+    private boolean ping(String node) {
+        CompletableFuture<byte[]> last = pings.get(node);
+        if (last == null || last.state() == Future.State.SUCCESS) {
+            byte[] empty = new ReadRequest(false, false, whole.proofMinute(), List.of()).encode();
+            pings.put(node, peers.call(Peers.Lane.REQUESTS, node, ReadRequest.METHOD, empty, PING_TIMEOUT));
+            return true;
+        }
+        return !last.isDone();
     }
 
     private void send(String node, List<Part> parts) {

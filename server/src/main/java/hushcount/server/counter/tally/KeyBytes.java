@@ -19,18 +19,22 @@ import java.util.Arrays;
 final class KeyBytes implements AutoCloseable {
     static final int PLACE_BITS = 40;
     private static final long UNSAVED = 1L << (PLACE_BITS - 1);
+    private static final long LEAST_BYTES = 256;
     private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private MemorySegment log = MemorySegment.NULL;
     private OffHeap waiting = OffHeap.NONE;
     private long waitingBytes;
 
+    /** Fresh memory is dear, so room is made in one step for as many keys as the last checkpoint had. */
+    private long expectedBytes = LEAST_BYTES;
+
     /** Returns the key's place. */
     long append(byte[] bytes, int offset, int length) {
         long start = waitingBytes;
         long end = start + Varint.size(length) + length;
         if (end > waiting.memory().byteSize()) {
-            waiting = waiting.move(0, start, Math.max(256, 2 * end));
+            waiting = waiting.move(0, start, end <= expectedBytes ? expectedBytes : 2 * end);
         }
         MemorySegment memory = waiting.memory();
         if (length < 0x80) {
@@ -101,6 +105,7 @@ final class KeyBytes implements AutoCloseable {
             throw new IllegalStateException("one shard's day is larger than 512 GiB");
         }
         log = longerLog;
+        expectedBytes = LEAST_BYTES + bytes + bytes / 8;
         if (bytes > 0) {
             waiting = waiting.move(bytes, waitingBytes, waitingBytes - bytes);
             waitingBytes -= bytes;

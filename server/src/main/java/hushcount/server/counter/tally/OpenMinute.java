@@ -23,6 +23,10 @@ final class OpenMinute {
     private final KeyTable keys;
     private final Candidates candidates;
     private final BitSet changed = new BitSet();
+
+    /** By key index; 0 until one is first needed. */
+    private final long[] floors = new long[1 << Byte.SIZE];
+
     private long content;
     private int minute;
 
@@ -123,7 +127,11 @@ final class OpenMinute {
     }
 
     private void noteRise(int ordinal, byte[] key, int offset, int length, long before, long after) {
-        long floor = plan.calibration().floor(KeyCodec.keyIndex(key, offset));
+        int keyIndex = KeyCodec.keyIndex(key, offset);
+        if (floors[keyIndex] == 0) {
+            floors[keyIndex] = plan.calibration().floor(keyIndex);
+        }
+        long floor = floors[keyIndex];
         if (before < floor && after >= floor) {
             candidates.add(ordinal, key, offset, length, plan.publisher());
         }
