@@ -101,9 +101,8 @@ final class Gate {
         if (open) {
             return;
         }
-        // With no leader, ask again: the entry that set the floor may have been unsynced, and be gone.
-        if ((floor == null || (!reachesFloor(run) && run.leaderHint().isEmpty()))
-                && System.nanoTime() > nextSurveyNanos) {
+        // Ask again while below the floor: the entry that set it may have been uncommitted, and be gone.
+        if (!reachesFloor(run) && System.nanoTime() > nextSurveyNanos) {
             seekFloor(run, view);
             nextSurveyNanos = System.nanoTime() + link.tuning().heartbeat().toNanos();
         }

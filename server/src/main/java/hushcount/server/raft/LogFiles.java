@@ -2,6 +2,7 @@ package hushcount.server.raft;
 
 import hushcount.server.store.Directories;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -31,7 +32,7 @@ final class LogFiles {
     }
 
     private final Path directory;
-    private volatile @Nullable Path syncedOpenSegment;
+    private volatile @Nullable Path preparedSegment;
 
     LogFiles(Path directory) {
         this.directory = directory;
@@ -52,7 +53,7 @@ final class LogFiles {
         }
         // After a kill, entries may be in the page cache only, and Ratis takes all that it finds for synced.
         Directories.syncTree(directory);
-        syncedOpenSegment = null;
+        preparedSegment = null;
         return last;
     }
 
@@ -81,21 +82,29 @@ final class LogFiles {
         Directories.sync(directory);
     }
 
-    synchronized void syncNamesIfRolled() throws IOException {
-        Path known = syncedOpenSegment;
-        if (known == null || !Files.exists(known)) {
-            syncNames();
-            syncedOpenSegment = segments().stream()
-                    .filter(Segment::isOpen)
-                    .map(Segment::file)
-                    .findAny()
-                    .orElse(null);
+    /**
+     * Makes a new segment's name durable, and gives it its full length as a hole. Ratis writes zeros ahead of every
+     * entry that would lengthen the file, and has no setting against it.
+     */
+    synchronized void prepareOpenSegment(int segmentBytes) throws IOException {
+        Path known = preparedSegment;
+        if (known != null && Files.exists(known)) {
+            return;
+        }
+        syncNames();
+        for (Segment segment : segments()) {
+            if (segment.isOpen()) {
+                try (var file = new RandomAccessFile(segment.file().toFile(), "rw")) {
+                    file.setLength(Math.max(file.length(), segmentBytes));
+                }
+                preparedSegment = segment.file();
+            }
         }
     }
 
     /** After a truncation, a new open segment can have the old one's name. */
     void noteTruncation() {
-        syncedOpenSegment = null;
+        preparedSegment = null;
     }
 
     private TermIndex keepWhatContinues(TermIndex snapshot, Quarantine quarantine) throws IOException {

@@ -129,11 +129,11 @@ final class MachineDriver extends BaseStateMachine {
         }
     }
 
-    /** Ratis calls this before each sync of its log, and never syncs the directory itself. */
+    /** Ratis calls this on the thread that writes its log, before each sync. */
     @Override
     public CompletableFuture<Void> flush(long index) {
         try {
-            parts.files().log().syncNamesIfRolled();
+            parts.files().log().prepareOpenSegment(parts.link().tuning().segmentBytes());
             return super.flush(index);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);

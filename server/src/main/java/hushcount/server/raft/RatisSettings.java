@@ -42,7 +42,8 @@ final class RatisSettings {
         Log.setQueueElementLimit(properties, Integer.MAX_VALUE);
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(tuning.segmentBytes()));
         Log.setSegmentCacheNumMax(properties, 1);
-        // Ratis preallocates by writing zeros, which would send every byte to the disk twice.
+        // Ratis preallocates by writing zeros, which sends every byte to the disk twice. LogFiles leaves a hole
+        // instead.
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf(1));
         Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MOST_RECORD_BYTES));
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MOST_RECORD_BYTES + Long.BYTES));

@@ -4,6 +4,7 @@ import static hushcount.server.raft.TestGroup.LARGE;
 import static hushcount.server.raft.TestGroup.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.peer.Peers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,6 +69,29 @@ class GateTest {
             group.assertNoLeader();
 
             group.network.heal();
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void aFloorSetByAnUncommittedEntryFallsWhenThatEntryIsLost() throws IOException {
+        try (var group = new TestGroup(root, "a", "b").startAll()) {
+            group.assertNothingLost();
+            String leader = group.leader();
+            String follower = group.others(leader).getFirst();
+            group.network.dropLane(Peers.Lane.REPLICATION);
+            var _ = group.node(leader).replica().propose(new byte[SMALL]);
+            group.stop(follower);
+            group.start(follower);
+            group.await("a floor", () -> group.status(follower).problem().startsWith("catching up"));
+            group.await(
+                    "a heartbeat",
+                    () -> group.node(follower).replica().leaderHint().isPresent());
+
+            group.stop(leader);
+            group.wipe(leader);
+            group.network.heal();
+            group.start(leader);
             group.assertNothingLost();
         }
     }

@@ -16,6 +16,7 @@ import java.util.function.BiPredicate;
 public final class MemoryNetwork {
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();
     private volatile BiPredicate<String, String> cut = (_, _) -> false;
+    private volatile Peers.Lane droppedLane;
 
     /** Replaces any earlier node of that name, which then neither sends nor receives. */
     public Peers join(String id) {
@@ -37,7 +38,12 @@ public final class MemoryNetwork {
         cut((from, to) -> from.equals(id) || to.equals(id));
     }
 
+    public void dropLane(Peers.Lane lane) {
+        droppedLane = lane;
+    }
+
     public void heal() {
+        droppedLane = null;
         cut((_, _) -> false);
     }
 
@@ -63,7 +69,7 @@ public final class MemoryNetwork {
                 return CompletableFuture.failedFuture(new RpcException(RpcException.Kind.UNREACHABLE, to + " is down"));
             }
             var answer = new CompletableFuture<byte[]>();
-            if (reaches(target)) {
+            if (lane != droppedLane && reaches(target)) {
                 Executor inOrder = lanes.computeIfAbsent(
                         lane + to,
                         _ -> Executors.newSingleThreadExecutor(
