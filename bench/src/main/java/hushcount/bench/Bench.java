@@ -3,6 +3,7 @@ package hushcount.bench;
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.client.ClientBenchmark;
 import hushcount.bench.counter.CounterBenchmark;
+import hushcount.bench.faults.FaultsBenchmark;
 import hushcount.bench.interfaces.InterfacesBenchmark;
 import hushcount.bench.speed.MainBenchmark;
 import hushcount.bench.speed.PeerBenchmark;
@@ -23,6 +24,7 @@ import picocli.CommandLine.ScopeType;
             CounterBenchmark.class,
             ClientBenchmark.class,
             AccuracyBenchmark.class,
+            FaultsBenchmark.class,
             GeneratorBenchmark.class,
             InterfacesBenchmark.class,
             LedgerBenchmark.class,

@@ -1,0 +1,93 @@
+package hushcount.bench.faults;
+
+import hushcount.bench.faults.History.Exchange;
+import hushcount.bench.faults.History.Moment;
+import hushcount.bench.faults.History.Play;
+import hushcount.bench.faults.History.Result;
+import hushcount.bench.faults.History.Status;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One event, and every attempt to send it, in the order of sending. */
+record Fate(Play play, List<Attempt> attempts) {
+    record Attempt(Exchange exchange, Result result) {
+        Status status() {
+            return result.status();
+        }
+
+        Moment sent() {
+            return exchange.sent();
+        }
+
+        Moment answered() {
+            return exchange.answered();
+        }
+
+        @Override
+        public String toString() {
+            return "%s%s via %s between %s and %s"
+                    .formatted(
+                            status(),
+                            status().acknowledges() ? " in " + History.startOf(result.minute()) : "",
+                            exchange.via(),
+                            Instant.ofEpochMilli(sent().clockAtLeast()),
+                            Instant.ofEpochMilli(answered().clockAtMost()));
+        }
+    }
+
+    static Collection<List<Fate>> byUser(Collection<Exchange> exchanges) {
+        Map<Play, Fate> fates = new HashMap<>();
+        Map<Integer, List<Fate>> users = new HashMap<>();
+        for (Exchange exchange : exchanges.stream()
+                .sorted(Comparator.comparingLong(each -> each.sent().nanos()))
+                .toList()) {
+            for (int i = 0; i < exchange.plays().size(); i++) {
+                fates.computeIfAbsent(exchange.plays().get(i), play -> new Fate(play, new ArrayList<>(1)))
+                        .attempts
+                        .add(new Attempt(exchange, exchange.results().get(i)));
+            }
+        }
+        fates.forEach((play, fate) ->
+                users.computeIfAbsent(play.user(), _ -> new ArrayList<>()).add(fate));
+        return users.values();
+    }
+
+    /** The acknowledgement that arrived first. */
+    @Nullable
+    Attempt acknowledgement() {
+        return attempts.stream()
+                .filter(attempt -> attempt.status().acknowledges())
+                .min(Comparator.comparingLong(attempt -> attempt.answered().nanos()))
+                .orElse(null);
+    }
+
+    int ownMinute() {
+        return History.minuteOf(play.timeMillis());
+    }
+
+    /** No attempt can count it in a minute that had been read before the first was sent. */
+    int firstPossibleMinute() {
+        return Math.max(ownMinute(), attempts.getFirst().sent().published() + 1);
+    }
+
+    /** In any later minute it would have been late. */
+    int lastPossibleMinute(Rules rules) {
+        return History.minuteOf(play.timeMillis() + rules.latenessMillis());
+    }
+
+    boolean wasLateFromTheStart(Rules rules) {
+        return play.timeMillis() < attempts.getFirst().sent().clockAtLeast() - rules.latenessMillis();
+    }
+
+    @Override
+    public String toString() {
+        return "event %d of user %d on key %d at %s: %s"
+                .formatted(play.id(), play.user(), play.key(), Instant.ofEpochMilli(play.timeMillis()), attempts);
+    }
+}

@@ -1,0 +1,30 @@
+package hushcount.bench.faults;
+
+/** What can be done to a local cluster. No fault takes data from more than one node. */
+enum Fault {
+    KILL,
+    PAUSE,
+    KILL_AT_MINUTE_END,
+    PAUSE_AT_MINUTE_END,
+    KILL_CONTROLLER,
+    PAUSE_CONTROLLER,
+    KILL_TWO,
+    KILL_ALL,
+    EMPTY_DISK,
+    OLD_DISK,
+    DAMAGED_FILE,
+    /** A node that missed some writes and one that forgot them come back while the third is silent. */
+    FORGETFUL_MAJORITY,
+    /** A node goes on alone for a moment, and then loses its disk. */
+    LONE_NODE_LOSES_DISK,
+    SPIKE,
+    ADD_NODE,
+    DRAIN_NODE,
+    /** A node dies, and the operator drains it. */
+    GONE_FOR_GOOD;
+
+    /** Whether the targets for the loss of one node apply. */
+    boolean hasTargets() {
+        return compareTo(PAUSE_CONTROLLER) <= 0;
+    }
+}

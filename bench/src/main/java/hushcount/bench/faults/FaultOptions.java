@@ -1,0 +1,62 @@
+package hushcount.bench.faults;
+
+import hushcount.cli.generate.Amounts;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code bench/run faults}. */
+final class FaultOptions {
+    enum Mode {
+        /** A test clock and no noise. */
+        EXACT,
+        /** A test clock and real noise. */
+        NOISY,
+        /** The real clock and real noise. */
+        REAL
+    }
+
+    @Option(
+            names = "--dir",
+            description = "The folder that 'init' or 'up' wrote. The checker then causes no faults: it loads, records"
+                    + " and judges that cluster, and moves its clock if it is a test cluster.")
+    @Nullable
+    Path dir;
+
+    @Option(names = "--duration", converter = Amounts.Length.class, description = "How long the load lasts.")
+    Duration duration = Duration.ofMinutes(5);
+
+    @Option(names = "--rate", description = "New events a second. Each takes about 250 bytes of heap until the end.")
+    int rate = 1000;
+
+    @Option(names = "--seed", description = "Chooses the events and the faults.")
+    long seed = 1;
+
+    @Option(
+            names = "--test-minute",
+            converter = Amounts.Length.class,
+            description = "How long a test clock's minute takes.")
+    Duration testMinute = Duration.ofSeconds(3);
+
+    @Option(names = "--patience", converter = Amounts.Length.class, description = "How long a recovery may take.")
+    Duration patience = Duration.ofMinutes(5);
+
+    @Option(names = "--mode", description = "Without --dir: exact or noisy, on a test clock, or real.")
+    Mode mode = Mode.EXACT;
+
+    @Option(names = "--nodes", description = "Without --dir: the nodes to start with.")
+    int nodes = 3;
+
+    @Option(names = "--port", description = "Without --dir: the first port, instead of free ones.")
+    @Nullable
+    Integer port;
+
+    @Option(
+            names = "--faults",
+            split = ",",
+            description = "Without --dir: exactly these faults, in order, instead of random ones for --duration."
+                    + " They are ${COMPLETION-CANDIDATES}.")
+    List<Fault> faults = List.of();
+}

@@ -1,0 +1,112 @@
+package hushcount.bench.faults;
+
+import hushcount.bench.faults.FaultOptions.Mode;
+import hushcount.bench.faults.Judge.Ruling;
+import hushcount.bench.faults.Saboteur.Outage;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.local.LocalCluster;
+import hushcount.server.config.SettingsToml;
+import hushcount.server.store.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Checks the promises from outside, while faults strike under load. */
+@Command(
+        name = "faults",
+        description = "Records what clients see while faults strike, and judges it against the promises."
+                + " Exits with 1 on a violation.")
+public final class FaultsBenchmark implements Callable<Integer> {
+    /** Small caps and a short memory, so that a run of minutes meets all of them. */
+    private static final String SETTINGS = """
+            caps = {points = 40, per_key = 3, per_hour = 24}
+            time = {lateness = "15m", earliness = "2m"}
+            """;
+
+    private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
+    private static final int MOST_MINUTES_TO_MIDNIGHT = 12;
+    private static final Duration LOAD_AFTER_SAVING = Duration.ofSeconds(3);
+
+    @Mixin
+    FaultOptions options = new FaultOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        return (options.dir == null ? checkLocalCluster() : checkExistingCluster(options.dir)) ? 0 : 1;
+    }
+
+    private boolean checkExistingCluster(Path dir) throws IOException, InterruptedException {
+        try (Nodes nodes = new Nodes(dir)) {
+            Trial trial = new Trial(nodes, options);
+            try (trial) {
+                Deadline.sleep(options.duration);
+                trial.finish();
+            }
+            return report(trial, List.of());
+        }
+    }
+
+    private boolean checkLocalCluster() throws IOException, InterruptedException {
+        Path dir = Files.createTempDirectory("hushcount-faults-");
+        System.err.println("The cluster and its logs are in " + dir + ", which is kept if the check fails.");
+        boolean passed;
+        try (LocalCluster cluster = localCluster(dir).start();
+                Nodes nodes = new Nodes(dir)) {
+            Trial trial = new Trial(nodes, options);
+            Fleet fleet = new Fleet(cluster, trial);
+            Saboteur saboteur = new Saboteur(trial, fleet, new Disks(dir.resolve("old-disks")), options.seed);
+            try (fleet;
+                    trial) {
+                sabotage(trial, fleet, saboteur);
+            }
+            passed = report(trial, saboteur.outages());
+        }
+        if (passed) {
+            Directories.deleteTree(dir);
+        }
+        return passed;
+    }
+
+    private LocalCluster.Builder localCluster(Path dir) {
+        LocalCluster.Builder builder = LocalCluster.builder(dir)
+                .nodes(options.nodes)
+                .javaOptions(LocalCluster.QUICK_START)
+                .settings(SettingsToml.parse(SETTINGS + (options.mode == Mode.EXACT ? "privacy.epsilon = 1e7" : "")));
+        if (options.mode != Mode.REAL) {
+            int minutesToMidnight = 2 + Math.floorMod(options.seed, MOST_MINUTES_TO_MIDNIGHT - 1);
+            builder.testClock(MIDNIGHT.minus(Duration.ofMinutes(minutesToMidnight)));
+        }
+        return options.port == null ? builder : builder.port(options.port);
+    }
+
+    private void sabotage(Trial trial, Fleet fleet, Saboteur saboteur) throws IOException {
+        boolean well = fleet.awaitSettled();
+        for (Fault fault : options.faults) {
+            well = well && saboteur.strike(fault);
+        }
+        Deadline end = Deadline.after(options.duration);
+        while (well && options.faults.isEmpty() && !end.passed()) {
+            well = saboteur.strike(saboteur.draw());
+        }
+        if (well) {
+            saboteur.saveDisks(fleet.members());
+            Deadline.sleep(LOAD_AFTER_SAVING);
+        }
+        if (trial.finish()) {
+            saboteur.rollBackEveryDisk();
+        }
+    }
+
+    private static boolean report(Trial trial, List<Outage> outages) {
+        Ruling ruling = Judge.judge(trial.history, trial.rules);
+        ruling.findings().examples().forEach(example -> System.err.println("VIOLATION " + example));
+        new Scorecard(trial).figures(ruling, outages).print();
+        return ruling.findings().counts().isEmpty();
+    }
+}

@@ -1,0 +1,40 @@
+package hushcount.bench.faults;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** The violations in a history: how many of each kind, and the first few in words. */
+final class Findings {
+    enum Promise {
+        P1_ONE_VALUE,
+        P2_EXACTLY_ONCE,
+        P3_WHOLE_AND_IN_ORDER,
+        P4_CAPS,
+        P5_BUDGET,
+        LATEST_NEVER_GOES_BACK,
+        REFUSALS_ARE_JUSTIFIED,
+        DOCUMENTED_ANSWERS,
+        RECOVERY
+    }
+
+    private static final int EXAMPLES_OF_EACH = 8;
+
+    private final Map<Promise, Integer> counts = new EnumMap<>(Promise.class);
+    private final List<String> examples = new ArrayList<>();
+
+    void add(Promise broken, String how) {
+        if (counts.merge(broken, 1, Integer::sum) <= EXAMPLES_OF_EACH) {
+            examples.add(broken + ": " + how);
+        }
+    }
+
+    Map<Promise, Integer> counts() {
+        return counts;
+    }
+
+    List<String> examples() {
+        return examples;
+    }
+}

@@ -1,0 +1,129 @@
+package hushcount.bench.faults;
+
+import hushcount.cli.admin.AdminCommand;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.cli.local.FreePorts;
+import hushcount.cli.local.LocalCluster;
+import hushcount.cli.local.LocalNode;
+import hushcount.server.config.NodeDirectory;
+import hushcount.server.config.Role;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+
+/** The members of a local cluster, as its operator adds, drains and watches them. */
+final class Fleet implements AutoCloseable {
+    /** A status may be older than a restart, so one good answer proves nothing. */
+    private static final Duration CALM = Duration.ofSeconds(2);
+
+    private final LocalCluster cluster;
+    private final Trial trial;
+    private final List<LocalNode> members;
+    private final List<LocalNode> everyNode;
+
+    Fleet(LocalCluster cluster, Trial trial) {
+        this.cluster = cluster;
+        this.trial = trial;
+        this.members = new ArrayList<>(cluster.nodes());
+        this.everyNode = new ArrayList<>(members);
+    }
+
+    List<LocalNode> members() {
+        return List.copyOf(members);
+    }
+
+    Optional<LocalNode> controller() {
+        return trial.nodes
+                .status()
+                .flatMap(status -> members.stream()
+                        .filter(node ->
+                                node.id().equals(status.path("controller").asString()))
+                        .findAny());
+    }
+
+    void add() {
+        String id = "n" + (everyNode.size() + 1);
+        int next = everyNode.getLast().address().port() + 10;
+        int port = FreePorts.areFree(next, 1) ? next : FreePorts.find(1);
+        int code = new CommandLine(AdminCommand.class)
+                .setOut(new PrintWriter(Writer.nullWriter()))
+                .execute("add-node", "127.0.0.1:" + port, "--id=" + id, "--dir=" + cluster.directory());
+        if (code != 0) {
+            throw new Failure("could not add " + id);
+        }
+        LocalNode node = new LocalNode(
+                new NodeDirectory(cluster.directory().resolve("nodes").resolve(id)),
+                members.size() + 1,
+                List.of(LocalCluster.QUICK_START));
+        everyNode.add(node);
+        members.add(node);
+        node.start();
+    }
+
+    /** Returns once the node has left the cluster and stopped. */
+    void drain(LocalNode node) {
+        String request = "{\"node\": \"" + node.id() + "\"}";
+        members.remove(node);
+        trial.expect(node.id() + " is drained", () -> {
+            trial.nodes.ask(trial.nodes.any(), Role.OPERATOR, "/v1/admin/drain", request, Nodes.READ_PATIENCE);
+            return isSettled();
+        });
+        node.kill();
+    }
+
+    /** Waits until every copy has caught up, so that any node may lose its data next. */
+    boolean awaitSettled() {
+        trial.expect(
+                "every node is up",
+                () -> hasCrashed() || (isSettled() && !Deadline.after(CALM).await(this::isUnsettledAfterPause)));
+        members.stream()
+                .filter(node -> !node.isAlive())
+                .forEach(node -> trial.history.stalls.add(node.id() + " exited by itself:\n" + node.logTail()));
+        return trial.history.stalls.isEmpty();
+    }
+
+    private boolean hasCrashed() {
+        return !members.stream().allMatch(LocalNode::isAlive);
+    }
+
+    private boolean isUnsettledAfterPause() {
+        Deadline.sleep(CALM.dividedBy(8));
+        return !isSettled();
+    }
+
+    private boolean isSettled() {
+        return members.stream().allMatch(this::isReady)
+                && trial.nodes.status().filter(this::showsAllWell).isPresent();
+    }
+
+    private boolean isReady(LocalNode node) {
+        return trial.nodes
+                        .ask(node.url(), Role.ANALYST, "/readyz", null, Nodes.READ_PATIENCE)
+                        .status()
+                == 200;
+    }
+
+    private boolean showsAllWell(JsonNode status) {
+        Set<String> states = status.required("nodes")
+                .valueStream()
+                .map(node -> node.required("id").asString() + " "
+                        + node.required("state").asString())
+                .collect(Collectors.toSet());
+        return states.equals(members.stream().map(node -> node.id() + " up").collect(Collectors.toSet()))
+                && status.required("moving_shards").asInt() == 0
+                && !status.hasNonNull("withheld");
+    }
+
+    @Override
+    public void close() {
+        everyNode.forEach(LocalNode::kill);
+    }
+}

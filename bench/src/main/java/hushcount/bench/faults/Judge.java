@@ -1,0 +1,66 @@
+package hushcount.bench.faults;
+
+import static hushcount.bench.faults.Findings.Promise.DOCUMENTED_ANSWERS;
+import static hushcount.bench.faults.Findings.Promise.LATEST_NEVER_GOES_BACK;
+import static hushcount.bench.faults.Findings.Promise.P3_WHOLE_AND_IN_ORDER;
+import static hushcount.bench.faults.Findings.Promise.P5_BUDGET;
+import static hushcount.bench.faults.Findings.Promise.RECOVERY;
+
+import hushcount.bench.faults.History.Read;
+import hushcount.bench.faults.History.Reply;
+import hushcount.bench.faults.History.Rollback;
+
+/** Holds a history against the promises. It has no clock and no network, and knows only the documented interface. */
+final class Judge {
+    record Ruling(Findings findings, int acknowledgedEvents, int doubtfulEvents) {}
+
+    private Judge() {}
+
+    static Ruling judge(History history, Rules rules) {
+        Findings findings = new Findings();
+        VerdictJudge verdicts = new VerdictJudge(rules, findings);
+        Fate.byUser(history.exchanges).forEach(verdicts::judgeListener);
+        new ReleaseJudge(history, rules, verdicts.certain, verdicts.doubtful, findings).judge();
+        history.reads.forEach(read -> judgeOrder(read, findings));
+        Rollback rollback = history.rollback;
+        if (rollback != null) {
+            judgeRollback(history, rollback, findings);
+        }
+        history.malformed.forEach(answer -> findings.add(DOCUMENTED_ANSWERS, answer));
+        history.stalls.forEach(stall -> findings.add(RECOVERY, stall));
+        return new Ruling(findings, verdicts.certain.events(), verdicts.doubtful.events());
+    }
+
+    private static void judgeOrder(Read read, Findings findings) {
+        int known = read.sent().published();
+        if (read.reply() == Reply.LATEST && read.minute() < known) {
+            findings.add(LATEST_NEVER_GOES_BACK, describe(read));
+        }
+        if (read.reply() == Reply.NOT_FOUND && read.minute() <= known) {
+            findings.add(P3_WHOLE_AND_IN_ORDER, "a gap: " + describe(read));
+        }
+        if (read.reply() != Reply.NOT_FOUND
+                && read.minute() >= History.minuteOf(read.answered().clockAtMost())) {
+            findings.add(P3_WHOLE_AND_IN_ORDER, "published before its end: " + describe(read));
+        }
+    }
+
+    private static void judgeRollback(History history, Rollback rollback, Findings findings) {
+        history.reads.stream()
+                .filter(read -> read.reply() != Reply.NOT_FOUND && read.minute() > rollback.lastMinute())
+                .findFirst()
+                .ifPresent(read -> findings.add(P5_BUDGET, "published after every disk went back: " + describe(read)));
+        if (!rollback.statusExplains()) {
+            findings.add(P5_BUDGET, "every disk went back, but the status names no reason and remedy");
+        }
+    }
+
+    private static String describe(Read read) {
+        return "%s said %s for %s, after %s had been read"
+                .formatted(
+                        read.via(),
+                        read.reply(),
+                        History.startOf(read.minute()),
+                        History.startOf(read.sent().published()));
+    }
+}

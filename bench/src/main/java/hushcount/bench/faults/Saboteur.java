@@ -1,0 +1,194 @@
+package hushcount.bench.faults;
+
+import hushcount.cli.api.Deadline;
+import hushcount.cli.local.LocalNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
+/** Causes faults in a local cluster, one after another, and undoes each. */
+final class Saboteur {
+    private static final int FEWEST_NODES = 3;
+
+    /** Long enough to show a miss of either target. */
+    private static final int OUTAGE_MILLIS = 6_000;
+
+    /** From the strike to the start of its undoing. */
+    record Outage(Fault fault, long fromNanos, long toNanos) {}
+
+    private final Trial trial;
+    private final Fleet fleet;
+    private final Disks disks;
+    private final Random random;
+    private final List<Outage> outages = new ArrayList<>();
+    private final List<Fault> deck = new ArrayList<>();
+
+    Saboteur(Trial trial, Fleet fleet, Disks disks, long seed) {
+        this.trial = trial;
+        this.fleet = fleet;
+        this.disks = disks;
+        this.random = new Random(seed);
+    }
+
+    List<Outage> outages() {
+        return outages;
+    }
+
+    /** Every kind of fault comes once before any comes again. */
+    Fault draw() {
+        if (deck.isEmpty()) {
+            deck.addAll(List.of(Fault.values()));
+            Collections.shuffle(deck, random);
+        }
+        return deck.removeLast();
+    }
+
+    /** Tells whether the cluster recovered. */
+    boolean strike(Fault fault) throws IOException {
+        if ((fault == Fault.DRAIN_NODE || fault == Fault.GONE_FOR_GOOD)
+                && fleet.members().size() <= FEWEST_NODES
+                && !strike(Fault.ADD_NODE)) {
+            return false;
+        }
+        List<LocalNode> nodes = new ArrayList<>(fleet.members());
+        Collections.shuffle(nodes, random);
+        prepare(fault, nodes);
+        trial.say(fault + ", with the nodes in the order "
+                + nodes.stream().map(LocalNode::id).toList());
+        long from = System.nanoTime();
+        Runnable undo = inflict(fault, nodes);
+        outages.add(new Outage(fault, from, System.nanoTime()));
+        undo.run();
+        return fleet.awaitSettled();
+    }
+
+    /** Puts the victim first, and waits for the moment to strike. */
+    private void prepare(Fault fault, List<LocalNode> nodes) throws IOException {
+        if (fault == Fault.KILL_CONTROLLER || fault == Fault.PAUSE_CONTROLLER) {
+            fleet.controller().ifPresent(leader -> Collections.swap(nodes, 0, nodes.indexOf(leader)));
+        }
+        if (fault == Fault.OLD_DISK && !disks.hasCopyOf(nodes.getFirst())) {
+            saveDisks(List.of(nodes.getFirst()));
+            sleep(OUTAGE_MILLIS);
+        }
+        boolean perhapsTimed = fault != Fault.KILL && fault != Fault.PAUSE && trial.time.isTestClock();
+        if (fault == Fault.KILL_AT_MINUTE_END
+                || fault == Fault.PAUSE_AT_MINUTE_END
+                || (random.nextBoolean() && perhapsTimed)) {
+            int minute = trial.time.openMinute();
+            trial.expect("a minute ends", () -> trial.time.openMinute() > minute);
+        }
+        sleep(random.nextInt(200));
+    }
+
+    /** Returns what undoes the fault. */
+    private Runnable inflict(Fault fault, List<LocalNode> nodes) throws IOException {
+        LocalNode victim = nodes.getFirst();
+        List<LocalNode> others = nodes.subList(1, nodes.size());
+        switch (fault) {
+            case KILL, KILL_AT_MINUTE_END, KILL_CONTROLLER -> {
+                victim.kill();
+                sleep(OUTAGE_MILLIS);
+            }
+            case PAUSE, PAUSE_AT_MINUTE_END, PAUSE_CONTROLLER -> {
+                victim.pause();
+                sleep(OUTAGE_MILLIS);
+                return victim::resume;
+            }
+            case KILL_TWO -> {
+                victim.kill();
+                sleep(random.nextInt(3_000));
+                others.getFirst().kill();
+                sleep(random.nextInt(3_000));
+            }
+            case KILL_ALL -> killAtOnce(nodes);
+            case EMPTY_DISK -> {
+                victim.kill();
+                victim.wipe();
+            }
+            case OLD_DISK -> {
+                victim.kill();
+                disks.restore(victim);
+            }
+            case DAMAGED_FILE -> {
+                victim.kill();
+                trial.say(Disks.damage(victim, random));
+            }
+            case FORGETFUL_MAJORITY -> {
+                return leaveForgetfulMajority(victim, others.getFirst(), others.subList(1, others.size()));
+            }
+            case LONE_NODE_LOSES_DISK -> {
+                killAtOnce(others);
+                sleep(700);
+                victim.kill();
+                victim.wipe();
+            }
+            case SPIKE -> {
+                trial.backlog.setSpike(true);
+                sleep(OUTAGE_MILLIS);
+                trial.backlog.setSpike(false);
+            }
+            case ADD_NODE -> fleet.add();
+            case DRAIN_NODE -> fleet.drain(victim);
+            case GONE_FOR_GOOD -> {
+                victim.kill();
+                victim.wipe();
+                fleet.drain(victim);
+            }
+        }
+        return this::startStopped;
+    }
+
+    private Runnable leaveForgetfulMajority(LocalNode forgetful, LocalNode behind, List<LocalNode> silent)
+            throws IOException {
+        behind.kill();
+        saveDisks(List.of(forgetful));
+        sleep(OUTAGE_MILLIS);
+        silent.forEach(LocalNode::pause);
+        forgetful.kill();
+        disks.restore(forgetful);
+        startStopped();
+        sleep(3 * OUTAGE_MILLIS);
+        return () -> silent.forEach(LocalNode::resume);
+    }
+
+    /** Takes the copies that a crash of these nodes at one instant would leave. */
+    void saveDisks(List<LocalNode> nodes) throws IOException {
+        nodes.forEach(LocalNode::pause);
+        for (LocalNode node : nodes) {
+            disks.save(node);
+        }
+        nodes.forEach(LocalNode::resume);
+    }
+
+    /** Puts back every disk's saved copy, which is beyond what any cluster can recover from. */
+    void rollBackEveryDisk() throws IOException {
+        trial.say("rolling back every disk");
+        killAtOnce(fleet.members());
+        int lastMinute = trial.time.openMinute() - 1;
+        for (LocalNode node : fleet.members()) {
+            disks.restore(node);
+        }
+        startStopped();
+        trial.expect(
+                "the rolled-back cluster gives a status",
+                () -> trial.nodes.status().isPresent());
+        trial.temptAfterRollback(lastMinute);
+    }
+
+    private static void killAtOnce(List<LocalNode> nodes) {
+        nodes.forEach(node -> node.process().destroyForcibly());
+        nodes.forEach(LocalNode::kill);
+    }
+
+    private void startStopped() {
+        fleet.members().stream().filter(node -> !node.isAlive()).forEach(LocalNode::start);
+    }
+
+    private static void sleep(int millis) {
+        Deadline.sleep(Duration.ofMillis(millis));
+    }
+}

@@ -1,0 +1,149 @@
+package hushcount.bench.faults;
+
+import hushcount.bench.faults.History.Exchange;
+import hushcount.bench.faults.History.Moment;
+import hushcount.bench.faults.History.Play;
+import hushcount.bench.faults.History.Result;
+import hushcount.bench.faults.History.Status;
+import hushcount.bench.faults.Nodes.Answer;
+import hushcount.client.Event;
+import hushcount.client.HushcountClient;
+import hushcount.server.config.Role;
+import hushcount.wire.Verdicts;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/** Sends the backlog over HTTP, through random nodes, and through the Java client, and records every attempt. */
+final class Senders implements AutoCloseable {
+    static final String JAVA_CLIENT = "the Java client";
+
+    private static final Duration PERIOD = Duration.ofMillis(100);
+    private static final Duration PATIENCE = Duration.ofSeconds(12);
+    private static final int MOST_AT_ONCE = 150;
+    private static final double HANG_UP_SHARE = 0.08;
+
+    private final Nodes nodes;
+    private final Timekeeper time;
+    private final Workload workload;
+    private final Backlog backlog;
+    private final History history;
+    private final HushcountClient client;
+
+    Senders(Nodes nodes, Timekeeper time, Workload workload, Backlog backlog, History history)
+            throws IOException, InterruptedException {
+        this.nodes = nodes;
+        this.time = time;
+        this.workload = workload;
+        this.backlog = backlog;
+        this.history = history;
+        this.client = nodes.client().deadline(PATIENCE).connect();
+    }
+
+    void start(Chores chores) {
+        chores.every(PERIOD, MOST_AT_ONCE, () -> send(JAVA_CLIENT, this::sendByClient));
+        // Another period, so that the two take turns unevenly and each gets a share of the new events.
+        chores.every(PERIOD.minusMillis(13), MOST_AT_ONCE, () -> {
+            URI node = nodes.any();
+            send(node.toString(), plays -> sendByHttp(node, plays));
+        });
+    }
+
+    /** Sends events that the history knows nothing of. */
+    void sendUnrecorded(int events) {
+        List<Play> plays = IntStream.range(0, events)
+                .mapToObj(_ -> workload.next(time.millis(), false))
+                .toList();
+        nodes.ask(nodes.any(), Role.INGEST, "/v1/events", json(plays), Duration.ofSeconds(1));
+    }
+
+    private void send(String via, Function<List<Play>, List<Result>> transport) {
+        List<Play> plays = backlog.take(time.millis());
+        if (plays.isEmpty()) {
+            return;
+        }
+        Moment sent = time.now();
+        List<Result> results = unknown(plays);
+        try {
+            results = transport.apply(plays);
+        } finally {
+            Exchange exchange = new Exchange(via, sent, time.now(), plays, results);
+            history.exchanges.add(exchange);
+            backlog.settle(exchange);
+        }
+    }
+
+    private List<Result> sendByClient(List<Play> plays) {
+        try {
+            Verdicts verdicts =
+                    client.send(plays.stream().map(workload::event).toList()).join();
+            return IntStream.range(0, plays.size())
+                    .mapToObj(i -> new Result(status(verdicts.verdict(i).status()), verdicts.minute(i)))
+                    .toList();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return unknown(plays);
+        }
+    }
+
+    private List<Result> sendByHttp(URI node, List<Play> plays) {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        Duration patience = random.nextDouble() < HANG_UP_SHARE ? Duration.ofMillis(random.nextInt(1, 20)) : PATIENCE;
+        Answer answer = nodes.ask(node, Role.INGEST, "/v1/events", json(plays), patience);
+        JsonNode listed = answer.json().path("results");
+        if (answer.meansTryAgain() && listed.isMissingNode()) {
+            return unknown(plays);
+        }
+        List<Result> results = listed.valueStream()
+                .map(result -> new Result(
+                        status(result.required("status").asString()),
+                        result.has("minute")
+                                ? History.minuteOf(result.required("minute").asString())
+                                : History.NO_MINUTE))
+                .toList();
+        if (results.size() != plays.size() || !fits(answer, results)) {
+            history.malformed.add(node + " answered " + plays.size() + " events with " + answer);
+            return unknown(plays);
+        }
+        return results;
+    }
+
+    private static boolean fits(Answer answer, List<Result> results) {
+        if (results.stream().anyMatch(result -> result.status() == Status.RETRY)) {
+            return answer.meansTryAgain();
+        }
+        return answer.status()
+                == (results.stream().allMatch(result -> result.status().acknowledges()) ? 200 : 207);
+    }
+
+    private String json(List<Play> plays) {
+        return plays.stream().map(workload::event).map(Senders::json).collect(Collectors.joining(",", "[", "]"));
+    }
+
+    private static String json(Event event) {
+        return "{\"event_id\":\"" + event.eventId() + "\",\"user\":\"" + event.user() + "\",\"time\":\"" + event.time()
+                + "\",\"track\":\"" + event.fields().get("track") + "\",\"region\":\""
+                + event.fields().get("region") + "\"}";
+    }
+
+    private static Status status(String name) {
+        return Status.valueOf(name.toUpperCase(Locale.ROOT));
+    }
+
+    private static List<Result> unknown(List<Play> plays) {
+        return Collections.nCopies(plays.size(), Result.UNKNOWN);
+    }
+
+    @Override
+    public void close() {
+        client.abort();
+    }
+}

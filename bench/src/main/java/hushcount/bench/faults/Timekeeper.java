@@ -1,0 +1,128 @@
+package hushcount.bench.faults;
+
+import static hushcount.bench.faults.History.MINUTE_MILLIS;
+
+import hushcount.bench.faults.History.Moment;
+import hushcount.server.config.Role;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Knows the cluster's time and its newest minute, as far as a client can, and moves a test cluster's clock. */
+final class Timekeeper {
+    /** How far a real cluster's time may be from this machine's. */
+    private static final long SKEW_MILLIS = 5_000;
+
+    private static final int STEPS_A_MINUTE = 4;
+    private static final long STEP_MILLIS = MINUTE_MILLIS / STEPS_A_MINUTE;
+
+    /** A test clock waits for the releases, or an outage would make every waiting event late. */
+    private static final int MOST_MINUTES_UNPUBLISHED = 4;
+
+    private final Nodes nodes;
+    private final boolean testClock;
+    private final int firstMinute;
+    private final AtomicLong requested;
+    private final AtomicLong confirmed;
+    private final AtomicInteger published;
+    private final Map<Integer, Long> endedNanos = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> readNanos = new ConcurrentHashMap<>();
+    private volatile boolean held;
+
+    Timekeeper(Nodes nodes, boolean testClock, long startMillis) {
+        this.nodes = nodes;
+        this.testClock = testClock;
+        this.firstMinute = History.minuteOf(startMillis);
+        this.requested = new AtomicLong(startMillis);
+        this.confirmed = new AtomicLong(startMillis);
+        this.published = new AtomicInteger(History.NO_MINUTE);
+    }
+
+    void start(Chores chores, Duration testMinute) {
+        if (testClock) {
+            chores.every(testMinute.dividedBy(STEPS_A_MINUTE), 1, this::step);
+            chores.every(Duration.ofMillis(100), 20, this::announce);
+        }
+    }
+
+    boolean isTestClock() {
+        return testClock;
+    }
+
+    /** The minute in which the run began. */
+    int firstMinute() {
+        return firstMinute;
+    }
+
+    long millis() {
+        return testClock ? confirmed.get() : System.currentTimeMillis();
+    }
+
+    Moment now() {
+        long millis = millis();
+        return testClock
+                ? new Moment(System.nanoTime(), millis, requested.get(), published.get())
+                : new Moment(System.nanoTime(), millis - SKEW_MILLIS, millis + SKEW_MILLIS, published.get());
+    }
+
+    /** The minute whose end comes next. */
+    int openMinute() {
+        return History.minuteOf(testClock ? requested.get() : millis());
+    }
+
+    void sawPublished(int minute) {
+        long nanos = System.nanoTime();
+        int before = published.getAndAccumulate(minute, Math::max);
+        for (int each = Math.max(firstMinute, before + 1); each <= minute; each++) {
+            readNanos.put(each, nanos);
+            if (!testClock) {
+                long millisAgo = millis() - History.startOf(each + 1).toEpochMilli();
+                endedNanos.put(each, nanos - millisAgo * 1_000_000);
+            }
+        }
+    }
+
+    /** The longest wait for the release of a minute that ended between these times. */
+    long worstLagNanos(long fromNanos, long toNanos) {
+        return endedNanos.entrySet().stream()
+                .filter(end -> end.getValue() >= fromNanos && end.getValue() <= toNanos)
+                .mapToLong(end -> readNanos.getOrDefault(end.getKey(), end.getValue()) - end.getValue())
+                .max()
+                .orElse(0);
+    }
+
+    /** Stops a test clock's own steps. */
+    synchronized void hold() {
+        held = true;
+    }
+
+    /** Asks for a test clock to be at this time or later. */
+    synchronized void moveTo(long millis) {
+        long before = requested.getAndAccumulate(millis, Math::max);
+        for (int minute = History.minuteOf(before); minute < History.minuteOf(millis); minute++) {
+            endedNanos.put(minute, System.nanoTime());
+        }
+    }
+
+    private synchronized void step() {
+        int unpublished = openMinute() - Math.max(firstMinute, published.get());
+        if (!held && confirmed.get() == requested.get() && unpublished <= MOST_MINUTES_UNPUBLISHED) {
+            moveTo((requested.get() / STEP_MILLIS + 1) * STEP_MILLIS);
+        }
+    }
+
+    private void announce() {
+        long target = requested.get();
+        if (target > confirmed.get()) {
+            String body = "{\"now\": \"" + Instant.ofEpochMilli(target) + "\"}";
+            if (nodes.ask(nodes.any(), Role.OPERATOR, "/v1/admin/clock", body, Nodes.READ_PATIENCE)
+                            .status()
+                    == 200) {
+                confirmed.accumulateAndGet(target, Math::max);
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package hushcount.bench.faults;
+
+import hushcount.bench.faults.History.Rollback;
+import hushcount.bench.faults.Nodes.Answer;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.server.config.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
+
+/** Clients at work on a running cluster, and the history that they write. */
+final class Trial implements AutoCloseable {
+    /** How long a rolled-back cluster gets to publish what it must not. */
+    private static final Duration TEMPTATION = Duration.ofSeconds(10);
+
+    final History history = new History();
+    final Nodes nodes;
+    final Rules rules;
+    final Timekeeper time;
+    final Backlog backlog;
+    final Readers readers;
+
+    private final Duration patience;
+    private final Senders senders;
+    private final Chores chores = new Chores(failure -> history.malformed.add("a client failed: " + failure));
+
+    Trial(Nodes nodes, FaultOptions options) throws IOException, InterruptedException {
+        this.nodes = nodes;
+        this.patience = options.patience;
+        Instant start = Instant.parse(obtain(nodes::status).required("clock").asString());
+        String today = "/v1/privacy?day=" + start.atOffset(ZoneOffset.UTC).toLocalDate();
+        Answer privacy =
+                obtain(() -> Optional.of(nodes.ask(nodes.any(), Role.ANALYST, today, null, Nodes.READ_PATIENCE))
+                        .filter(answer -> answer.status() == 200));
+        this.rules = Rules.of(privacy.json());
+        this.time = new Timekeeper(nodes, privacy.testCluster(), start.toEpochMilli());
+        Workload workload = new Workload(rules, "check" + Long.toString(System.currentTimeMillis(), 36), options.seed);
+        this.backlog = new Backlog(workload, options.rate, options.seed);
+        this.readers = new Readers(nodes, time, workload.region(), history);
+        this.senders = new Senders(nodes, time, workload, backlog, history);
+        say("checking region " + workload.region() + " under " + rules);
+        time.start(chores, options.testMinute);
+        senders.start(chores);
+        readers.start(chores);
+        chores.every(Duration.ofSeconds(2), 1, nodes::status);
+        chores.every(Duration.ofSeconds(30), 1, () -> say(history.exchanges.size() + " batches so far"));
+    }
+
+    /** Prints a line of progress, with the time as nodes' logs have it and the cluster's own. */
+    void say(String what) {
+        int published = time.now().published();
+        System.err.printf(
+                "%s clock %s, published %s: %s%n",
+                LocalTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MILLIS),
+                Instant.ofEpochMilli(time.millis()),
+                published == History.NO_MINUTE ? "nothing" : History.startOf(published),
+                what);
+    }
+
+    /** Waits for something that a cluster without faults must do, and records it if it does not. */
+    boolean expect(String what, BooleanSupplier done) {
+        if (Deadline.after(patience).await(done)) {
+            return true;
+        }
+        Optional<JsonNode> status = nodes.status().or(nodes::status).or(nodes::status);
+        history.stalls.add("waited %d s until %s; status: %s"
+                .formatted(
+                        patience.toSeconds(),
+                        what,
+                        status.map(JsonNode::toString).orElse("none")));
+        return false;
+    }
+
+    /** Gets every event a verdict, waits for their releases, and reads them all. Tells whether the cluster kept up. */
+    boolean finish() {
+        say("finishing");
+        backlog.end();
+        boolean answered = history.stalls.isEmpty() && expect("every event has a verdict", backlog::isEmpty);
+        time.hold();
+        int last = time.isTestClock()
+                ? History.minuteOf(time.now().clockAtMost() + rules.earlinessMillis()) + 1
+                : time.openMinute();
+        if (answered) {
+            endMinute(last);
+            expect("the last minute is published", () -> time.now().published() >= last);
+        }
+        readers.readEverything(time.now().published(), history.stalls.isEmpty() ? patience : Nodes.READ_PATIENCE);
+        return history.stalls.isEmpty();
+    }
+
+    /** Feeds other events to a cluster whose disks have all gone back, and lets more minutes end. */
+    void temptAfterRollback(int lastMinute) {
+        Deadline feeding = Deadline.after(TEMPTATION.dividedBy(2));
+        while (!feeding.passed()) {
+            senders.sendUnrecorded(500);
+            Deadline.sleep(Duration.ofMillis(250));
+        }
+        endMinute(lastMinute + 1);
+        boolean explained = Deadline.after(patience)
+                .await(() -> time.now().published() > lastMinute
+                        || nodes.status()
+                                .map(status -> status.path("withheld"))
+                                .filter(withheld -> withheld.hasNonNull("reason") && withheld.hasNonNull("remedy"))
+                                .isPresent());
+        Deadline.sleep(TEMPTATION.dividedBy(2));
+        history.rollback = new Rollback(lastMinute, explained);
+    }
+
+    private void endMinute(int minute) {
+        long end = History.startOf(minute + 1).toEpochMilli();
+        if (time.isTestClock()) {
+            time.moveTo(end);
+        } else {
+            Deadline.sleep(Duration.ofMillis(Math.max(0, end - time.millis())));
+        }
+    }
+
+    private <T> T obtain(Supplier<Optional<T>> attempt) {
+        Deadline deadline = Deadline.after(patience);
+        while (!deadline.passed()) {
+            Optional<T> result = attempt.get();
+            if (result.isPresent()) {
+                return result.get();
+            }
+            Deadline.sleep(Duration.ofMillis(200));
+        }
+        throw new Failure("the cluster does not answer");
+    }
+
+    @Override
+    public void close() {
+        backlog.end();
+        chores.close();
+        senders.close();
+    }
+}

@@ -1,0 +1,140 @@
+package hushcount.bench.faults;
+
+import static hushcount.bench.faults.Findings.Promise.P2_EXACTLY_ONCE;
+import static hushcount.bench.faults.Findings.Promise.P4_CAPS;
+import static hushcount.bench.faults.Findings.Promise.RECOVERY;
+import static hushcount.bench.faults.Findings.Promise.REFUSALS_ARE_JUSTIFIED;
+import static hushcount.bench.faults.History.DAY_MINUTES;
+
+import hushcount.bench.faults.Fate.Attempt;
+import hushcount.bench.faults.History.Play;
+import hushcount.bench.faults.History.Status;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Judges the verdicts, one listener at a time, and works out which counts they allow. */
+final class VerdictJudge {
+    /** The acknowledged events. */
+    final Expected certain = new Expected();
+
+    /** Events that an attempt without an answer may have counted, in the first minute of each day that it could. */
+    final Expected doubtful = new Expected();
+
+    private final Rules rules;
+    private final Findings findings;
+    private final Map<Integer, Spending> spent = new HashMap<>();
+    private final Map<Integer, Spending> perhapsSpent = new HashMap<>();
+
+    VerdictJudge(Rules rules, Findings findings) {
+        this.rules = rules;
+        this.findings = findings;
+    }
+
+    void judgeListener(List<Fate> fates) {
+        spent.clear();
+        perhapsSpent.clear();
+        for (Fate fate : fates) {
+            Attempt acknowledgement = fate.acknowledgement();
+            if (acknowledgement != null) {
+                judgeAcknowledged(fate, acknowledgement);
+                charge(fate, acknowledgement.result().minute());
+            }
+        }
+        fates.stream().filter(this::isInDoubt).forEach(this::allowFor);
+        for (Fate fate : fates) {
+            if (fate.attempts().stream().allMatch(attempt -> attempt.status() == Status.RETRY)) {
+                findings.add(RECOVERY, "never got a verdict: " + fate);
+            }
+            if (!fate.attempts().stream().allMatch(attempt -> isJustified(fate, attempt))) {
+                findings.add(REFUSALS_ARE_JUSTIFIED, "refused without cause: " + fate);
+            }
+        }
+    }
+
+    private void judgeAcknowledged(Fate fate, Attempt first) {
+        int minute = first.result().minute();
+        long clock = first.answered().clockAtMost();
+        if (fate.attempts().stream()
+                        .filter(each -> each.status() == Status.COUNTED)
+                        .count()
+                > 1) {
+            findings.add(P2_EXACTLY_ONCE, "counted twice: " + fate);
+        } else if (fate.attempts().stream()
+                .anyMatch(each -> each.status().acknowledges() && each.result().minute() != minute)) {
+            findings.add(P2_EXACTLY_ONCE, "acknowledged in two minutes: " + fate);
+        }
+        if (fate.attempts().stream()
+                .anyMatch(each -> each.sent().nanos() > first.answered().nanos()
+                        && (each.status() == Status.CAPPED || each.status() == Status.EARLY))) {
+            findings.add(P2_EXACTLY_ONCE, "acknowledged, then forgotten: " + fate);
+        }
+        if (minute < fate.firstPossibleMinute() || minute > Math.max(fate.ownMinute(), History.minuteOf(clock))) {
+            findings.add(P2_EXACTLY_ONCE, "counted in an impossible minute: " + fate);
+        }
+        if (!fate.play().wellFormed()
+                || fate.wasLateFromTheStart(rules)
+                || fate.play().timeMillis() > clock + rules.earlinessMillis()) {
+            findings.add(P2_EXACTLY_ONCE, "should have been refused: " + fate);
+        }
+    }
+
+    private void charge(Fate fate, int minute) {
+        int key = fate.play().key();
+        if (!on(spent, minute).hasRoomFor(key, minute)) {
+            findings.add(P4_CAPS, "acknowledged beyond the caps: " + fate);
+        }
+        on(spent, minute).add(key, minute);
+        on(perhapsSpent, minute).add(key, minute);
+        certain.add(key, minute);
+    }
+
+    private boolean isInDoubt(Fate fate) {
+        return fate.play().wellFormed()
+                && fate.attempts().stream().anyMatch(attempt -> attempt.status() == Status.RETRY)
+                && fate.acknowledgement() == null
+                && !fate.wasLateFromTheStart(rules);
+    }
+
+    /** An event that the caps had no room for is not allowed for, so counting it shows as a wrong count. */
+    private void allowFor(Fate fate) {
+        int key = fate.play().key();
+        int allowedDay = -1;
+        for (int minute : oneInEachHour(fate.firstPossibleMinute(), fate.lastPossibleMinute(rules))) {
+            if (on(spent, minute).hasRoomFor(key, minute)) {
+                on(perhapsSpent, minute).add(key, minute);
+                if (minute / DAY_MINUTES != allowedDay) {
+                    allowedDay = minute / DAY_MINUTES;
+                    doubtful.add(key, minute);
+                }
+            }
+        }
+    }
+
+    private boolean isJustified(Fate fate, Attempt attempt) {
+        Play play = fate.play();
+        return switch (attempt.status()) {
+            case COUNTED, DUPLICATE, RETRY -> true;
+            case INVALID -> !play.wellFormed();
+            case LATE -> play.timeMillis() < attempt.answered().clockAtMost() - rules.latenessMillis();
+            case EARLY -> play.timeMillis() > attempt.sent().clockAtLeast() + rules.earlinessMillis();
+            case CAPPED -> {
+                int first = Math.max(fate.ownMinute(), attempt.sent().published() + 1);
+                int last = Math.max(first, History.minuteOf(attempt.answered().clockAtMost()));
+                yield IntStream.of(oneInEachHour(first, last))
+                        .anyMatch(minute -> !on(perhapsSpent, minute).hasRoomFor(play.key(), minute));
+            }
+        };
+    }
+
+    private static int[] oneInEachHour(int firstMinute, int lastMinute) {
+        return IntStream.rangeClosed(firstMinute / 60, lastMinute / 60)
+                .map(hour -> Math.max(firstMinute, hour * 60))
+                .toArray();
+    }
+
+    private Spending on(Map<Integer, Spending> days, int minute) {
+        return days.computeIfAbsent(minute / DAY_MINUTES, _ -> new Spending(rules));
+    }
+}
