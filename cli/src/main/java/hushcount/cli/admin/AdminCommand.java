@@ -1,6 +1,8 @@
 package hushcount.cli.admin;
 
+import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
+import hushcount.cli.api.Failure;
 import hushcount.cli.api.Table;
 import hushcount.cli.setup.Hosts;
 import hushcount.server.cluster.AdminRequest;
@@ -8,6 +10,7 @@ import hushcount.server.config.Role;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -98,11 +101,27 @@ public final class AdminCommand {
             header = "End a day whose releases are withheld, so that the next can start.",
             description = "A last resort: the day gets no more releases and takes no more events. What it has"
                     + " published stays as it is.")
-    void abandonDay(@Parameters(paramLabel = "DAY", description = "Today in UTC, such as 2026-03-05.") LocalDate day)
+    void abandonDay(
+            @Parameters(
+                            paramLabel = "DAY",
+                            arity = "0..1",
+                            description = "Such as 2026-03-05 (default: today, by the cluster's clock).")
+                    @Nullable
+                    LocalDate named)
             throws IOException {
-        JsonNode answer = request(new AdminRequest.AbandonDay(day));
+        Api api = connection.api(Role.OPERATOR);
+        LocalDate day = named != null ? named : today(api);
+        JsonNode answer = api.admin(new AdminRequest.AbandonDay(day));
         System.out.println(day + " is abandoned. Counting resumes at "
                 + answer.required("resumes").asString() + ".");
+    }
+
+    private static LocalDate today(Api api) {
+        Instant clock = api.status().clock();
+        if (clock == null) {
+            throw new Failure("the cluster cannot tell the time just now: name the day");
+        }
+        return LocalDate.ofInstant(clock, ZoneOffset.UTC);
     }
 
     @Command(name = "audit", header = "Show who changed what, oldest first.")

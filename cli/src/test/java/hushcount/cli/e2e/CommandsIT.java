@@ -5,16 +5,20 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
 import hushcount.cli.local.LocalCluster;
+import hushcount.cli.local.LocalNode;
 import hushcount.server.config.Json;
 import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
+import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -211,5 +215,38 @@ class CommandsIT {
                 .doesNotContain(secret);
         assertThat(operator.run("admin", "verdicts").ok()).containsPattern("ingest .* 5,302");
         assertThat(operator.run("status").ok()).contains("2026-03-06T05:01:00Z").containsPattern("n1 .* up");
+    }
+
+    @Test
+    @Order(7)
+    void aRolledBackDiskWithholdsTheDayUntilTheOperatorAbandonsIt() throws IOException {
+        LocalNode node = cluster.nodes().getFirst();
+        Path data = node.directory().data();
+        Path older = work.resolve("older");
+        node.kill();
+        new Cli(Path.of("cp"), work, Map.of()).run("-a", data, older).ok();
+        node.start();
+        cluster.awaitReady();
+        cluster.setClock(START.plus(ofMinutes(4)));
+        cluster.awaitPublished(START.plus(ofMinutes(3)));
+        node.kill();
+        Directories.deleteTree(data);
+        Directories.move(older, data);
+        node.start();
+        cluster.awaitReady();
+
+        assertThat(Deadline.after(Cli.PATIENCE)
+                        .await(() -> cluster.api(Role.OPERATOR).status().withheld() != null))
+                .isTrue();
+        assertThat(operator.run("status").ok()).contains("WITHHELD", "rolled back", "admin abandon-day");
+        assertThat(operator.run("admin", "abandon-day").ok()).contains("resumes at 2026-03-07T00:00:00Z");
+
+        Instant midnight = Instant.parse("2026-03-07T00:00:00Z");
+        cluster.setClock(midnight.plus(ofMinutes(1)));
+        cluster.awaitPublished(midnight);
+        assertThat(analyst.run("export", "--from", START.plus(ofMinutes(1)), "--out", "rest")
+                        .ok()
+                        .lines())
+                .containsExactly("rest/2026-03-06T0501Z.ndjson", "rest/2026-03-07T0000Z.ndjson");
     }
 }
