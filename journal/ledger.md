@@ -69,7 +69,8 @@ counters refuse any chunk that does not extend their cursor.
 
 ## Bugs found
 
-The reference model and the twin that is rebuilt from images found none in the state machine. Reading the code again found these:
+The reference model and the twin that is rebuilt from images found none in the state machine in 400 seeds. One seed failed because the
+reference did not know that a shard answers `retry` before its first minute. Reading the code again found these:
 
 - A copy with no state yet answered polls at once and named the leader. While that leader was under suspicion, a counter would have
   asked the same copy in a tight loop.

@@ -63,11 +63,11 @@ class LedgerModelTest {
         private final int seed;
         private final SplittableRandom random;
         private final Set<Verdict> seen;
-        private final ReferenceLedger reference = new ReferenceLedger();
         private final List<Shard> shards = new ArrayList<>();
         private final List<Event> sent = new ArrayList<>();
         private final Map<Integer, Map<String, Long>> counts = new HashMap<>();
         private long time = Minutes.startMillis(Minutes.lastOf(DAY) - 40);
+        private final ReferenceLedger reference = new ReferenceLedger(time);
 
         Run(int seed, Set<Verdict> seen) {
             this.seed = seed;

@@ -25,8 +25,13 @@ final class ReferenceLedger {
     private final Map<Id, Integer> counted = new HashMap<>();
     private final Map<Holder, Long> listenerStates = new HashMap<>();
     private final Map<Holder, Integer> keyStates = new HashMap<>();
+    private final long startMillis;
     private long time;
     private long horizon;
+
+    ReferenceLedger(long startMillis) {
+        this.startMillis = startMillis;
+    }
 
     void advance(List<DayRules> news, long timeMillis) {
         news.forEach(day -> rules.putIfAbsent(day.day(), day));
@@ -40,7 +45,7 @@ final class ReferenceLedger {
 
     Ruling judge(Event event, List<String> fields) {
         DayRules today = rules.get(Minutes.day(Minutes.of(time)));
-        if (today == null) {
+        if (today == null || time < startMillis) {
             return new Ruling(Verdict.RETRY, 0);
         }
         Integer before = counted.get(new Id(event.user(), event.id()));
