@@ -25,7 +25,7 @@ on counts that may have been published.
 A digest stored in a file is only a claim, and checksums only show that the file is what some node wrote. A minute's
 content is a sum of secret per-key weights, so it can be computed again from the stored runs. Every restart, every file
 from a peer, every new archive and every backup is audited that way. So a fault in merging cannot replace a log with a wrong
-archive. Restarting with 14 million keys, audit included, took 1.8 to 2.5 s on several cores, and 10.8 s on one core that
+archive. Restarting with 14 million keys, audit included, took 1.8 to 2.5 s on several cores, and 5.9 to 10.8 s on one core that
 was shared with other programs (`bench/run counter`, files in the page cache).
 
 Scrubbing checks only checksums and the closing digest, and rests 100 times as long as it works.

@@ -7,7 +7,7 @@ count at any earlier minute, in 48 bytes of memory a key. A three-node cluster h
 hundreds of days, so whatever is done per shard (a sync, an open file, a mapping) is multiplied by 128.
 
 The starting measurements gave 47 ns to add to a count among 7 million keys, and 0.8 ms for a sync on a small machine.
-Figures below come from `bench/run counter` on a shared 32-core virtual machine at a load average of 30 to 100, as single
+Figures below come from `bench/run counter` on a shared 32-core virtual machine at a load average of 30 to 180, as single
 runs. They are good for comparing, and pessimistic as absolute numbers.
 
 ## One append-only file for each shard and day
@@ -65,8 +65,8 @@ is out costs a disk read, one at a time. Running with less memory than state has
 
 ## Adding a row: the target was missed
 
-The aim was 50 to 80 ns. Among 14 million keys, a fifth of the rows new and the rest only mildly skewed, it is 320 ns of
-CPU. On this machine under load a dependent random read took 300 to 500 ns, an independent one 26 to 35 ns, and a fresh
+The aim was 50 to 80 ns. Among 14 million keys, a fifth of the rows new and the rest only mildly skewed, it is 320 to 540 ns
+of CPU, by the machine's load. On this machine under load a dependent random read took 300 to 500 ns, an independent one 26 to 35 ns, and a fresh
 page 3 µs. Rows go in batches of 64, with a pass each over slots, entries and keys so that misses overlap, and a row still
 touches about 3.7 cache lines. In nanoseconds a row, with no new keys:
 
@@ -88,7 +88,10 @@ each starts with a different size.
 Deriving noise for every key above the floor at every minute's end would cost over a microsecond a key. Each such key keeps
 a bar instead, the least count that could list it in the next 64 minutes, and windows are staggered by ordinal. New bars
 are computed with a minute's first rows. With 14 million keys, 2 million rows a minute and one core, a minute's end took
-60 ms at the median. The worst took 400 ms of CPU (1.3 s elapsed, on a core shared with other programs).
+60 and 98 ms at the median in two runs. The worst took 400 and 560 ms of CPU (1.3 and 1.4 s elapsed, on a core shared with
+other programs). Listing itself is still done at the minute's end: with 128 shards and 170,000 keys newly listed in each of
+six minutes, the worst took 1.1 and 2.8 s of CPU, shared among eight threads. That release of a million rows was then read
+in 2.0 and 2.8 s the first time, and in 1.2 and 1.6 s from the archive.
 
 A jump of the test clock by a whole day publishes in 1 to 3.5 s with 128 shards and a few thousand keys. Bars are renewed in
 empty minutes too: with 150,000 keys above the floor and unlisted, the jump took 7 to 9 s on several cores.
