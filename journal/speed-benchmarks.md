@@ -48,3 +48,25 @@ holds the rate.
 
 The Flink job's first start failed because Kafka's Jackson 2 and our Jackson 3 have jars of the same name, and the build
 copies jars without their versions.
+
+## The first comparison
+
+Commit 4774a13, with 1.5 million events a second offered, before any tuning of hushcount. The load average was 40 to 95,
+and up to 194 during the Kafka run.
+
+| Case | Minutes | Events per CPU-second | Verdicts a second | Worst lag | Memory |
+|---|---|---|---|---|---|
+| hushcount | 2 | 145,000 | 898,000 | 2.8 s | 22 GB |
+| Flink | 2 | 235,900 | 1,488,000 | 2.5 s | 30 GB |
+| Flink fed by Kafka | 2 | 123,200 | 798,000 | 1.4 s | 26 GB |
+| hushcount, mostly capped | 1 | 231,900 | 1,058,000 | 0.4 s | 9 GB |
+| hushcount over HTTP | 1 | 96,630 | 671,000 | 2.1 s | 13 GB |
+
+Only Flink alone came near the offered rate, so the other lags do not count. hushcount stayed at 0.8 to 1.0 million
+events a second while its servers used 4 or 5 cores. These runs cannot tell whether the machine's other work or a limit
+on what is in flight held it there.
+
+Two earlier runs over HTTP at 300,000 a second had lags of 22.7 and 6.5 s, the second while it held its rate. The cause
+was not found. The benchmark now shows the nodes' logs after any lag above 5 s.
+
+The default cases took 583 s with the build, too near ten minutes, so each now runs for one minute.

@@ -17,9 +17,8 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "peer",
-        description = "hushcount and a Flink job in turn, on the same events and cores. Takes about 9 minutes.")
+        description = "hushcount and a Flink job in turn, on the same events and cores. Takes about 7 minutes.")
 public final class PeerBenchmark implements Callable<Integer> {
-    /** The capped and HTTP cases run for one minute. */
     enum Case {
         HUSHCOUNT(""),
         FLINK("flink_"),
@@ -38,8 +37,8 @@ public final class PeerBenchmark implements Callable<Integer> {
     @Mixin
     private SpeedOptions options = new SpeedOptions();
 
-    @Option(names = "--minutes", description = "Measured minutes of the cases in which every event counts, HTTP apart.")
-    private int minutes = 2;
+    @Option(names = "--minutes", description = "Measured minutes of each case.")
+    private int minutes = 1;
 
     @Option(names = "--cases", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
     private List<Case> cases = List.of(Case.HUSHCOUNT, Case.FLINK, Case.CAPPED, Case.HTTP);
@@ -78,15 +77,14 @@ public final class PeerBenchmark implements Callable<Integer> {
     }
 
     private JsonNode run(Case which) throws IOException, InterruptedException {
-        Workload whole = options.workload(minutes);
-        Workload brief = options.workload(1);
+        Workload workload = options.workload(minutes);
         return switch (which) {
-            case HUSHCOUNT -> hushcount(whole, Route.JAVA_CLIENT);
-            case CAPPED -> hushcount(brief.capped(), Route.JAVA_CLIENT);
-            case HTTP -> hushcount(brief, Route.HTTP);
-            case FLINK -> flink(whole, false);
-            case FLINK_CAPPED -> flink(brief.capped(), false);
-            case FLINK_KAFKA -> flink(whole, true);
+            case HUSHCOUNT -> hushcount(workload, Route.JAVA_CLIENT);
+            case CAPPED -> hushcount(workload.capped(), Route.JAVA_CLIENT);
+            case HTTP -> hushcount(workload, Route.HTTP);
+            case FLINK -> flink(workload, false);
+            case FLINK_CAPPED -> flink(workload.capped(), false);
+            case FLINK_KAFKA -> flink(workload, true);
         };
     }
 

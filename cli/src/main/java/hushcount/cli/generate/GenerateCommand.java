@@ -134,6 +134,9 @@ public final class GenerateCommand implements Callable<Integer> {
         Path place = Files.exists(file)
                 ? file
                 : file.toAbsolutePath().resolveSibling(".").normalize();
+        if (!Files.exists(place)) {
+            throw new Failure("the folder " + place + " does not exist");
+        }
         boolean onDisk = Files.isRegularFile(place) || Files.isDirectory(place);
         // Compression leaves about a third.
         if (onDisk && (compress ? bytes / 3 : bytes) > Files.getFileStore(place).getUsableSpace()) {
