@@ -70,3 +70,10 @@ Two earlier runs over HTTP at 300,000 a second had lags of 22.7 and 6.5 s, the s
 was not found. The benchmark now shows the nodes' logs after any lag above 5 s.
 
 The default cases took 583 s with the build, too near ten minutes, so each now runs for one minute.
+
+## On two cores
+
+`bench/run main` at the same commit, pinned to two cores that other work also used, held its 93,750 events a second at
+58,270 per CPU-second, with lags of 3.2, 6.2 and 6.9 s, and right counts. It took 357 s. The servers' use fell from 1.7
+cores to 1.0 in the third minute, probably as the compilers finished, so on few cores the figure includes much warming
+up. In the exact check one node gave no verdicts for over 20 s; the load average was above 100 at the time.

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
         name = "main",
         description =
                 "A local cluster at default settings under open-loop load, with every event counted. It fails if a"
-                        + " count is wrong. Takes up to 5 minutes.")
+                        + " count is wrong. Takes about 5 minutes.")
 public final class MainBenchmark implements Callable<Integer> {
     @Mixin
     private SpeedOptions options = new SpeedOptions();
