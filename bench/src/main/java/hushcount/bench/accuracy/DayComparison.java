@@ -52,7 +52,6 @@ final class DayComparison {
         simulation = new Simulation(
                 population,
                 1,
-                Forecast.HEAVY,
                 Stream.<Bounding>concat(trials.values().stream(), BaselineSearch.CAPS.stream())
                         .toList());
     }

@@ -21,9 +21,6 @@ public record Forecast(
         long keysListed,
         double cappedShare,
         List<Double> cappedByHour) {
-    /** Keys with fewer events are far from being listed at any usual budget, so a sample of them will do. */
-    public static final int HEAVY = 128;
-
     /**
      * Simulates up to {@link Simulation#MAX_BOUNDINGS} settings on one day.
      *
@@ -33,7 +30,7 @@ public record Forecast(
         List<Trial> trials = settings.stream()
                 .map(setting -> new Trial(setting, population, seed))
                 .toList();
-        Simulation simulation = new Simulation(population, scale, (int) Math.ceil(HEAVY / scale), trials);
+        Simulation simulation = new Simulation(population, scale, trials);
         return trials.stream().map(trial -> of(simulation, trial)).toList();
     }
 

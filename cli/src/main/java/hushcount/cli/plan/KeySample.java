@@ -21,7 +21,7 @@ final class KeySample {
     KeySample(Population population, int heavy) {
         this.heavy = heavy;
         sketch = new AtomicIntegerArray(
-                Integer.highestOneBit(Math.clamp(8L * population.listeners(), 1 << 20, 1 << 27)));
+                Integer.highestOneBit(Math.clamp(population.approximateEvents() / 4, 1 << 20, 1 << 27)));
         slots = new AtomicLongArray(1 << ID_BITS);
         record Reading(Population.Reader reader, Diary diary) {}
         Workers.run(

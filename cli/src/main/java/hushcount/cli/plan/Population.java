@@ -13,6 +13,19 @@ public interface Population {
     /** A reader for one thread. */
     Reader reader();
 
+    /** The day's events, judged from up to 20,000 evenly spread listeners. */
+    default long approximateEvents() {
+        int stride = Math.ceilDiv(Math.max(1, listeners()), 20_000);
+        Reader reader = reader();
+        Diary diary = new Diary();
+        long events = 0;
+        for (int listener = stride / 2; listener < listeners(); listener += stride) {
+            diary.load(reader, listener);
+            events += diary.size();
+        }
+        return events * stride;
+    }
+
     /** Reads listeners. */
     interface Reader {
         /** Adds the listener's events to an empty diary, in order of time. */

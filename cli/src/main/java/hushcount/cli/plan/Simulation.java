@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 public final class Simulation {
     public static final int MAX_BOUNDINGS = KeyDay.MAX_BOUNDINGS;
     private static final int PARTITIONS = 512;
+    private static final int MOST_HEAVY_KEYS = 1 << (KeySample.ID_BITS - 1);
 
     private final Population population;
     private final double scale;
@@ -20,6 +21,11 @@ public final class Simulation {
     private final long[][] partitions = new long[PARTITIONS][];
     /** By bounding, with the raw events last: events by group and minute. */
     private final long[][] totals;
+
+    /** Runs the day. It follows every key of a small day, and samples the smaller keys of a large one. */
+    public Simulation(Population population, double scale, List<? extends Bounding> boundings) {
+        this(population, scale, (int) Math.ceilDiv(population.approximateEvents() + 1, MOST_HEAVY_KEYS), boundings);
+    }
 
     /**
      * Runs the day.
