@@ -1,0 +1,17 @@
+package hushcount.bench.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+class FaultsIT {
+    /** Crosses midnight, and ends with every disk rolled back. Violations are printed to standard error. */
+    @Test
+    void thePromisesHoldThroughFaults() {
+        int exitCode = new CommandLine(new FaultsBenchmark())
+                .execute("--faults=PAUSE_CONTROLLER,OLD_DISK,KILL_ALL", "--rate=300", "--patience=2m");
+
+        assertThat(exitCode).isZero();
+    }
+}

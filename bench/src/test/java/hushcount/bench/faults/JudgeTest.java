@@ -1,0 +1,216 @@
+package hushcount.bench.faults;
+
+import static hushcount.bench.faults.Findings.Promise.LATEST_NEVER_GOES_BACK;
+import static hushcount.bench.faults.Findings.Promise.P1_ONE_VALUE;
+import static hushcount.bench.faults.Findings.Promise.P2_EXACTLY_ONCE;
+import static hushcount.bench.faults.Findings.Promise.P3_WHOLE_AND_IN_ORDER;
+import static hushcount.bench.faults.Findings.Promise.P4_CAPS;
+import static hushcount.bench.faults.Findings.Promise.P5_BUDGET;
+import static hushcount.bench.faults.Findings.Promise.RECOVERY;
+import static hushcount.bench.faults.Findings.Promise.REFUSALS_ARE_JUSTIFIED;
+import static hushcount.bench.faults.History.Status.CAPPED;
+import static hushcount.bench.faults.History.Status.COUNTED;
+import static hushcount.bench.faults.History.Status.DUPLICATE;
+import static hushcount.bench.faults.History.Status.EARLY;
+import static hushcount.bench.faults.History.Status.INVALID;
+import static hushcount.bench.faults.History.Status.LATE;
+import static hushcount.bench.faults.History.Status.RETRY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
+
+import hushcount.bench.faults.Findings.Promise;
+import hushcount.bench.faults.History.Exchange;
+import hushcount.bench.faults.History.Listing;
+import hushcount.bench.faults.History.Moment;
+import hushcount.bench.faults.History.Play;
+import hushcount.bench.faults.History.Read;
+import hushcount.bench.faults.History.Reply;
+import hushcount.bench.faults.History.Result;
+import hushcount.bench.faults.History.Rollback;
+import hushcount.bench.faults.History.Row;
+import hushcount.bench.faults.History.Status;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Starts from an honest history around midnight, and doctors it in one way at a time. */
+class JudgeTest {
+    private static final int BEFORE = History.minuteOf("2026-03-05T23:59:00Z");
+    private static final int AFTER = BEFORE + 1;
+    private static final Rules EXACT = new Rules(6, 2, 5, 600_000, 120_000, true, 2);
+    private static final Rules NOISY = new Rules(6, 2, 5, 600_000, 120_000, false, 500);
+
+    /** The first event of user 1, who has reached the cap on key 1 before midnight. */
+    private static final Play FIRST = new Play(0, 1, 1, History.startOf(BEFORE).toEpochMilli(), true);
+
+    private static final class Story {
+        final History history = new History();
+        int clock = BEFORE;
+        int events = 1;
+        long nanos;
+
+        Story() {
+            send(FIRST, RETRY).send(FIRST, DUPLICATE).send(play(1, 1), COUNTED);
+            send(play(1, 1), RETRY, CAPPED);
+            send(play(2, 2), COUNTED).send(play(3, 2), COUNTED).send(play(4, 2), COUNTED);
+            send(play(5, 3, -11), LATE).send(play(5, 3, 3), EARLY);
+            row(BEFORE, 1, 2).row(BEFORE, 2, 3).row(BEFORE, 3, 0);
+            list(Listing.WHOLE, 1, 2).list(1, 2);
+        }
+
+        Story pastMidnight() {
+            clock = AFTER;
+            return this;
+        }
+
+        Play play(int user, int key) {
+            return play(user, key, 0);
+        }
+
+        Play play(int user, int key, int minutesAhead) {
+            return new Play(events++, user, key, History.startOf(clock + minutesAhead).toEpochMilli(), true);
+        }
+
+        Story send(Play play, Status... attempts) {
+            Stream.of(attempts).forEach(status -> send(play, status, clock));
+            return this;
+        }
+
+        Story send(Play play, Status status, int minute) {
+            history.exchanges.add(new Exchange("n1", now(), now(), List.of(play), List.of(new Result(status, minute))));
+            return this;
+        }
+
+        Story oneEach(int user, int keys) {
+            for (int key = 10; key < 10 + keys; key++) {
+                send(play(user, key), COUNTED);
+            }
+            return this;
+        }
+
+        Story row(int minute, int key, long count) {
+            return row(new Row(minute, key, count, 0, count >= EXACT.threshold()));
+        }
+
+        Story row(Row row) {
+            history.saw(List.of(row), "n1");
+            return this;
+        }
+
+        Story replaceRows(int key, long count) {
+            history.rows.clear();
+            history.listings.clear();
+            return row(BEFORE, key, count);
+        }
+
+        Story list(int limit, Integer... keys) {
+            history.listings.put(new Listing(BEFORE, limit, List.of(keys)), "n1");
+            return this;
+        }
+
+        Story read(Reply reply, int minute) {
+            history.reads.add(new Read("n1", now(), now(), reply, minute));
+            return this;
+        }
+
+        Story rollBack(boolean statusExplains) {
+            history.rollback = new Rollback(BEFORE - 1, statusExplains);
+            return this;
+        }
+
+        private Moment now() {
+            long millis = History.startOf(clock).toEpochMilli();
+            return new Moment(nanos++, millis, millis, clock - 1);
+        }
+
+        Set<Promise> broken(Rules rules) {
+            return Judge.judge(history, rules).findings().counts().keySet();
+        }
+    }
+
+    @Test
+    void anHonestHistoryPasses() {
+        Story story = new Story().pastMidnight().send(FIRST, DUPLICATE, BEFORE);
+        story.send(story.play(1, 1), COUNTED).row(AFTER, 1, 1).row(AFTER, 2, 0);
+        story.read(Reply.LATEST, BEFORE).read(Reply.NOT_FOUND, AFTER);
+
+        assertThat(story.broken(EXACT)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, true", "2, false"})
+    void anEventWithALostAnswerThatThenWasLateMayHaveBeenCountedOnce(int count, boolean allowed) {
+        Story story = new Story();
+        Play edge = story.play(6, 4, -10);
+        story.send(edge, RETRY).pastMidnight().send(edge, LATE).row(BEFORE, 4, count);
+
+        assertThat(story.broken(EXACT).isEmpty()).isEqualTo(allowed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "30, true", "75, false"})
+    void theNoiseMustBeOfItsStatedSize(double stddev, boolean allowed) {
+        Story story = new Story();
+        Random random = new Random(1);
+        for (int key = 0; key < Workload.KEYS; key++) {
+            story.row(new Row(AFTER, key, Math.round(random.nextGaussian(0, stddev)), 30, false));
+        }
+
+        assertThat(story.broken(NOISY).contains(P5_BUDGET)).isEqualTo(!allowed);
+    }
+
+    @ParameterizedTest
+    @MethodSource
+    void aDoctoredHistoryFails(Promise promise, Consumer<Story> doctor) {
+        Story story = new Story();
+        doctor.accept(story);
+
+        assertThat(story.broken(EXACT)).contains(promise);
+    }
+
+    static Stream<Arguments> aDoctoredHistoryFails() {
+        return Stream.of(
+                lie("two values", P1_ONE_VALUE, s -> s.row(BEFORE, 2, 4)),
+                lie("two orders of a download", P1_ONE_VALUE, s -> s.list(Listing.WHOLE, 2, 1)),
+                lie("a lost event", P2_EXACTLY_ONCE, s -> s.replaceRows(2, 2)),
+                lie("an event too many", P2_EXACTLY_ONCE, s -> s.replaceRows(2, 4)),
+                lie("a capped event counted unanswered", P2_EXACTLY_ONCE, s -> s.replaceRows(1, 3)),
+                lie("yesterday's count today", P2_EXACTLY_ONCE, s -> s.row(AFTER, 2, 3)),
+                lie("counted twice", P2_EXACTLY_ONCE, s -> s.send(s.play(6, 4), COUNTED, COUNTED)),
+                lie("an id forgotten at midnight", P2_EXACTLY_ONCE, s -> s.pastMidnight().send(FIRST, COUNTED)),
+                lie("a duplicate called capped", P2_EXACTLY_ONCE, s -> s.send(FIRST, CAPPED)),
+                lie("counted in a published minute", P2_EXACTLY_ONCE, s -> s.send(s.play(6, 4, -1), COUNTED, BEFORE - 1)),
+                lie("counted in the future", P2_EXACTLY_ONCE, s -> s.send(s.play(6, 4), COUNTED, AFTER)),
+                lie("a late event counted", P2_EXACTLY_ONCE, s -> s.send(s.play(6, 4, -11), COUNTED)),
+                lie("an early event counted", P2_EXACTLY_ONCE, s -> s.send(s.play(6, 4, 3), COUNTED, BEFORE + 3)),
+                lie("a gap", P3_WHOLE_AND_IN_ORDER, s -> s.read(Reply.NOT_FOUND, BEFORE - 1)),
+                lie("an open minute published", P3_WHOLE_AND_IN_ORDER, s -> s.read(Reply.FOUND, BEFORE)),
+                lie("a partial download", P3_WHOLE_AND_IN_ORDER, s -> s.list(Listing.WHOLE, 2)),
+                lie("a top without the largest", P3_WHOLE_AND_IN_ORDER, s -> s.list(1, 1)),
+                lie("a top out of order", P3_WHOLE_AND_IN_ORDER, s -> s.list(2, 1, 2)),
+                lie("a large key unlisted", P3_WHOLE_AND_IN_ORDER, s -> s.row(new Row(AFTER, 2, 3, 0, false))),
+                lie("past the cap on a key", P4_CAPS, s -> s.send(s.play(1, 1), COUNTED)),
+                lie("past the points", P4_CAPS, s -> s.oneEach(1, 3)),
+                lie("past the cap on an hour", P4_CAPS, s -> s.oneEach(6, 6)),
+                lie("an unplayed key listed", P5_BUDGET, s -> s.row(new Row(BEFORE, 9, 0, 0, true))),
+                lie("a release after a rollback", P5_BUDGET, s -> s.rollBack(true).pastMidnight().read(Reply.LATEST, BEFORE)),
+                lie("a silent rollback", P5_BUDGET, s -> s.rollBack(false)),
+                lie("latest goes back", LATEST_NEVER_GOES_BACK, s -> s.read(Reply.LATEST, BEFORE - 2)),
+                lie("late but on time", REFUSALS_ARE_JUSTIFIED, s -> s.send(s.play(6, 4, -10), LATE)),
+                lie("early but on time", REFUSALS_ARE_JUSTIFIED, s -> s.send(s.play(6, 4, 2), EARLY)),
+                lie("invalid but well formed", REFUSALS_ARE_JUSTIFIED, s -> s.send(s.play(6, 4), INVALID)),
+                lie("capped by yesterday", REFUSALS_ARE_JUSTIFIED, s -> s.pastMidnight().send(s.play(1, 1), CAPPED)),
+                lie("no verdict", RECOVERY, s -> s.send(s.play(6, 4), RETRY)));
+    }
+
+    private static Arguments lie(String name, Promise broken, Consumer<Story> doctor) {
+        return argumentSet(name, broken, doctor);
+    }
+}
