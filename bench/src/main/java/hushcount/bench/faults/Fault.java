@@ -12,15 +12,17 @@ enum Fault {
     KILL_ALL,
     EMPTY_DISK,
     OLD_DISK,
-    DAMAGED_FILE,
+    DAMAGED_FILES,
     /** A node that missed some writes and one that forgot them come back while the third is silent. */
     FORGETFUL_MAJORITY,
     /** A node goes on alone for a moment, and then loses its disk. */
     LONE_NODE_LOSES_DISK,
     SPIKE,
+    /** A test clock leaps to just before midnight, and a node is killed while the cluster catches up. */
+    LEAP_TO_MIDNIGHT,
     ADD_NODE,
     DRAIN_NODE,
-    /** A node dies, and the operator drains it. */
+    /** A node dies, and its copies must be rebuilt elsewhere unasked. */
     GONE_FOR_GOOD;
 
     /** Whether the targets for the loss of one node apply. */

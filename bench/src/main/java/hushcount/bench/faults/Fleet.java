@@ -12,9 +12,11 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
@@ -41,12 +43,33 @@ final class Fleet implements AutoCloseable {
     }
 
     Optional<LocalNode> controller() {
-        return trial.nodes
-                .status()
-                .flatMap(status -> members.stream()
-                        .filter(node ->
-                                node.id().equals(status.path("controller").asString()))
-                        .findAny());
+        return trial.nodes.status().flatMap(status -> named(status.path("controller")));
+    }
+
+    Optional<LocalNode> leaderOfMostLedgers() {
+        return trial.nodes.status().stream()
+                .flatMap(status -> status.required("nodes").valueStream())
+                .max(Comparator.comparingInt(
+                        node -> node.required("ledgers_led").asInt()))
+                .flatMap(node -> named(node.required("id")));
+    }
+
+    private Optional<LocalNode> named(JsonNode id) {
+        return members.stream().filter(node -> node.id().equals(id.asString())).findAny();
+    }
+
+    void awaitRebuiltWithout(LocalNode dead) {
+        Predicate<JsonNode> deadHoldsCopies =
+                node -> node.required("id").asString().equals(dead.id())
+                        && node.required("ledger_copies").asInt()
+                                        + node.required("counter_copies").asInt()
+                                > 0;
+        trial.expect(
+                "the copies of " + dead.id() + " are rebuilt",
+                () -> trial.nodes
+                        .status()
+                        .filter(status -> status.required("nodes").valueStream().noneMatch(deadHoldsCopies))
+                        .isPresent());
     }
 
     void add() {

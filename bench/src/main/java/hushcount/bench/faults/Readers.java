@@ -12,15 +12,19 @@ import hushcount.server.config.Role;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Reads old, new and unpublished minutes in every way, through random nodes, and records the answers. */
 final class Readers {
     private static final int NODES_TRIED = 3;
+    private static final int READS_AT_ONCE = 4;
     private static final int LONGEST_SERIES = 90;
 
     /** A read of a published minute that failed on every node tried. */
@@ -51,14 +55,17 @@ final class Readers {
 
     /** Reads every key of every minute once more, and each release whole. */
     void readEverything(int lastMinute, Duration patience) {
-        for (int minute = time.firstMinute(); minute <= lastMinute; minute++) {
-            for (Question question : List.of(Question.everyKey(region, minute), Question.download(region, minute))) {
-                if (!Deadline.after(patience).await(() -> ask(nodes.any(), question))) {
-                    history.stalls.add(question.name() + " of " + History.startOf(minute) + " keeps failing");
-                    return;
-                }
-            }
-        }
+        IntStream.rangeClosed(time.firstMinute(), lastMinute)
+                .boxed()
+                .flatMap(minute -> Stream.of(Question.everyKey(region, minute), Question.download(region, minute)))
+                .gather(Gatherers.mapConcurrent(
+                        READS_AT_ONCE,
+                        question -> Optional.of(question)
+                                .filter(_ -> !Deadline.after(patience).await(() -> ask(nodes.any(), question)))))
+                .flatMap(Optional::stream)
+                .findFirst()
+                .ifPresent(failed -> history.stalls.add(
+                        failed.name() + " of " + History.startOf(failed.minute()) + " keeps failing"));
     }
 
     private void readLatest() {

@@ -8,10 +8,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 
 /** Causes faults in a local cluster, one after another, and undoes each. */
 final class Saboteur {
     private static final int FEWEST_NODES = 3;
+    private static final int FILES_DAMAGED = 6;
 
     /** Long enough to show a miss of either target. */
     private static final int OUTAGE_MILLIS = 6_000;
@@ -67,8 +69,11 @@ final class Saboteur {
 
     /** Puts the victim first, and waits for the moment to strike. */
     private void prepare(Fault fault, List<LocalNode> nodes) throws IOException {
+        Consumer<LocalNode> putFirst = victim -> Collections.swap(nodes, 0, nodes.indexOf(victim));
         if (fault == Fault.KILL_CONTROLLER || fault == Fault.PAUSE_CONTROLLER) {
-            fleet.controller().ifPresent(leader -> Collections.swap(nodes, 0, nodes.indexOf(leader)));
+            fleet.controller().ifPresent(putFirst);
+        } else if (fault.hasTargets() || fault == Fault.LONE_NODE_LOSES_DISK) {
+            fleet.leaderOfMostLedgers().ifPresent(putFirst);
         }
         if (fault == Fault.OLD_DISK && !disks.hasCopyOf(nodes.getFirst())) {
             saveDisks(List.of(nodes.getFirst()));
@@ -113,9 +118,11 @@ final class Saboteur {
                 victim.kill();
                 disks.restore(victim);
             }
-            case DAMAGED_FILE -> {
+            case DAMAGED_FILES -> {
                 victim.kill();
-                trial.say(Disks.damage(victim, random));
+                for (int file = 0; file < FILES_DAMAGED; file++) {
+                    trial.say(Disks.damage(victim, random));
+                }
             }
             case FORGETFUL_MAJORITY -> {
                 return leaveForgetfulMajority(victim, others.getFirst(), others.subList(1, others.size()));
@@ -131,15 +138,28 @@ final class Saboteur {
                 sleep(OUTAGE_MILLIS);
                 trial.backlog.setSpike(false);
             }
+            case LEAP_TO_MIDNIGHT -> leapToMidnight(victim);
             case ADD_NODE -> fleet.add();
             case DRAIN_NODE -> fleet.drain(victim);
             case GONE_FOR_GOOD -> {
                 victim.kill();
                 victim.wipe();
+                fleet.awaitRebuiltWithout(victim);
                 fleet.drain(victim);
             }
         }
         return this::startStopped;
+    }
+
+    private void leapToMidnight(LocalNode victim) {
+        if (trial.time.isTestClock()) {
+            int midnight = (trial.time.openMinute() / History.DAY_MINUTES + 1) * History.DAY_MINUTES;
+            trial.time.moveTo(History.startOf(midnight - 1).toEpochMilli());
+            sleep(random.nextInt(3_000));
+            victim.kill();
+            victim.start();
+            trial.expect("the new day is published", () -> trial.time.now().published() >= midnight);
+        }
     }
 
     private Runnable leaveForgetfulMajority(LocalNode forgetful, LocalNode behind, List<LocalNode> silent)

@@ -50,7 +50,7 @@ class JudgeTest {
     /** The first event of user 1, who has reached the cap on key 1 before midnight. */
     private static final Play FIRST = new Play(0, 1, 1, History.startOf(BEFORE).toEpochMilli(), true);
 
-    private static final class Story {
+    static final class Story {
         final History history = new History();
         int clock = BEFORE;
         int events = 1;
@@ -75,7 +75,8 @@ class JudgeTest {
         }
 
         Play play(int user, int key, int minutesAhead) {
-            return new Play(events++, user, key, History.startOf(clock + minutesAhead).toEpochMilli(), true);
+            return new Play(
+                    events++, user, key, History.startOf(clock + minutesAhead).toEpochMilli(), true);
         }
 
         Story send(Play play, Status... attempts) {
@@ -184,9 +185,15 @@ class JudgeTest {
                 lie("a capped event counted unanswered", P2_EXACTLY_ONCE, s -> s.replaceRows(1, 3)),
                 lie("yesterday's count today", P2_EXACTLY_ONCE, s -> s.row(AFTER, 2, 3)),
                 lie("counted twice", P2_EXACTLY_ONCE, s -> s.send(s.play(6, 4), COUNTED, COUNTED)),
-                lie("an id forgotten at midnight", P2_EXACTLY_ONCE, s -> s.pastMidnight().send(FIRST, COUNTED)),
+                lie(
+                        "an id forgotten at midnight",
+                        P2_EXACTLY_ONCE,
+                        s -> s.pastMidnight().send(FIRST, COUNTED)),
                 lie("a duplicate called capped", P2_EXACTLY_ONCE, s -> s.send(FIRST, CAPPED)),
-                lie("counted in a published minute", P2_EXACTLY_ONCE, s -> s.send(s.play(6, 4, -1), COUNTED, BEFORE - 1)),
+                lie(
+                        "counted in a published minute",
+                        P2_EXACTLY_ONCE,
+                        s -> s.send(s.play(6, 4, -1), COUNTED, BEFORE - 1)),
                 lie("counted in the future", P2_EXACTLY_ONCE, s -> s.send(s.play(6, 4), COUNTED, AFTER)),
                 lie("a late event counted", P2_EXACTLY_ONCE, s -> s.send(s.play(6, 4, -11), COUNTED)),
                 lie("an early event counted", P2_EXACTLY_ONCE, s -> s.send(s.play(6, 4, 3), COUNTED, BEFORE + 3)),
@@ -200,13 +207,19 @@ class JudgeTest {
                 lie("past the points", P4_CAPS, s -> s.oneEach(1, 3)),
                 lie("past the cap on an hour", P4_CAPS, s -> s.oneEach(6, 6)),
                 lie("an unplayed key listed", P5_BUDGET, s -> s.row(new Row(BEFORE, 9, 0, 0, true))),
-                lie("a release after a rollback", P5_BUDGET, s -> s.rollBack(true).pastMidnight().read(Reply.LATEST, BEFORE)),
+                lie(
+                        "a release after a rollback",
+                        P5_BUDGET,
+                        s -> s.rollBack(true).pastMidnight().read(Reply.LATEST, BEFORE)),
                 lie("a silent rollback", P5_BUDGET, s -> s.rollBack(false)),
                 lie("latest goes back", LATEST_NEVER_GOES_BACK, s -> s.read(Reply.LATEST, BEFORE - 2)),
                 lie("late but on time", REFUSALS_ARE_JUSTIFIED, s -> s.send(s.play(6, 4, -10), LATE)),
                 lie("early but on time", REFUSALS_ARE_JUSTIFIED, s -> s.send(s.play(6, 4, 2), EARLY)),
                 lie("invalid but well formed", REFUSALS_ARE_JUSTIFIED, s -> s.send(s.play(6, 4), INVALID)),
-                lie("capped by yesterday", REFUSALS_ARE_JUSTIFIED, s -> s.pastMidnight().send(s.play(1, 1), CAPPED)),
+                lie(
+                        "capped by yesterday",
+                        REFUSALS_ARE_JUSTIFIED,
+                        s -> s.pastMidnight().send(s.play(1, 1), CAPPED)),
                 lie("no verdict", RECOVERY, s -> s.send(s.play(6, 4), RETRY)));
     }
 
