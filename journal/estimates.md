@@ -27,7 +27,7 @@ Their ratio scales each count up. Caps can then be far smaller.
 **Anchors.** At every 32nd minute the tree's five finest levels add no noise. The estimate carries that value forward at
 the region's pace, and yields to the present value when the two are over three standard deviations apart. That lets the
 fine levels give up budget. Together these raise 10.11% to 11.44% at 120 points ([noise-shape.md](noise-shape.md)).
-Carrying forward by the clock, with no tallies, kept only about three quarters of that gain.
+Carrying forward by the clock, with no tallies, kept half to three quarters of the anchors' gain.
 
 | Choice | Result |
 |---|---|

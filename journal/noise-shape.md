@@ -25,7 +25,7 @@ their overlap under each noise. Ratios and growth are exact, so only the noise d
 ## The choice
 
 The Haar tree stays. BLT gains nothing, which I had not expected. A key needs to cross the threshold only once, and the
-tree's noise is uneven: at every 32nd or 64th minute it is lower than BLT's ever is. So RMS was the wrong measure. Moving
+tree's noise is uneven: over every 64th minute its RMS is 2.80, well under BLT's. So RMS was the wrong measure. Moving
 budget from the fine levels to the coarse ones makes it more uneven still, and wins although RMS gets worse.
 
 Hourly square roots gain 3% more, but need a second kind of noise, its own overlap rule, and up to 30 draws. Anchors every

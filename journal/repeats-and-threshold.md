@@ -13,8 +13,8 @@ orthogonal, so n² points overcharges. A listener's favourites come back all day
 | **Spaced**: each earlier event overlaps as much as the latest one could | 5 bits of count and 11 of minute | 9.16%, at 192 points |
 | The exact norm | Every minute played | Not built: it does not fit 16 bits |
 
-The gain is 5%. With estimates it is 1 to 2%, because they already make up for refused events. I had expected more;
-most repeats in the generator are replays within minutes, which are nearly full price anyway.
+The gain is 5%. With estimates it is 1 to 2%, because they already make up for refused events. I had expected more.
+Replays within minutes stay at nearly full price, and `per_key` refuses the longest runs under either rule.
 
 Under the spaced rule a verdict depends on where minutes fall in the tree, which nobody can work out by hand. So it is the
 default only when a file sets neither `points` nor `per_key`.
