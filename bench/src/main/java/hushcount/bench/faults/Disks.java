@@ -7,11 +7,20 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Copies, restores and damages the data directories of local nodes. */
 final class Disks {
+    private static final int KINDS_DAMAGED = 4;
+    private static final int FILES_OF_A_KIND = 30;
+
     private final Path shelf;
 
     Disks(Path shelf) throws IOException {
@@ -33,27 +42,46 @@ final class Disks {
         copy(copyOf(node), node.directory().data());
     }
 
-    /** Flips a bit in one file or cuts the file short, and says which. */
+    /** Damages some files of a few kinds, and names the kinds. Only a stopped node's files may be cut short. */
     static String damage(LocalNode node, Random random) throws IOException {
-        // A walk down random folders, or the many small files of one kind would take nearly every hit.
-        Path path = node.directory().data();
-        while (Files.isDirectory(path) || Files.size(path) == 0) {
-            List<Path> inside = Files.isDirectory(path) ? Directories.list(path) : List.of();
-            path = inside.isEmpty() ? node.directory().data() : inside.get(random.nextInt(inside.size()));
+        Path data = node.directory().data();
+        // By kind, or the counters' many files would take nearly every hit.
+        Map<String, List<Path>> files = Directories.filesUnder(data).stream()
+                .map(data::resolve)
+                .filter(file -> file.toFile().length() > 0)
+                .sorted()
+                .collect(Collectors.groupingBy(
+                        file -> data.relativize(file).toString().replaceAll("[0-9][-0-9a-f]*", "N"),
+                        TreeMap::new,
+                        Collectors.toList()));
+        List<String> kinds = some(files.keySet(), KINDS_DAMAGED, random);
+        for (String kind : kinds) {
+            for (Path file : some(files.getOrDefault(kind, List.of()), FILES_OF_A_KIND, random)) {
+                damage(file, !node.isAlive() && random.nextInt(3) == 0, random);
+            }
         }
+        return "damaged " + kinds;
+    }
+
+    private static void damage(Path path, boolean cutShort, Random random) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
             // Mostly near the start, since a log's file may be largely unused.
-            long position = (long) (file.length() * Math.pow(random.nextDouble(), 4));
-            if (random.nextInt(3) == 0) {
+            long position = (long) (file.length() * Math.pow(random.nextDouble(), 2));
+            if (cutShort) {
                 file.setLength(position);
-                return "cut " + path + " at " + position;
+            } else {
+                file.seek(position);
+                int flipped = file.read() ^ (1 << random.nextInt(Byte.SIZE));
+                file.seek(position);
+                file.write(flipped);
             }
-            file.seek(position);
-            int flipped = file.read() ^ (1 << random.nextInt(8));
-            file.seek(position);
-            file.write(flipped);
-            return "flipped a bit of " + path + " at " + position;
         }
+    }
+
+    private static <T> List<T> some(Collection<T> all, int most, Random random) {
+        List<T> shuffled = new ArrayList<>(all);
+        Collections.shuffle(shuffled, random);
+        return shuffled.subList(0, Math.min(most, shuffled.size()));
     }
 
     private Path copyOf(LocalNode node) {

@@ -87,7 +87,16 @@ record Fate(Play play, List<Attempt> attempts) {
 
     @Override
     public String toString() {
-        return "event %d of user %d on key %d at %s: %s"
-                .formatted(play.id(), play.user(), play.key(), Instant.ofEpochMilli(play.timeMillis()), attempts);
+        List<Attempt> answered = attempts.stream()
+                .filter(attempt -> attempt.status() != Status.RETRY)
+                .toList();
+        return "event %d of user %d on key %d at %s, sent %d times: %s"
+                .formatted(
+                        play.id(),
+                        play.user(),
+                        play.key(),
+                        Instant.ofEpochMilli(play.timeMillis()),
+                        attempts.size(),
+                        answered);
     }
 }

@@ -13,8 +13,12 @@ enum Fault {
     EMPTY_DISK,
     OLD_DISK,
     DAMAGED_FILES,
+    /** Bits flip under a running node, which is restarted later. */
+    BIT_ROT,
     /** A node that missed some writes and one that forgot them come back while the third is silent. */
     FORGETFUL_MAJORITY,
+    /** The same while a test clock stands, so that only the ledgers have anything to forget. */
+    FORGETFUL_LEDGERS,
     /** A node goes on alone for a moment, and then loses its disk. */
     LONE_NODE_LOSES_DISK,
     SPIKE,

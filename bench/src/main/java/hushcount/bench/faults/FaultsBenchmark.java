@@ -48,6 +48,7 @@ public final class FaultsBenchmark implements Callable<Integer> {
                 Deadline.sleep(options.duration);
                 trial.finish();
             }
+            new Scorecard(trial).printDisturbances();
             return report(trial, List.of());
         }
     }

@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 /** Causes faults in a local cluster, one after another, and undoes each. */
 final class Saboteur {
     private static final int FEWEST_NODES = 3;
-    private static final int FILES_DAMAGED = 6;
 
     /** Long enough to show a miss of either target. */
     private static final int OUTAGE_MILLIS = 6_000;
@@ -64,6 +63,7 @@ final class Saboteur {
         Runnable undo = inflict(fault, nodes);
         outages.add(new Outage(fault, from, System.nanoTime()));
         undo.run();
+        trial.time.setHeld(false);
         return fleet.awaitSettled();
     }
 
@@ -87,6 +87,10 @@ final class Saboteur {
             trial.expect("a minute ends", () -> trial.time.openMinute() > minute);
         }
         sleep(random.nextInt(200));
+        if (fault == Fault.FORGETFUL_LEDGERS) {
+            trial.time.setHeld(true);
+            fleet.awaitSettled();
+        }
     }
 
     /** Returns what undoes the fault. */
@@ -120,11 +124,16 @@ final class Saboteur {
             }
             case DAMAGED_FILES -> {
                 victim.kill();
-                for (int file = 0; file < FILES_DAMAGED; file++) {
-                    trial.say(Disks.damage(victim, random));
-                }
+                trial.say(Disks.damage(victim, random));
             }
-            case FORGETFUL_MAJORITY -> {
+            case BIT_ROT -> {
+                victim.pause();
+                trial.say(Disks.damage(victim, random));
+                victim.resume();
+                sleep(OUTAGE_MILLIS);
+                victim.kill();
+            }
+            case FORGETFUL_MAJORITY, FORGETFUL_LEDGERS -> {
                 return leaveForgetfulMajority(victim, others.getFirst(), others.subList(1, others.size()));
             }
             case LONE_NODE_LOSES_DISK -> {

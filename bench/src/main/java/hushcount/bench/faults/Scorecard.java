@@ -5,6 +5,10 @@ import hushcount.bench.faults.History.Exchange;
 import hushcount.bench.faults.History.Status;
 import hushcount.bench.faults.Judge.Ruling;
 import hushcount.bench.faults.Saboteur.Outage;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +23,18 @@ final class Scorecard {
 
     /** A minute that ended this long before a fault may still be on its way. */
     private static final long RELEASE_UNDER_WAY_NANOS = 500_000_000;
+
+    private record Impact(double stall, double lag, long unmendedReads) {
+        boolean meetsTargets() {
+            return stall <= ACKNOWLEDGEMENT_TARGET_SECONDS && lag <= RELEASE_TARGET_SECONDS && unmendedReads == 0;
+        }
+
+        void print(String cause) {
+            System.err.printf(
+                    "%-20s acknowledgements waited %.2f s, a release %.2f s; %d reads not mended%n",
+                    cause, stall, lag, unmendedReads);
+        }
+    }
 
     private final Trial trial;
 
@@ -58,45 +74,62 @@ final class Scorecard {
                         .put("one_node_lost", targets(outages));
     }
 
+    /** For faults that came from outside: when they were felt, to be held against their own log. */
+    void printDisturbances() {
+        List<Exchange> slow = trial.history.exchanges.stream()
+                .filter(exchange -> exchange.via().equals(Senders.JAVA_CLIENT)
+                        && exchange.answered().nanos() - exchange.sent().nanos() > SECOND)
+                .sorted(Comparator.comparingLong(exchange -> exchange.sent().nanos()))
+                .toList();
+        for (int next = 0; next < slow.size(); ) {
+            long from = slow.get(next).sent().nanos();
+            long to = from;
+            for (; next < slow.size() && slow.get(next).sent().nanos() <= to; next++) {
+                to = Math.max(to, slow.get(next).answered().nanos());
+            }
+            Instant start = Instant.now().minusNanos(System.nanoTime() - from).truncatedTo(ChronoUnit.MILLIS);
+            impact(from, to).print("%s for %.1f s:".formatted(start, (to - from) / SECOND));
+        }
+    }
+
     private Figures targets(List<Outage> outages) {
-        List<Outage> single =
-                outages.stream().filter(outage -> outage.fault().hasTargets()).toList();
-        double worstStall = 0;
-        double worstLag = 0;
-        long unmended = 0;
-        for (Outage outage : single) {
-            double stall = stallSeconds(outage);
-            double lag =
-                    trial.time.worstLagNanos(outage.fromNanos() - RELEASE_UNDER_WAY_NANOS, outage.toNanos()) / SECOND;
-            long failed = trial.readers.unmended().stream()
-                    .filter(read -> read.fromNanos() <= outage.toNanos() && read.toNanos() >= outage.fromNanos())
-                    .count();
-            System.err.printf(
-                    "%-20s acknowledgements waited %.2f s, a release %.2f s; %d reads not mended%n",
-                    outage.fault(), stall, lag, failed);
-            worstStall = Math.max(worstStall, stall);
-            worstLag = Math.max(worstLag, lag);
-            unmended += failed;
+        List<Impact> impacts = new ArrayList<>();
+        for (Outage outage : outages) {
+            if (outage.fault().hasTargets()) {
+                impacts.add(impact(outage.fromNanos(), outage.toNanos()));
+                impacts.getLast().print(outage.fault() + ":");
+            }
         }
         return new Figures()
-                .put("faults", single.size())
-                .put("worst_acknowledgement_wait_seconds", worstStall)
-                .put("worst_release_lag_seconds", worstLag)
-                .put("unmended_reads", unmended)
+                .put("faults", impacts.size())
                 .put(
-                        "targets_met",
-                        worstStall <= ACKNOWLEDGEMENT_TARGET_SECONDS
-                                && worstLag <= RELEASE_TARGET_SECONDS
-                                && unmended == 0);
+                        "worst_acknowledgement_wait_seconds",
+                        impacts.stream().mapToDouble(Impact::stall).max().orElse(0))
+                .put(
+                        "worst_release_lag_seconds",
+                        impacts.stream().mapToDouble(Impact::lag).max().orElse(0))
+                .put(
+                        "unmended_reads",
+                        impacts.stream().mapToLong(Impact::unmendedReads).sum())
+                .put("targets_met", impacts.stream().allMatch(Impact::meetsTargets));
+    }
+
+    private Impact impact(long fromNanos, long toNanos) {
+        return new Impact(
+                stallSeconds(fromNanos, toNanos),
+                trial.time.worstLagNanos(fromNanos - RELEASE_UNDER_WAY_NANOS, toNanos) / SECOND,
+                trial.readers.unmended().stream()
+                        .filter(read -> read.fromNanos() <= toNanos && read.toNanos() >= fromNanos)
+                        .count());
     }
 
     /** The Java client's batches span the shards, so the slowest shows when the last shard came back. */
-    private double stallSeconds(Outage outage) {
+    private double stallSeconds(long fromNanos, long toNanos) {
         long worst = 0;
         for (Exchange exchange : trial.history.exchanges) {
             long sent = exchange.sent().nanos();
-            if (exchange.via().equals(Senders.JAVA_CLIENT) && sent <= outage.toNanos()) {
-                worst = Math.max(worst, exchange.answered().nanos() - Math.max(sent, outage.fromNanos()));
+            if (exchange.via().equals(Senders.JAVA_CLIENT) && sent <= toNanos) {
+                worst = Math.max(worst, exchange.answered().nanos() - Math.max(sent, fromNanos));
             }
         }
         return worst / SECOND;

@@ -94,9 +94,9 @@ final class Timekeeper {
                 .orElse(0);
     }
 
-    /** Stops a test clock's own steps. */
-    synchronized void hold() {
-        held = true;
+    /** Stops or resumes a test clock's own steps. */
+    synchronized void setHeld(boolean on) {
+        held = on;
     }
 
     /** Asks for a test clock to be at this time or later. */

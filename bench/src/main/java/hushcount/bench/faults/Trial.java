@@ -84,7 +84,7 @@ final class Trial implements AutoCloseable {
         say("finishing");
         backlog.end();
         boolean answered = history.stalls.isEmpty() && expect("every event has a verdict", backlog::isEmpty);
-        time.hold();
+        time.setHeld(true);
         int last = time.isTestClock()
                 ? History.minuteOf(time.now().clockAtMost() + rules.earlinessMillis()) + 1
                 : time.openMinute();
