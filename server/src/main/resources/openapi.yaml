@@ -235,6 +235,38 @@ paths:
       responses:
         "200": {description: What was done., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/backups:
+    get:
+      summary: The closed days that can be backed up (role operator)
+      responses:
+        "200":
+          description: Each day has a plan and one file for each counter shard.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster, counter_shards, days]
+                properties:
+                  cluster: {type: string}
+                  counter_shards: {type: integer}
+                  days: {type: array, items: {type: string, format: date}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backups/{file}:
+    get:
+      summary: One file of a closed day's backup (role operator)
+      parameters:
+        - {name: file, in: path, required: true, description: "DAY.plan, or DAY.SHARD for a counter shard.", schema: {type: string}, example: 2026-03-05.plan}
+      responses:
+        "200": {description: Encrypted for this cluster's nodes., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      summary: Restore one file of a backup, the day's plan first (role operator)
+      parameters:
+        - {name: file, in: path, required: true, description: "DAY.plan, or DAY.SHARD for a counter shard.", schema: {type: string}, example: 2026-03-05.plan}
+      requestBody: {content: {application/octet-stream: {}}}
+      responses:
+        "200": {description: The cluster has it on a disk., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
       summary: This node's metrics (role operator)

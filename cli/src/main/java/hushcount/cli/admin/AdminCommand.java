@@ -4,10 +4,16 @@ import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.Table;
+import hushcount.cli.setup.ClusterDirectory;
+import hushcount.cli.setup.DirectoryLock;
 import hushcount.cli.setup.Hosts;
 import hushcount.server.cluster.AdminRequest;
+import hushcount.server.config.NodeConfig;
+import hushcount.server.config.NodeDirectory;
 import hushcount.server.config.Role;
+import hushcount.server.controller.RosterKeeper;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -26,6 +32,8 @@ import tools.jackson.databind.JsonNode;
         subcommands = {TokenCommand.class, ConfigCommand.class})
 public final class AdminCommand {
     private static final String NEEDS_DIR = " Needs --dir, which holds the key that signs certificates.";
+    private static final String BACKUPS = "The folder of backups.";
+    private static final String DAYS = "Only these UTC days, apart by commas.";
     private static final String NEW_ID = "The new node's name (default: n and the next number).";
 
     @Mixin
@@ -77,14 +85,15 @@ public final class AdminCommand {
             name = "declare-lost",
             header = "Go on from the one surviving copy of a ledger shard.",
             description = "A last resort when two copies are gone for good: acknowledged events that only they held"
-                    + " are lost. It is refused unless the survivor holds all that was published.")
+                    + " are lost. The shard goes on only if the survivor holds all that was published.")
     void declareLost(
             @Option(
                             names = "--shard",
                             required = true,
+                            split = ",",
                             paramLabel = "N",
-                            description = "The ledger shard that 'status' names.")
-                    int shard,
+                            description = "The ledger shards that 'status' names, apart by commas.")
+                    List<Integer> shards,
             @Option(
                             names = "--survivor",
                             required = true,
@@ -92,8 +101,54 @@ public final class AdminCommand {
                             description = "The node that still has a copy.")
                     String survivor)
             throws IOException {
-        request(new AdminRequest.DeclareLost(shard, survivor));
-        System.out.println("Ledger " + shard + " goes on from the copy on " + survivor + ".");
+        for (int shard : shards) {
+            request(new AdminRequest.DeclareLost(shard, survivor));
+            System.out.println("Ledger " + shard + " goes on from the copy on " + survivor + ".");
+        }
+    }
+
+    @Command(
+            name = "declare-controller-lost",
+            header = "Make a stopped node the controller's only member.",
+            description =
+                    "A last resort when most of the controller's nodes are gone for good. Run it on one surviving"
+                            + " member's machine, and on no other. The lost nodes may have published more, so the day must then be abandoned.")
+    void declareControllerLost(
+            @Parameters(paramLabel = "FOLDER", description = "The surviving node's folder.") Path folder)
+            throws IOException {
+        NodeDirectory node = new NodeDirectory(folder);
+        NodeConfig config = ClusterDirectory.readConfig(node.config());
+        try (DirectoryLock _ = DirectoryLock.acquire(folder)) {
+            RosterKeeper.declareControllerLost(config, node.roster());
+        }
+        System.out.println("Start " + config.self().id()
+                + ", replace the lost nodes, and then run 'hushcount admin abandon-day'.");
+    }
+
+    @Command(
+            name = "backup",
+            header = "Copy closed days into a folder.",
+            description =
+                    "It adds the days that the folder lacks. The files are encrypted, and only this cluster's nodes can read them.")
+    void backup(
+            @Parameters(paramLabel = "FOLDER", description = BACKUPS) Path folder,
+            @Option(names = "--day", paramLabel = "DAY", split = ",", description = DAYS) @Nullable
+                    List<LocalDate> days)
+            throws IOException {
+        new BackupFolder(folder, connection.api(Role.OPERATOR)).backUp(days == null ? List.of() : days);
+    }
+
+    @Command(
+            name = "restore",
+            header = "Put backed-up days back.",
+            description =
+                    "They read exactly as they were published. Restoring a day that the cluster has does no harm.")
+    void restore(
+            @Parameters(paramLabel = "FOLDER", description = BACKUPS) Path folder,
+            @Option(names = "--day", paramLabel = "DAY", split = ",", description = DAYS) @Nullable
+                    List<LocalDate> days)
+            throws IOException {
+        new BackupFolder(folder, connection.api(Role.OPERATOR)).restore(days == null ? List.of() : days);
     }
 
     @Command(

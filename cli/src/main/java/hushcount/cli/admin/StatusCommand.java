@@ -47,12 +47,25 @@ public final class StatusCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Api api = connection.api(Role.OPERATOR);
         boolean inTime = patience == null || Deadline.after(patience).await(() -> settlesSoon(api));
-        Status status = api.status();
+        Status status = ask(api);
         System.out.println(json ? Json.MAPPER.writeValueAsString(status) : describe(status));
         if (patience != null && !inTime) {
             throw new Failure("the cluster did not settle within " + Durations.format(patience));
         }
         return 0;
+    }
+
+    private static Status ask(Api api) {
+        Api.Response answer = api.read("/v1/status");
+        try {
+            return Json.MAPPER.treeToValue(answer.require(), Status.class);
+        } catch (Failure e) {
+            throw answer.status() != 503
+                    ? e
+                    : new Failure(
+                            e.getMessage()
+                                    + "\nIf most of the controller's nodes are gone for good, see 'hushcount admin declare-controller-lost --help'.");
+        }
     }
 
     private static boolean settlesSoon(Api api) {

@@ -159,6 +159,14 @@ public final class Api {
                 .require();
     }
 
+    /** Posts a file, and waits out a failover like {@link #admin}. */
+    public JsonNode upload(String path, Path file) throws IOException {
+        HttpRequest.Builder request = HttpRequest.newBuilder()
+                .header("Content-Type", "application/octet-stream")
+                .POST(BodyPublishers.ofFile(file));
+        return whole(patiently(path, request, ADMIN_PATIENCE)).require();
+    }
+
     public Status status() {
         return Json.MAPPER.treeToValue(read("/v1/status").require(), Status.class);
     }

@@ -19,8 +19,17 @@ public record LedgerShard(
         int parent,
         int splitChild,
         @Nullable Rescue rescue) {
-    /** The serial tells one order from the next, so that the survivor obeys each once. */
-    public record Rescue(String survivor, long serial) {}
+    /**
+     * The survivor logs nothing until it has found that its history passes through the published place.
+     *
+     * @param serial tells one order from the next, so that the survivor obeys each once
+     * @param published null if no release holds anything of this shard yet
+     */
+    public record Rescue(
+            String survivor, long serial, @Nullable Place published) {}
+
+    /** A place in the shard's chain of chunks. */
+    public record Place(long seq, long head, int sealedMinute) {}
 
     public LedgerShard with(Placement moved) {
         return new LedgerShard(id, range, moved, parent, splitChild, rescue);

@@ -32,7 +32,8 @@ public record NodeReport(String node, boolean diskNearlyFull, List<LedgerCopy> l
      * @param histories for the same minutes, a hash of the ledgers' chain heads. It is the same for every counter shard,
      *     so no release mixes two histories of one ledger.
      * @param durableMinute a restart would resume after this minute
-     * @param complete it matches the view's publication and holds every retained closed day
+     * @param current it matches the view's publication
+     * @param lackedDays a hash of the retained closed days that it does not hold; 0 if it holds them all
      * @param trouble why the copy cannot work, in words for the operator
      */
     public record CounterCopy(
@@ -42,8 +43,17 @@ public record NodeReport(String node, boolean diskNearlyFull, List<LedgerCopy> l
             List<Long> digests,
             List<Long> histories,
             int durableMinute,
-            boolean complete,
+            boolean current,
+            long lackedDays,
             @Nullable String trouble) {
         public static final int MOST_DIGESTS = 120;
+
+        public boolean complete() {
+            return current && lackedDays == 0;
+        }
+    }
+
+    public NodeReport withoutCounters() {
+        return new NodeReport(node, diskNearlyFull, ledgers, List.of());
     }
 }

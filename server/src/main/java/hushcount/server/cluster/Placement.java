@@ -23,6 +23,10 @@ public record Placement(List<String> members, List<String> target) {
         return Stream.concat(target.stream(), members.stream()).distinct().toList();
     }
 
+    public List<String> arriving() {
+        return target.stream().filter(node -> !members.contains(node)).toList();
+    }
+
     public boolean heldBy(String node) {
         return members.contains(node) || target.contains(node);
     }

@@ -25,4 +25,15 @@ public record Topology(
         String hash = Token.hash(secret);
         return tokens.stream().filter(token -> token.sha256().equals(hash)).findFirst();
     }
+
+    /** The serial of the newest rescue that is listed; 0 if there is none. */
+    public long newestRescue() {
+        long newest = 0;
+        for (LedgerShard ledger : ledgers) {
+            newest = ledger.rescue() == null
+                    ? newest
+                    : Math.max(newest, ledger.rescue().serial());
+        }
+        return newest;
+    }
 }

@@ -21,6 +21,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param overdue whether the next release is being withheld
  */
-record Administration(ControllerState state, Census census, long nowMillis, boolean overdue) {
+record Administration(ControllerState state, Census census, long nowMillis, boolean overdue, Examiner examiner) {
     private static final int MOST_TOKENS = 1000;
     private static final long LONGEST_CLOCK_STEP_MILLIS = Duration.ofDays(366).toMillis();
+
+    /** Gives the published place of a shard, or throws {@link Refusal} if its history cannot go on from the survivor. */
+    interface Examiner {
+        Optional<LedgerShard.Place> examine(LedgerShard shard, String survivor);
+    }
 
     /** @param action for the audit log; null for reads and for the test clock */
     record Decision(ControllerState next, @Nullable String action, Object answer) {}
@@ -55,6 +61,11 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
             case AdminRequest.ShowConfig() -> unchanged(configuration(state));
             case AdminRequest.AuditLog() -> unchanged(Map.of("entries", state.audit()));
         };
+    }
+
+    Decision restore(ClosedDay backup) {
+        String day = Minutes.formatDay(backup.day().number());
+        return new Decision(backup.restoreInto(state), "restore " + day, Map.of("restored", day));
     }
 
     private Decision setClock(Instant now) {
@@ -118,13 +129,15 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
                 Map.of("draining", node));
     }
 
-    /** The caller has checked that the survivor extends the published history. */
     private Decision declareLost(int id, String survivor) {
         Topology old = state.topology();
         LedgerShard shard = old.ledger(id).orElseThrow(() -> new Refusal(404, "There is no ledger shard " + id + "."));
         Map<String, Object> answer = Map.of("shard", id, "survivor", survivor);
         if (shard.rescue() != null && shard.placement().members().equals(List.of(survivor))) {
             return unchanged(answer);
+        }
+        if (state.progress().halted()) {
+            throw new Refusal(409, "The cluster is halted, and no ledger can mend that. Abandon the day.");
         }
         if (!shard.placement().heldBy(survivor) || census.ledger(survivor, id).isEmpty()) {
             throw new Refusal(409, survivor + " is not up with a copy of ledger " + id + ".");
@@ -138,7 +151,10 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
                 Placement.on(List.of(survivor)),
                 shard.parent(),
                 shard.splitChild(),
-                new LedgerShard.Rescue(survivor, state.version()));
+                new LedgerShard.Rescue(
+                        survivor,
+                        state.version(),
+                        examiner.examine(shard, survivor).orElse(null)));
         List<LedgerShard> ledgers = old.ledgers().stream()
                 .map(other -> other.id() == id ? rescued : other)
                 .toList();
@@ -169,6 +185,10 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
                     overdue
                             ? "No node is up with room on its disk."
                             : "No release is being withheld, so there is nothing to abandon.");
+        }
+        if (Agreement.isSaving(state, census)) {
+            throw new Refusal(
+                    503, "The counters are still saving the last release, which needs the old ledgers. Ask again.");
         }
         return new Decision(Calendar.abandon(state, today, usable), "abandon-day " + named, answer);
     }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Decides from the counters' reports which minute may be published. */
 final class Agreement {
@@ -91,5 +92,21 @@ final class Agreement {
             }
         }
         return Math.max(known, durable);
+    }
+
+    /** Whether some counter shard has the newest release on no disk yet, and a copy is on its way there. */
+    static boolean isSaving(ControllerState state, Census census) {
+        Topology topology = state.topology();
+        Publication published = state.progress().published();
+        if (published == null || published.minute() < topology.origin().firstMinute()) {
+            return false;
+        }
+        boolean canReplay = topology.ledgers().stream()
+                .allMatch(shard ->
+                        census.copiesOf(shard).stream().anyMatch(copy -> copy.sealedMinute() >= published.minute()));
+        return IntStream.range(0, topology.counters().size())
+                .mapToObj(shard -> census.counterCopies(topology, shard))
+                .anyMatch(copies -> copies.stream().noneMatch(copy -> copy.durableMinute() >= published.minute())
+                        && copies.stream().anyMatch(copy -> copy.trouble() == null && (copy.current() || canReplay)));
     }
 }

@@ -53,6 +53,12 @@ final class Census {
         }
     }
 
+    /** After a rescue, digests that were reported before it may come from rows that are lost. */
+    void forgetCounters() {
+        heard.replaceAll(
+                (_, last) -> new Heard(last.report().withoutCounters(), last.atMillis(), last.ledgers(), Map.of()));
+    }
+
     /** The node's report, if it is recent. */
     Optional<NodeReport> report(String node) {
         return recent(node).map(Heard::report);
@@ -88,6 +94,23 @@ final class Census {
                 .flatMap(node -> counter(node, shard).stream())
                 .filter(copy -> copy.origin() == topology.origin().firstMinute())
                 .toList();
+    }
+
+    /** Whether a node's copy is current, and lacks no closed day that another node could give it now. */
+    boolean caughtUp(Topology topology, int shard, String node) {
+        return counter(node, shard)
+                .filter(copy -> copy.complete() || (copy.current() && lacksDaysEverywhere(topology, shard)))
+                .isPresent();
+    }
+
+    /** Whether the shard's copies that are up all lack the same closed days. */
+    boolean lacksDaysEverywhere(Topology topology, int shard) {
+        List<Long> lacks = topology.counters().get(shard).holders().stream()
+                .flatMap(node -> counter(node, shard).stream())
+                .map(CounterCopy::lackedDays)
+                .distinct()
+                .toList();
+        return lacks.size() == 1 && lacks.getFirst() != 0;
     }
 
     private Optional<Heard> recent(String node) {

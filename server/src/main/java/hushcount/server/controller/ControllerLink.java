@@ -58,7 +58,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     }
 
     public void start(Supplier<NodeReport> reports) {
-        Worker reporting = new Worker("reporter", () -> report(reports.get()));
+        Worker reporting = new Worker("reporter", () -> report(reports));
         reporter = reporting;
         workers.addAll(
                 List.of(reporting, new Worker("view-watcher", this::watch), new Worker("roster", this::keepRoster)));
@@ -107,14 +107,21 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
 
     @Override
     public CompletableFuture<JsonNode> admin(String operator, AdminRequest request) {
-        return leader.call(Protocol.ADMIN, Json.write(new Order(operator, request)), PATIENCE, SLOW)
-                .thenApply(answer -> {
-                    Outcome outcome = Json.read(answer, Outcome.class);
-                    if (outcome.status() != 200) {
-                        throw new Refusal(outcome.status(), outcome.body().asString());
-                    }
-                    return outcome.body();
-                });
+        return order(Protocol.ADMIN, new Order(operator, request));
+    }
+
+    CompletableFuture<JsonNode> restore(String operator, ClosedDay day) {
+        return order(Protocol.RESTORE_DAY, new Protocol.Restoration(operator, day));
+    }
+
+    private CompletableFuture<JsonNode> order(int method, Object order) {
+        return leader.call(method, Json.write(order), PATIENCE, SLOW).thenApply(answer -> {
+            Outcome outcome = Json.read(answer, Outcome.class);
+            if (outcome.status() != 200) {
+                throw new Refusal(outcome.status(), outcome.body().asString());
+            }
+            return outcome.body();
+        });
     }
 
     @Override
@@ -165,9 +172,11 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         return succeeds(next) ? Duration.ZERO : BETWEEN_REPORTS;
     }
 
-    private Duration report(NodeReport report) throws InterruptedException {
+    private Duration report(Supplier<NodeReport> reports) throws InterruptedException {
+        // Read first, so that the report is made under this view or a newer one.
         View seen = view;
-        byte[] heartbeat = Json.write(new Heartbeat(report, witness.minute(), seen == null ? 0 : seen.version()));
+        byte[] heartbeat =
+                Json.write(new Heartbeat(reports.get(), witness.minute(), seen == null ? 0 : seen.version()));
         boolean heard = succeeds(leader.call(Protocol.REPORT, heartbeat, QUICK, QUICK));
         // Shards close their minute one after another; this merges their wake-ups.
         Thread.sleep(BETWEEN_REPORTS);

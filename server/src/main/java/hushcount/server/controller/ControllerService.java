@@ -46,6 +46,7 @@ public final class ControllerService implements AutoCloseable {
     private final RaftHost raft;
     private final RosterKeeper rosters;
     private final ClusterClock clock;
+    private final Inquest inquest;
     private final ControllerMachine machine = new ControllerMachine();
     private final ViewBoard board = new ViewBoard();
     private final Map<String, Heartbeat> heartbeats = new ConcurrentHashMap<>();
@@ -56,7 +57,9 @@ public final class ControllerService implements AutoCloseable {
     private long tenureTerm;
     private long followedRoster;
 
-    public ControllerService(Genesis genesis, Peers peers, RaftHost raft, RosterKeeper rosters, ClusterClock clock) {
+    public ControllerService(
+            Genesis genesis, Peers peers, RaftHost raft, RosterKeeper rosters, ClusterClock clock, Inquest inquest) {
+        this.inquest = inquest;
         this.genesis = genesis;
         this.peers = peers;
         this.raft = raft;
@@ -67,7 +70,8 @@ public final class ControllerService implements AutoCloseable {
         peers.register(Protocol.WATCH, this::watch);
         peers.register(Protocol.FRESH_VIEW, this::freshView);
         peers.register(Protocol.STATUS, _ -> ask(Tenure::status));
-        peers.register(Protocol.ADMIN, request -> ask(leader -> leader.carryOut(Json.read(request, Order.class))));
+        peers.register(Protocol.ADMIN, request -> carryOut(Json.read(request, Order.class)));
+        peers.register(Protocol.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
         worker.start();
     }
 
@@ -113,6 +117,14 @@ public final class ControllerService implements AutoCloseable {
                 .thenApply(_ -> board.patchFrom(known)));
     }
 
+    private CompletableFuture<byte[]> carryOut(Order order) {
+        return ask(leader -> leader.carryOut(order.operator(), admin -> admin.decide(order.request())));
+    }
+
+    private CompletableFuture<byte[]> restore(Protocol.Restoration order) {
+        return ask(leader -> leader.carryOut(order.operator(), admin -> admin.restore(order.day())));
+    }
+
     private CompletableFuture<byte[]> ask(Answering answering) {
         return asLeader(_ -> {
             Question question = new Question(answering, new CompletableFuture<>());
@@ -155,7 +167,8 @@ public final class ControllerService implements AutoCloseable {
         Tenure current = tenure;
         tenure = null;
         if (current == null || term != tenureTerm) {
-            current = new Tenure(new Tenure.Office(genesis, peers, local, machine, board, clock), rosters.current());
+            current = new Tenure(
+                    new Tenure.Office(genesis, peers, local, machine, board, clock, inquest), rosters.current());
             tenureTerm = term;
             LOG.info("Leading the controller in term {}", term);
         }

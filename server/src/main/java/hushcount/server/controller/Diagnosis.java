@@ -33,9 +33,9 @@ record Diagnosis(ControllerState state, Census census) {
         int minute = progress.nextMinute();
         if (progress.halted()) {
             return withheld(
-                    "The cluster's disks were rolled back: releases up to "
+                    "The controller's disks were rolled back, emptied or lost: releases up to "
                             + Minutes.format(progress.lostThroughMinute())
-                            + " were published and are no longer on record. Going on would reuse their noise on other counts.",
+                            + " may have been published and are no longer on record. Going on would reuse their noise on other counts.",
                     List.of(),
                     "Run " + ABANDON + ". Counting resumes at the next midnight UTC.");
         }
@@ -67,7 +67,7 @@ record Diagnosis(ControllerState state, Census census) {
             return withheld(
                     "Too few copies of these counter shards have finished the minute.",
                     missing,
-                    "Bring their nodes back or wait for the repair, and see the problems listed. If every copy of a shard is gone for good, run "
+                    "Bring their nodes back or wait for the repair, and see the problems listed. If every copy of a shard is gone for good, or was counted under another secret, run "
                             + ABANDON + ".");
         }
         return withheld(
@@ -112,10 +112,36 @@ record Diagnosis(ControllerState state, Census census) {
     }
 
     List<String> problems() {
-        return state.topology().roster().nodes().stream()
-                .flatMap(node -> problemsOf(node.id()))
+        return Stream.of(
+                        lostDays(),
+                        leaderless(),
+                        state.topology().roster().nodes().stream().flatMap(node -> problemsOf(node.id())))
+                .flatMap(problems -> problems)
                 .limit(MOST_PROBLEMS)
                 .toList();
+    }
+
+    private Stream<String> lostDays() {
+        List<String> shards = counters(shard -> census.lacksDaysEverywhere(state.topology(), shard));
+        return shards.stream()
+                .limit(1)
+                .map(
+                        first -> first + andMore(shards.size())
+                                + ": no node that is up holds every closed day, so some cannot be read; bring the others back, or run `hushcount admin restore`");
+    }
+
+    /** Names the survivors, which {@code declare-lost} asks for. */
+    private Stream<String> leaderless() {
+        return state.topology().ledgers().stream()
+                .filter(shard -> census.copiesOf(shard).stream().noneMatch(LedgerCopy::leader))
+                .map(shard -> "ledger " + shard.id() + " has no leader; of its nodes, these are up: "
+                        + shard.placement().holders().stream()
+                                .filter(census::up)
+                                .toList());
+    }
+
+    private static String andMore(int count) {
+        return count > 1 ? " and " + (count - 1) + " more" : "";
     }
 
     private Stream<String> problemsOf(String node) {
@@ -138,8 +164,8 @@ record Diagnosis(ControllerState state, Census census) {
                         copy -> String.valueOf(copy.trouble()),
                         TreeMap::new,
                         Collectors.mapping(CounterCopy::shard, Collectors.toList())))
-                .forEach((trouble, shards) -> problems.add(node + ", counter " + shards.getFirst()
-                        + (shards.size() > 1 ? " and " + (shards.size() - 1) + " more" : "") + ": " + trouble));
+                .forEach((trouble, shards) -> problems.add(
+                        node + ", counter " + shards.getFirst() + andMore(shards.size()) + ": " + trouble));
         return problems.stream();
     }
 
@@ -152,7 +178,9 @@ record Diagnosis(ControllerState state, Census census) {
             return "draining";
         }
         long working = heard.get().ledgers().stream().filter(LedgerCopy::ready).count()
-                + heard.get().counters().stream().filter(CounterCopy::complete).count();
+                + heard.get().counters().stream()
+                        .filter(copy -> census.caughtUp(state.topology(), copy.shard(), node))
+                        .count();
         return working >= copies ? "up" : "starting";
     }
 

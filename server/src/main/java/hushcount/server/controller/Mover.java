@@ -44,7 +44,7 @@ final class Mover {
 
     /** Whether a move is waiting for a node that will not finish it. */
     boolean stuck(Placement placement) {
-        return placement.target().stream().anyMatch(node -> !placement.members().contains(node) && unwanted.test(node));
+        return placement.arriving().stream().anyMatch(unwanted);
     }
 
     /** Replaces one unwanted member, or adds a missing one. With no node to spare, nothing changes. */

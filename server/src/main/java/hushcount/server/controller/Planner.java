@@ -194,23 +194,49 @@ final class Planner {
         Mover mover = mover(Math.min(Placements.COPIES, staying), MOST_COUNTER_ARRIVALS);
         List<Placement> placements = new ArrayList<>();
         for (Placement placement : state.topology().counters()) {
-            List<String> arriving = placement.target().stream()
-                    .filter(node -> !placement.members().contains(node))
-                    .toList();
-            if (placement.moving() && complete(placements.size(), arriving)) {
+            if (placement.moving() && mayFinish(placements.size(), placement)) {
                 placements.add(Placement.on(placement.target()));
             } else {
                 placements.add(mover.stuck(placement) ? Placement.on(placement.members()) : placement);
             }
         }
-        placements.forEach(placement -> mover.count(placement, 1));
-        placements.replaceAll(placement -> mover.repair(placement, 1));
+        for (int shard = 0; shard < placements.size(); shard++) {
+            mover.count(asIfFinished(shard, placements.get(shard)), 1);
+        }
+        for (int shard = 0; shard < placements.size(); shard++) {
+            Placement placement = placements.get(shard);
+            placements.set(
+                    shard,
+                    new Placement(
+                            placement.members(),
+                            mover.repair(asIfFinished(shard, placement), 1).target()));
+        }
         for (int shard = 0; shard < placements.size(); shard++) {
             if (complete(shard, placements.get(shard).members())) {
                 placements.set(shard, mover.balance(placements.get(shard), 1));
             }
         }
         return List.copyOf(placements);
+    }
+
+    /** A silent node may hold the last copy of a closed day, so only the operator's drain gives that up. */
+    private boolean mayFinish(int counterShard, Placement placement) {
+        return complete(counterShard, placement.arriving())
+                || (hasArrived(counterShard, placement)
+                        && placement.members().stream()
+                                .filter(node -> !placement.target().contains(node))
+                                .allMatch(node -> census.up(node)
+                                        ? census.counter(node, counterShard).isPresent()
+                                        : state.policy().draining().contains(node)));
+    }
+
+    /** A move that waits only for a lost day must not hold up the repairs that the open day needs. */
+    private Placement asIfFinished(int counterShard, Placement placement) {
+        return hasArrived(counterShard, placement) ? Placement.on(placement.target()) : placement;
+    }
+
+    private boolean hasArrived(int counterShard, Placement placement) {
+        return placement.arriving().stream().allMatch(node -> census.caughtUp(state.topology(), counterShard, node));
     }
 
     private boolean complete(int counterShard, List<String> nodes) {

@@ -23,12 +23,21 @@ final class Protocol {
     /** To any node: its wall clock. */
     static final int CLOCK = 77;
 
+    /** To any node: what it knows of a ledger shard that is to be rescued. See {@link Inquest}. */
+    static final int TESTIFY = 78;
+
+    /** To the leader: a {@link Restoration}, answered with an {@link Outcome}. */
+    static final int RESTORE_DAY = 79;
+
     static final byte[] NOTHING = new byte[0];
 
     /** The newest release and view that a node has seen show whether the controller was rolled back. */
     record Heartbeat(NodeReport report, int seenMinute, long seenVersion) {}
 
     record Order(String operator, AdminRequest request) {}
+
+    /** It is no {@link AdminRequest}, since only a node that has opened a backup may vouch for a day. */
+    record Restoration(String operator, ClosedDay day) {}
 
     /** @param status an HTTP status; unless it is 200, the body is the text of the refusal */
     record Outcome(int status, JsonNode body) {}

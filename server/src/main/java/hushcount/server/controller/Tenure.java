@@ -2,6 +2,7 @@ package hushcount.server.controller;
 
 import hushcount.privacy.DaySecret;
 import hushcount.server.cluster.ClusterClock;
+import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.Placement;
 import hushcount.server.cluster.Publication;
 import hushcount.server.cluster.Refusal;
@@ -12,7 +13,6 @@ import hushcount.server.config.Json;
 import hushcount.server.config.Minutes;
 import hushcount.server.controller.ControllerState.AuditEntry;
 import hushcount.server.controller.Protocol.Heartbeat;
-import hushcount.server.controller.Protocol.Order;
 import hushcount.server.controller.Protocol.Outcome;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.Replica;
@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +53,8 @@ final class Tenure {
             Replica replica,
             ControllerMachine machine,
             ViewBoard board,
-            ClusterClock clock) {}
+            ClusterClock clock,
+            Inquest inquest) {}
 
     private final Office office;
     private final Census census = new Census();
@@ -88,7 +90,8 @@ final class Tenure {
         census.advance(steadyMillis(), state.topology().roster());
         for (Heartbeat heartbeat : heartbeats) {
             commit(Calendar.noticeRollback(state, heartbeat.seenMinute(), heartbeat.seenVersion()));
-            census.hear(heartbeat.report());
+            NodeReport report = heartbeat.report();
+            census.hear(heartbeat.seenVersion() > state.topology().newestRescue() ? report : report.withoutCounters());
         }
         OptionalLong now = now();
         if (commit(Calendar.publish(state, census))) {
@@ -126,19 +129,26 @@ final class Tenure {
                 diagnosis.problems());
     }
 
-    Outcome carryOut(Order order) throws ExecutionException, InterruptedException, TimeoutException {
+    /** Carries out what the decider makes of the present state, unless it throws {@link Refusal}. */
+    Outcome carryOut(String operator, Function<Administration, Administration.Decision> decider)
+            throws ExecutionException, InterruptedException, TimeoutException {
         await(office.replica().readBarrier());
         long now = now().orElseThrow(() -> new TimeoutException("waiting for the other nodes' clocks"));
         Administration.Decision decision;
         try {
-            decision = new Administration(state, census, now, overdue()).decide(order.request());
+            decision = decider.apply(new Administration(
+                    state,
+                    census,
+                    now,
+                    overdue(),
+                    (shard, survivor) -> office.inquest().examine(state, census, shard, survivor)));
         } catch (Refusal refusal) {
             return new Outcome(refusal.status(), Json.MAPPER.valueToTree(refusal.getMessage()));
         }
         if (decision.next().version() != state.version()) {
             AuditEntry entry = decision.action() == null
                     ? null
-                    : new AuditEntry(Instant.ofEpochMilli(now), order.operator(), decision.action());
+                    : new AuditEntry(Instant.ofEpochMilli(now), operator, decision.action());
             log(decision.next(), entry);
             reveal();
             if (entry != null) {
@@ -180,7 +190,10 @@ final class Tenure {
         }
         if (applied.progress().halted() && !state.progress().halted()) {
             LOG.error(
-                    "The cluster's disks were rolled back, so releases are withheld. `hushcount status` gives the remedy.");
+                    "The controller's disks were rolled back or lost, so releases are withheld. `hushcount status` gives the remedy.");
+        }
+        if (applied.topology().newestRescue() > state.topology().newestRescue()) {
+            census.forgetCounters();
         }
         // Expired days' secrets must leave the disk too.
         if (applied.schedule().version() != state.schedule().version()) {

@@ -125,11 +125,10 @@ record ViewPatch(
                 progress);
     }
 
-    /** A frozen day changes only by closing. */
     private static Schedule changedDays(Schedule old, Schedule now) {
-        Map<Integer, Boolean> closed = old.days().stream().collect(Collectors.toMap(Day::number, Day::closed));
+        Map<Integer, Day> before = old.days().stream().collect(Collectors.toMap(Day::number, day -> day));
         List<Day> changed = now.days().stream()
-                .filter(day -> !Objects.equals(closed.get(day.number()), day.closed()))
+                .filter(day -> !day.equals(before.get(day.number())))
                 .toList();
         return new Schedule(now.version(), now.firstMinute(), now.firstRetainedDay(), changed);
     }

@@ -85,14 +85,12 @@ public final class CounterService implements AutoCloseable {
     }
 
     /**
-     * Where a ledger shard's stream stood at the end of the minute before {@code view.progress().nextMinute()}; empty
+     * Where the ledgers' streams stood at the end of the minute before {@code view.progress().nextMinute()}; empty
      * if no copy on this node can say. Every counter shard has the same answer.
      */
-    public Optional<Cursor> publishedCursor(View view, int ledgerShard) {
+    public Optional<List<Cursor>> publishedCursors(View view) {
         return copies.all().stream()
                 .flatMap(copy -> copy.publishedCursors(view).stream())
-                .flatMap(List::stream)
-                .filter(cursor -> cursor.shard() == ledgerShard)
                 .findFirst();
     }
 

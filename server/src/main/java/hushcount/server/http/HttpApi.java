@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.ControllerClient;
+import hushcount.server.cluster.DayBackups;
 import hushcount.server.config.NodeConfig;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.ingest.IngestService;
@@ -55,6 +56,7 @@ public final class HttpApi implements AutoCloseable {
             ControllerClient controller,
             CounterReader counters,
             IngestService ingest,
+            DayBackups backups,
             LongFunction<CompletableFuture<Void>> awaitTime,
             BooleanSupplier ready,
             PrometheusRegistry registry)
@@ -65,6 +67,7 @@ public final class HttpApi implements AutoCloseable {
                         new ReadEndpoints(releases, counters).routes(),
                         new ReleaseStream(releases, counters).routes(),
                         new OperatorEndpoints(releases, controller, ingest, awaitTime, ready, registry).routes(),
+                        new BackupEndpoints(backups).routes(),
                         new FileEndpoints().routes())
                 .flatMap(List::stream)
                 .toList();

@@ -15,6 +15,7 @@ import hushcount.server.raft.ReplicaStatus;
 import hushcount.wire.EventBatch;
 import hushcount.wire.Ingest;
 import hushcount.wire.Verdicts;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ final class Copy implements FeedServer.Source {
     /** As the newest view has it. */
     volatile LedgerShard shard;
 
+    private final RescueProof rescueProof = new RescueProof();
     private volatile @Nullable String conflict;
 
     Copy(LedgerShard shard, LedgerMachine machine, Replica replica, Stamina stamina, Runnable wakeLeader) {
@@ -83,6 +85,17 @@ final class Copy implements FeedServer.Source {
                 .orElse(null);
     }
 
+    void checkRescue(int nextMinute) throws IOException {
+        Standing standing = replica.isLeader() ? machine.standing() : null;
+        if (standing != null) {
+            rescueProof.seek(shard, standing, outbox(), nextMinute);
+        }
+    }
+
+    boolean awaitsRescueProof() {
+        return rescueProof.isOwed(shard);
+    }
+
     boolean hasConflict() {
         return conflict != null;
     }
@@ -104,6 +117,9 @@ final class Copy implements FeedServer.Source {
     private @Nullable String trouble(ReplicaStatus status, boolean memoryHasRoom) {
         if (!status.problem().isEmpty()) {
             return status.problem();
+        }
+        if (rescueProof.hasFailed(shard)) {
+            return "this copy lacks part of what was published, so the shard cannot go on from it; abandon the day";
         }
         return memoryHasRoom ? conflict : "the listeners fill this node's memory, so it takes no events; add nodes";
     }

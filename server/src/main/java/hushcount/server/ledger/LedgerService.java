@@ -17,6 +17,7 @@ import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
+import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.store.DiskGuard;
 import hushcount.wire.Ingest;
 import hushcount.wire.MalformedException;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -123,6 +125,11 @@ public final class LedgerService implements AutoCloseable {
         return feed.locate(node, cursor);
     }
 
+    /** Of this node's copy of a shard, if it has one. */
+    public Optional<ReplicaStatus> replicaStatus(int shard) {
+        return Optional.ofNullable(copies.get(shard)).map(copy -> copy.replica.status());
+    }
+
     /** Close the Raft host first. */
     @Override
     public void close() throws IOException {
@@ -167,6 +174,7 @@ public final class LedgerService implements AutoCloseable {
         keeper.follow(view);
         for (Copy copy : copies.values()) {
             copy.compareRules(openDays);
+            copy.checkRescue(view.progress().nextMinute());
             Proposer.Orders orders = ordersFor(copy);
             if (orders != null) {
                 copy.steward.tend(copy.shard, orders, copy.proposer.isStrained());
@@ -189,10 +197,10 @@ public final class LedgerService implements AutoCloseable {
         return Duration.ofNanos(restNanos);
     }
 
-    /** Null unless the copy leads, the cluster is running, and enough clocks agree on a time. */
+    /** Null unless the copy leads and may log, the cluster is running, and enough clocks agree on a time. */
     private Proposer.@Nullable Orders ordersFor(Copy copy) {
         View view = cluster.current();
-        if (view == null || view.progress().halted()) {
+        if (view == null || view.progress().halted() || copy.awaitsRescueProof()) {
             return null;
         }
         // Followers ask too, so that the clocks are sampled already when one of them takes over.

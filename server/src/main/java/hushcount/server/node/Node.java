@@ -10,8 +10,10 @@ import hushcount.server.config.NodeConfig;
 import hushcount.server.config.NodeDirectory;
 import hushcount.server.controller.ControllerLink;
 import hushcount.server.controller.ControllerService;
+import hushcount.server.controller.Inquest;
 import hushcount.server.controller.RosterKeeper;
 import hushcount.server.controller.SampledClock;
+import hushcount.server.controller.SealedBackups;
 import hushcount.server.counter.CounterService;
 import hushcount.server.http.HttpApi;
 import hushcount.server.ingest.IngestService;
@@ -79,12 +81,15 @@ public final class Node implements AutoCloseable {
         keep(raft);
         CounterService counter =
                 keep(new CounterService(genesis, data.resolve("counter"), link, peers, ledger.feed(), copier, metrics));
-        ControllerService controller = keep(new ControllerService(genesis, peers, raft, rosters, wallClock));
+        ControllerService controller = keep(new ControllerService(
+                genesis, peers, raft, rosters, wallClock, new Inquest(peers, link, ledger, counter)));
         IngestService ingest =
                 keep(new IngestService(config, tls, data.resolve("ingest"), link, peers, ledger::ingest, metrics));
         Readiness ready = new Readiness(self.id(), link, controller::ready, ledger::report);
         new NodeMetrics(metrics, link).register(directory, disk, peers);
-        keep(new HttpApi(config, tls, link, link, counter.reader(), ingest, ledger::awaitTime, ready, metrics));
+        SealedBackups backups = new SealedBackups(genesis, link, counter.backups());
+        keep(new HttpApi(
+                config, tls, link, link, counter.reader(), ingest, backups, ledger::awaitTime, ready, metrics));
 
         link.start(() -> new NodeReport(self.id(), !disk.hasRoom(), ledger.report(), counter.report()));
         LOG.info("Node {} of cluster {} listens on port {}", self.id(), genesis.clusterId(), self.port());

@@ -67,7 +67,7 @@ final class PaperCluster {
     }
 
     void order(AdminRequest request, long nowMillis, boolean overdue) {
-        commit(new Administration(state, census, nowMillis, overdue)
+        commit(new Administration(state, census, nowMillis, overdue, (_, _) -> Optional.empty())
                 .decide(request)
                 .next());
     }
@@ -151,6 +151,7 @@ final class PaperCluster {
                 claims.stream().map(Agreement.Claim::history).toList(),
                 next - 1,
                 true,
+                0,
                 null);
     }
 

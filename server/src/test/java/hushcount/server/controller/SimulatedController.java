@@ -52,7 +52,7 @@ public final class SimulatedController {
     }
 
     public void order(AdminRequest request, long nowMillis) {
-        state = new Administration(state, census, nowMillis, false)
+        state = new Administration(state, census, nowMillis, false, (_, _) -> Optional.empty())
                 .decide(request)
                 .next();
     }

@@ -16,7 +16,6 @@ import hushcount.server.ledger.feed.DeltaFeed.Deltas;
 import hushcount.server.ledger.feed.DeltaFeed.Outcome;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.store.Directories;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
@@ -129,7 +128,8 @@ class RecoveryTest {
         await(
                 "a copy knows the published cursor",
                 () -> cluster.service("n1")
-                        .publishedCursor(cluster.current(), 1)
+                        .publishedCursors(cluster.current())
+                        .map(List::getFirst)
                         .filter(published.getFirst()::equals)
                         .isPresent());
         cluster.ledgers.write(1, List.of(Map.entry(Reference.key(1), 9999L)));
@@ -257,9 +257,9 @@ class RecoveryTest {
         List.of("n1", "n2", "n3").forEach(cluster::start);
         cluster.playThrough(MORNING + 1);
         var backups = cluster.service("n3").backups();
-        assertThatThrownBy(() -> backups.restore(cluster.current(), DAY, 1, new ByteArrayInputStream(backup)))
+        assertThatThrownBy(() -> backups.restore(cluster.current(), DAY, 1, out -> out.write(backup)))
                 .isInstanceOf(DamageException.class);
-        backups.restore(cluster.current(), DAY, 2, new ByteArrayInputStream(backup));
+        backups.restore(cluster.current(), DAY, 2, out -> out.write(backup));
         cluster.awaitWhole();
         expectOnlyFrom("n3", DAY);
     }

@@ -115,6 +115,7 @@ final class StagedNode implements AutoCloseable {
                 controller,
                 counters,
                 ingest,
+                new StagedBackups(),
                 millis -> CompletableFuture.runAsync(() -> awaitedTimes.add(millis)),
                 () -> true,
                 registry);

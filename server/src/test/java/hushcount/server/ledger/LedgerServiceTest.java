@@ -162,7 +162,12 @@ class LedgerServiceTest {
             ledgers.place(
                     parent,
                     new LedgerShard(
-                            2, child.range(), Placement.on(List.of("d")), 1, 0, new LedgerShard.Rescue("d", 5)));
+                            2,
+                            child.range(),
+                            Placement.on(List.of("d")),
+                            1,
+                            0,
+                            new LedgerShard.Rescue("d", 5, published.place())));
             assertRemembers(ledgers, events);
             ledgers.stop("d");
             ledgers.start("d");

@@ -12,6 +12,7 @@ import hushcount.wire.ByteWriter;
 import hushcount.wire.RpcException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +44,10 @@ public final class Backups {
     private final KeyHasher hasher;
     private final IntFunction<Optional<ShardCopy>> copies;
     private final Lock receiving = new ReentrantLock();
+
+    public interface Source {
+        void writeTo(OutputStream out) throws IOException;
+    }
 
     public Backups(
             Path scratch,
@@ -85,11 +90,13 @@ public final class Backups {
      *
      * @throws DamageException if the bytes are not what was published of that shard and day
      */
-    public synchronized void restore(View view, int day, int shard, InputStream archive) throws IOException {
+    public synchronized void restore(View view, int day, int shard, Source archive) throws IOException {
         Directories.create(scratch);
         Files.deleteIfExists(offered);
         try {
-            Files.copy(archive, offered);
+            try (OutputStream out = Files.newOutputStream(offered)) {
+                archive.writeTo(out);
+            }
             FileChecks.checkArchive(offered, shard, day, hasher, view);
             byte[] request = new ByteWriter()
                     .writeByte(VERSION)

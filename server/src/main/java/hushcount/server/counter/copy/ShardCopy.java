@@ -1,6 +1,5 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.NodeReport.CounterCopy;
 import hushcount.server.cluster.Publication;
 import hushcount.server.cluster.View;
@@ -128,7 +127,10 @@ public final class ShardCopy {
 
     public synchronized CounterCopy report(View view) {
         int next = view.progress().nextMinute();
-        List<Stamp> stamps = ordered != null || counting == null || counting.compare(view) == Match.DIFFERENT
+        List<Stamp> stamps = ordered != null
+                        || counting == null
+                        || !followsLedgersOf(view)
+                        || counting.compare(view) == Match.DIFFERENT
                 ? List.of()
                 : counting.get(tally -> tally.stamps(next, CounterCopy.MOST_DIGESTS));
         boolean current =
@@ -141,7 +143,8 @@ public final class ShardCopy {
                 stamps.stream().map(Stamp::digest).toList(),
                 stamps.stream().map(Stamp::history).toList(),
                 durableMinute(),
-                current && store.missingDays(view).isEmpty(),
+                current,
+                store.missingDays(view).stream().mapToLong(day -> day).reduce(0, (hash, day) -> hash * 1_000_003 + day),
                 trouble == null ? store.saveFailure() : trouble);
     }
 
@@ -256,23 +259,14 @@ public final class ShardCopy {
 
     /** After an abandoned day or a rescued ledger, the rows that are not published may be gone. */
     private boolean followsLedgersOf(View view) {
-        return origin == view.topology().origin().firstMinute() && newestRescue(view) <= rescue;
-    }
-
-    private static long newestRescue(View view) {
-        long newest = 0;
-        for (LedgerShard ledger : view.topology().ledgers()) {
-            newest = ledger.rescue() == null
-                    ? newest
-                    : Math.max(newest, ledger.rescue().serial());
-        }
-        return newest;
+        return origin == view.topology().origin().firstMinute()
+                && view.topology().newestRescue() <= rescue;
     }
 
     private synchronized void resume(View view, Start next, boolean fetched) {
         faults.recovered(fetched, !followsLedgersOf(view));
         origin = view.topology().origin().firstMinute();
-        rescue = newestRescue(view);
+        rescue = view.topology().newestRescue();
         // A whole day is still held against its last release before the next one begins.
         LiveDay newest = store.live(Minutes.day(next.minute() - 1));
         counting = newest != null && newest.identity().origin() == origin ? newest : null;

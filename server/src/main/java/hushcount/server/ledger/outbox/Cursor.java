@@ -1,5 +1,6 @@
 package hushcount.server.ledger.outbox;
 
+import hushcount.server.cluster.LedgerShard;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.SipHash;
@@ -15,6 +16,14 @@ public record Cursor(int shard, long seq, long head, int sealedMinute) {
     /** The start of a shard that began empty, with {@code firstMinute} open. */
     public static Cursor first(int shard, int firstMinute) {
         return new Cursor(shard, 0, link(0, shard, firstMinute), firstMinute - 1);
+    }
+
+    public static Cursor at(int shard, LedgerShard.Place place) {
+        return new Cursor(shard, place.seq(), place.head(), place.sealedMinute());
+    }
+
+    public LedgerShard.Place place() {
+        return new LedgerShard.Place(seq, head, sealedMinute);
     }
 
     /** The start of the shard that was split off by the seal that ends here. */

@@ -123,7 +123,7 @@ public final class Outbox implements AutoCloseable {
         }
     }
 
-    private Relation relationOf(Cursor cursor) throws IOException {
+    public synchronized Relation relationOf(Cursor cursor) throws IOException {
         Cursor last = end;
         if (last == null || last.equals(cursor)) {
             return last == null ? Relation.AHEAD : Relation.AT_END;

@@ -1,0 +1,333 @@
+package hushcount.cli.e2e;
+
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.cli.local.FreePorts;
+import hushcount.cli.local.LocalCluster;
+import hushcount.cli.local.LocalNode;
+import hushcount.cli.setup.ClusterDirectory;
+import hushcount.client.HushcountClient;
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.cluster.Status;
+import hushcount.server.config.Json;
+import hushcount.server.config.Role;
+import hushcount.server.config.SettingsToml;
+import hushcount.server.store.Directories;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** A test cluster under faults, with a record of what it acknowledged and what it published. */
+final class Drill implements AutoCloseable {
+    static final String EXACT = "privacy.epsilon = 1e7\ncaps.points = 60\ncaps.per_key = 3\n";
+    static final String NOISY = "privacy.epsilon = 20\ncaps.points = 9\ncaps.per_key = 3\n";
+    private static final List<String> JVM = List.of(LocalCluster.QUICK_START);
+    private static final List<Map<String, String>> KEYS = IntStream.range(0, 400)
+            .mapToObj(track -> Map.of("track", "t" + track, "region", "US"))
+            .toList();
+
+    final LocalCluster cluster;
+    final Tally tally = new Tally();
+    private final Cli cli;
+    private final Path work;
+    private final Map<String, LocalNode> nodes = new LinkedHashMap<>();
+    private final NavigableMap<Instant, String> seen = new TreeMap<>();
+    private final Random random = new Random(3);
+    private volatile Instant now;
+
+    Drill(Path work, int size, String settings, Instant start) throws IOException {
+        this.work = work;
+        this.cli = Cli.in(work);
+        this.now = start;
+        cluster = LocalCluster.builder(work.resolve("cluster"))
+                .nodes(size)
+                .settings(SettingsToml.parse(settings))
+                .testClock(start)
+                .javaOptions(LocalCluster.QUICK_START)
+                .start();
+        cluster.nodes().forEach(node -> nodes.put(node.id(), node));
+    }
+
+    Instant now() {
+        return now;
+    }
+
+    LocalNode node(String id) {
+        return nodes.get(id);
+    }
+
+    List<LocalNode> running() {
+        return nodes.values().stream().filter(LocalNode::isAlive).toList();
+    }
+
+    Api api(Role role) {
+        return cluster.api(running().getFirst(), role);
+    }
+
+    /** Runs a command against this cluster. */
+    Cli.Run run(Object... arguments) {
+        return cli.run(Stream.concat(Arrays.stream(arguments), Stream.of("--dir", cluster.directory()))
+                .toArray());
+    }
+
+    /** Runs {@code admin add-node} or {@code admin replace NODE}, and starts the new node. */
+    LocalNode join(String... command) {
+        String id = "n" + (nodes.size() + 1);
+        run(Stream.of(List.of("admin"), List.of(command), List.of("127.0.0.1:" + FreePorts.find(1)))
+                        .flatMap(List::stream)
+                        .toArray())
+                .ok();
+        LocalNode node = new LocalNode(new ClusterDirectory(cluster.directory()).node(id), nodes.size(), JVM);
+        nodes.put(id, node);
+        node.start();
+        return node;
+    }
+
+    /** Kills every node, changes each one's disk, and starts them again. */
+    void restartAll(DiskChange change) throws IOException {
+        restart(running(), change);
+    }
+
+    void restart(List<LocalNode> chosen, DiskChange change) throws IOException {
+        chosen.forEach(LocalNode::kill);
+        for (LocalNode node : chosen) {
+            change.apply(node);
+        }
+        chosen.forEach(LocalNode::start);
+    }
+
+    interface DiskChange {
+        void apply(LocalNode node) throws IOException;
+    }
+
+    /** Copies the data of a node that is stopped or paused. */
+    void saveDisk(LocalNode node) throws IOException {
+        Path data = node.directory().data();
+        Directories.deleteTree(savedDisk(node));
+        try (Stream<Path> paths = Files.walk(data)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, savedDisk(node).resolve(data.relativize(path)));
+            }
+        }
+    }
+
+    /** Puts a part of the saved data, or with "" all of it, in the place of the present one. */
+    void rollBack(LocalNode node, String part) throws IOException {
+        Directories.deleteTree(node.directory().data().resolve(part));
+        Files.move(savedDisk(node).resolve(part), node.directory().data().resolve(part));
+    }
+
+    private Path savedDisk(LocalNode node) {
+        return work.resolve("disk-" + node.id());
+    }
+
+    /** Plays of some hundred keys, by listeners who return often enough to be capped. */
+    List<Play> plays(int count) {
+        return Stream.generate(() -> new Play(
+                        Long.toHexString(random.nextLong()), "u" + skewed(5000), "t" + skewed(KEYS.size()), "US", now))
+                .limit(count)
+                .toList();
+    }
+
+    private int skewed(int bound) {
+        return (int) Math.pow(bound, random.nextDouble()) - 1;
+    }
+
+    /** Returns the plays that were counted. */
+    List<Play> send(int count) {
+        List<Play> plays = plays(count);
+        List<String> statuses = tally.post(api(Role.INGEST), plays);
+        assertThat(statuses).contains("counted").isSubsetOf("counted", "duplicate", "capped");
+        return IntStream.range(0, count)
+                .filter(i -> !statuses.get(i).equals("capped"))
+                .mapToObj(plays::get)
+                .toList();
+    }
+
+    /** Keeps sending through the Java client until it is closed, and fails then if any event went without a verdict. */
+    AutoCloseable load() throws Exception {
+        HushcountClient client = cluster.client()
+                .urls(running().stream().map(LocalNode::url).toList())
+                .connect();
+        AtomicBoolean sending = new AtomicBoolean(true);
+        FutureTask<Boolean> sender = new FutureTask<>(() -> {
+            try (client) {
+                do {
+                    tally.send(client, plays(100));
+                    Thread.sleep(50);
+                } while (sending.get());
+            }
+            return true;
+        });
+        Thread.ofPlatform().daemon().start(sender);
+        return () -> {
+            sending.set(false);
+            sender.get();
+        };
+    }
+
+    void setClock(Instant time) {
+        now = time;
+        api(Role.OPERATOR).admin(new AdminRequest.SetClock(time));
+    }
+
+    /** One try, which does not wait for ledgers that cannot follow. */
+    void pushClock(Instant time) {
+        now = time;
+        Api operator = api(Role.OPERATOR);
+        await("the clock", () -> {
+            Thread asking = Thread.startVirtualThread(() -> holds(
+                    () -> operator.post("/v1/admin/clock", Map.of("now", time)).status() == 200));
+            boolean moved = Deadline.after(Duration.ofSeconds(2))
+                    .await(() -> holds(() -> time.equals(operator.status().clock())));
+            asking.interrupt();
+            return moved;
+        });
+    }
+
+    /** Moves the clock, and holds the newest release against the acknowledgements. */
+    void publishUntil(Instant time) {
+        setClock(time);
+        Instant minute = time.minus(ofMinutes(1));
+        await("the release of " + minute, () -> latest().equals(Optional.of(minute)));
+        String answer = lookUp(minute).text();
+        Map<Map<String, String>, Long> expected = tally.countsAt(minute);
+        JsonNode rows = Json.MAPPER.readTree(answer).required("rows");
+        for (int i = 0; i < KEYS.size(); i++) {
+            assertThat(rows.get(i).required("count").asDouble())
+                    .as("%s at %s", KEYS.get(i), minute)
+                    .isCloseTo(
+                            expected.getOrDefault(KEYS.get(i), 0L),
+                            within(7 * rows.get(i).required("stddev").asDouble()));
+        }
+        seen.put(minute, answer + ExactCountsIT.listing(api(Role.ANALYST), minute));
+    }
+
+    /** Sends plays, and publishes their minute. Returns those that were counted. */
+    List<Play> playMinute() {
+        List<Play> counted = send(1500);
+        publishUntil(now.plus(ofMinutes(1)));
+        return counted;
+    }
+
+    Optional<Instant> latest() {
+        Api.Response answer = api(Role.ANALYST).get("/v1/releases/latest");
+        return answer.status() == 503
+                ? Optional.empty()
+                : Optional.of(Instant.parse(answer.require().required("minute").asString()));
+    }
+
+    Api.Response lookUp(Instant minute) {
+        return api(Role.ANALYST).query("/v1/counts", Map.of("minute", minute, "keys", KEYS));
+    }
+
+    /** One try at a published minute. */
+    int readStatus(Instant minute) {
+        return api(Role.ANALYST)
+                .post("/v1/counts", Map.of("minute", minute, "keys", KEYS))
+                .status();
+    }
+
+    /** Every release in the range that was read before gives the same bytes. */
+    void assertUnchanged(Instant first, Instant last) {
+        assertThat(seen.subMap(first, true, last, true))
+                .isNotEmpty()
+                .allSatisfy((minute, before) -> assertThat(
+                                lookUp(minute).text() + ExactCountsIT.listing(api(Role.ANALYST), minute))
+                        .as("at %s", minute)
+                        .isEqualTo(before));
+    }
+
+    void assertUnchanged() {
+        assertUnchanged(Instant.MIN, Instant.MAX);
+    }
+
+    void assertTakesNoEvents() {
+        byte[] body = Play.ndjson(plays(200)).getBytes(StandardCharsets.UTF_8);
+        Api.Response answer = api(Role.INGEST).post("/v1/events", "application/x-ndjson", body);
+        assertThat(answer.status()).isEqualTo(503);
+        assertThat(answer.json()
+                        .required("results")
+                        .valueStream()
+                        .map(result -> result.required("status").asString()))
+                .containsOnly("retry");
+    }
+
+    Status awaitStatus(String what, Predicate<Status> condition) {
+        AtomicReference<Status> last = new AtomicReference<>();
+        await(
+                what,
+                () -> condition.test(last.updateAndGet(_ -> api(Role.OPERATOR).status())));
+        return last.get();
+    }
+
+    Status.Withheld awaitWithheld(String reason) {
+        return awaitStatus(
+                        "withholding: " + reason,
+                        status -> status.withheld() != null
+                                && status.withheld().reason().contains(reason))
+                .withheld();
+    }
+
+    void awaitSettled() {
+        awaitStatus("settling", Status::settled);
+    }
+
+    /** Follows the remedy, and shows that the next day works. */
+    void abandonToday() {
+        Instant midnight = now.truncatedTo(ChronoUnit.DAYS).plus(Duration.ofDays(1));
+        assertThat(run("admin", "abandon-day", LocalDate.ofInstant(now, ZoneOffset.UTC))
+                        .ok())
+                .contains(midnight.toString());
+        setClock(midnight);
+        playMinute();
+    }
+
+    void await(String what, BooleanSupplier condition) {
+        assertThat(Deadline.after(Cli.PATIENCE).await(() -> holds(condition)))
+                .as(() -> "waiting for " + what + " in " + work + ": "
+                        + api(Role.OPERATOR).get("/v1/status").body())
+                .isTrue();
+    }
+
+    private static boolean holds(BooleanSupplier condition) {
+        try {
+            return condition.getAsBoolean();
+        } catch (Failure notYet) {
+            return false;
+        }
+    }
+
+    @Override
+    public void close() {
+        running().forEach(LocalNode::kill);
+        cluster.close();
+    }
+}

@@ -1,0 +1,208 @@
+package hushcount.cli.e2e;
+
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.local.LocalNode;
+import hushcount.server.cluster.Status;
+import hushcount.server.config.Role;
+import hushcount.server.store.Directories;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three nodes with real noise lose what no replication can bring back, and the operator follows the remedy. */
+class WithholdingIT {
+    private static final Instant START = Instant.parse("2026-03-05T23:58:00Z");
+    private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
+    private static final String ROLLED_BACK = "rolled back";
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path work;
+
+    private Drill drill;
+
+    @BeforeEach
+    void publishADayAndAMinute() throws IOException {
+        drill = new Drill(work, 3, Drill.NOISY, START);
+        for (int minute = 0; minute < 3; minute++) {
+            drill.playMinute();
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        drill.close();
+    }
+
+    @Test
+    void everyDiskRolledBackThenEmptiedCostsADayEachAndBackupsBringTheOthersBack() throws IOException {
+        drill.run("admin", "abandon-day", "2026-03-06").failsWith("No release is being withheld");
+        drill.restartAll(drill::saveDisk);
+        drill.awaitSettled();
+        drill.playMinute();
+        Instant lost = MIDNIGHT.plus(ofMinutes(1));
+
+        drill.restartAll(node -> drill.rollBack(node, ""));
+        assertHalted(lost);
+        drill.assertTakesNoEvents();
+        assertThat(drill.run("status").ok()).contains("WITHHELD", ROLLED_BACK, "admin abandon-day");
+        drill.assertUnchanged(START, MIDNIGHT);
+        drill.abandonToday();
+        assertThat(drill.readStatus(lost)).isEqualTo(404);
+        drill.assertUnchanged(START, MIDNIGHT);
+
+        Path backups = work.resolve("backups");
+        assertThat(drill.run("admin", "backup", backups).ok())
+                .contains("2026-03-05 is backed up", "2026-03-06 is backed up");
+        for (Path file : Directories.filesUnder(backups)) {
+            assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).doesNotContain("secret", "t0\002US");
+        }
+
+        Instant newest = drill.latest().orElseThrow();
+        drill.restartAll(LocalNode::wipe);
+        assertHalted(newest);
+        assertThatThrownBy(() -> upload(backups, "2026-03-05.plan", "2026-03-05.plan"))
+                .hasMessageContaining("halted");
+        drill.abandonToday();
+        assertThat(drill.readStatus(START)).isEqualTo(404);
+        assertThatThrownBy(() -> upload(backups, "2026-03-05.plan", "2026-03-06.plan"))
+                .hasMessageContaining("renamed");
+        drill.run("admin", "restore", backups).ok();
+        drill.assertUnchanged(START, MIDNIGHT);
+        assertThat(drill.readStatus(START.minus(ofMinutes(1)))).isEqualTo(404);
+        assertThat(drill.readStatus(lost)).isEqualTo(404);
+        drill.playMinute();
+    }
+
+    @Test
+    @Lengthy
+    void aBackupHoldsTheEndOfTheDayThatTheDisksWereRolledBackInto() throws IOException {
+        drill.restartAll(drill::saveDisk);
+        drill.awaitSettled();
+        drill.playMinute();
+        Instant tomorrow = MIDNIGHT.plus(Duration.ofDays(1));
+        drill.publishUntil(tomorrow);
+        Path backups = work.resolve("backups");
+        drill.run("admin", "backup", backups).ok();
+
+        drill.restartAll(node -> drill.rollBack(node, ""));
+        assertHalted(tomorrow.minus(ofMinutes(1)));
+        drill.abandonToday();
+        drill.run("admin", "restore", backups).ok();
+        drill.assertUnchanged();
+    }
+
+    @Test
+    @Lengthy
+    void oneSurvivorOfThreeBecomesTheControllerAndTheClusterGrowsBack() throws IOException {
+        LocalNode survivor = drill.node("n1");
+        Path folder = survivor.directory().root();
+        drill.node("n2").kill();
+        drill.node("n3").kill();
+        drill.run("status").failsWith("declare-controller-lost");
+        drill.run("admin", "declare-controller-lost", folder).failsWith("in use");
+        drill.restartAll(
+                _ -> drill.run("admin", "declare-controller-lost", folder).ok());
+        assertHalted(MIDNIGHT.plus(ofMinutes(1)));
+        drill.assertUnchanged();
+
+        drill.join("replace", "n2");
+        drill.join("replace", "n3");
+        drill.abandonToday();
+        assertThat(drill.awaitStatus(
+                                "three nodes",
+                                status -> status.settled() && status.nodes().size() == 3)
+                        .problems())
+                .isEmpty();
+        survivor.kill();
+        drill.playMinute();
+        drill.assertUnchanged();
+    }
+
+    @Test
+    @Lengthy
+    void countsLostOnEveryNodeAreNamedAndComeBackFromABackup() throws IOException {
+        Path backups = work.resolve("backups");
+        drill.run("admin", "backup", backups).ok();
+        // Only a snapshot lets the ledgers drop the rows from which the counters would start again.
+        drill.publishUntil(MIDNIGHT.plus(ofMinutes(70)));
+        Deadline.sleep(Duration.ofSeconds(8));
+        drill.playMinute();
+        Deadline.sleep(Duration.ofSeconds(8));
+        drill.restartAll(node -> Directories.deleteTree(node.directory().data().resolve("counter")));
+        drill.pushClock(drill.now().plus(ofMinutes(1)));
+        assertThat(drill.awaitWithheld("Too few copies").remedy()).contains("abandon-day");
+        assertThat(drill.readStatus(START)).isEqualTo(503);
+
+        drill.abandonToday();
+        assertThat(drill.awaitStatus("settling", Status::settled).problems())
+                .anyMatch(problem -> problem.contains("admin restore"));
+        drill.run("admin", "restore", backups).ok();
+        drill.assertUnchanged(START, MIDNIGHT.minus(ofMinutes(1)));
+        assertThat(drill.readStatus(MIDNIGHT)).isEqualTo(503);
+
+        drill.join("replace", "n1");
+        drill.awaitStatus(
+                "the move", status -> status.settled() && status.nodes().size() == 3);
+        drill.node("n1").kill();
+        drill.playMinute();
+        drill.assertUnchanged(START, MIDNIGHT.minus(ofMinutes(1)));
+    }
+
+    @Test
+    @Lengthy
+    void countsFromUnderAnotherSecretAreNeverServed() throws IOException {
+        drill.await(
+                "a checkpoint",
+                () -> drill.running().stream()
+                        .allMatch(node -> Files.exists(node.directory().data().resolve("counter/127/2026-03-06.log"))));
+        // With the witnesses gone too, the same cluster is made again, and draws other secrets.
+        drill.restartAll(node -> {
+            drill.saveDisk(node);
+            node.wipe();
+            Files.delete(node.directory().witness());
+        });
+        drill.awaitSettled();
+        drill.pushClock(drill.now());
+        drill.await("the release", () -> drill.latest().equals(Optional.of(MIDNIGHT)));
+
+        drill.restartAll(node -> drill.rollBack(node, "counter"));
+        drill.pushClock(drill.now().plus(ofMinutes(1)));
+        assertThat(drill.awaitWithheld("Too few copies").remedy()).contains("another secret");
+        assertThat(drill.run("status").ok()).contains("secret that the controller does not have");
+        assertThat(drill.readStatus(MIDNIGHT)).isEqualTo(503);
+        assertThat(drill.readStatus(START)).isEqualTo(503);
+        drill.abandonToday();
+    }
+
+    private void assertHalted(Instant lost) {
+        Status.Withheld withheld = drill.awaitWithheld(ROLLED_BACK);
+        assertThat(withheld.reason()).contains(lost.toString());
+        for (LocalNode node : drill.running()) {
+            Api analyst = drill.cluster.api(node, Role.ANALYST);
+            drill.await(node.id(), () -> analyst.get("/healthz").status() == 200);
+            assertThat(analyst.get("/v1/releases/latest").status()).isEqualTo(503);
+        }
+        assertThat(drill.readStatus(lost)).isEqualTo(503);
+    }
+
+    private void upload(Path backups, String file, String as) throws IOException {
+        drill.api(Role.OPERATOR)
+                .upload(
+                        "/v1/backups/" + as,
+                        backups.resolve(file.substring(0, 10)).resolve(file));
+    }
+}

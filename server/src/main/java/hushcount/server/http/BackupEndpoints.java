@@ -1,0 +1,34 @@
+package hushcount.server.http;
+
+import hushcount.server.cluster.DayBackups;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** The files of {@code hushcount admin backup} and {@code restore}. */
+record BackupEndpoints(DayBackups backups) {
+    private static final int MOST_MEBIBYTES = 64 << 10;
+
+    List<Route> routes() {
+        return List.of(
+                Route.get(
+                        "/v1/backups",
+                        Lane.OPERATE,
+                        exchange -> exchange.reply().json(backups.catalogue())),
+                Route.get("/v1/backups/{file}", Lane.OPERATE, this::export),
+                Route.post("/v1/backups/{file}", Lane.OPERATE, this::restore));
+    }
+
+    private void export(Exchange exchange) throws IOException {
+        exchange.reply().requireChunks();
+        backups.export(exchange.segment(), exchange.reply().start(200, "application/octet-stream"));
+    }
+
+    private void restore(Exchange exchange) throws IOException, InterruptedException {
+        backups.restore(
+                exchange.segment(),
+                exchange.body(MOST_MEBIBYTES, 0),
+                exchange.token().name());
+        exchange.reply().json(Map.of("restored", exchange.segment()));
+    }
+}
