@@ -24,7 +24,7 @@ final class NodeJvm {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + Path.of(root, "bin", "node.options").toAbsolutePath());
         command.add("-Xmx" + heapMib(nodesOnMachine) + "m");
-        command.add("-Xms128m");
+        command.add("-XX:InitialRAMPercentage=0");
         Arrays.stream(System.getenv().getOrDefault("HUSHCOUNT_JAVA_OPTS", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())
                 .forEach(command::add);

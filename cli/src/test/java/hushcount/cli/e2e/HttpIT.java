@@ -43,7 +43,7 @@ class HttpIT {
                 .nodes(1)
                 .settings(SettingsToml.parse("privacy.epsilon = 1e7"))
                 .testClock(START.minus(ofMinutes(1)))
-                .javaOptions(LocalCluster.QUICK_START, "-Xmx256m")
+                .javaOptions(LocalCluster.QUICK_START, "-Xmx256m", "-Xmn80m")
                 .start();
         cluster.setClock(START);
         cluster.awaitPublished(START.minus(ofMinutes(1)));

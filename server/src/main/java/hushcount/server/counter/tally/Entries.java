@@ -2,7 +2,7 @@ package hushcount.server.counter.tally;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.lang.foreign.Arena;
+import hushcount.server.store.GrowingMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
@@ -11,7 +11,7 @@ final class Entries implements AutoCloseable {
     private static final int PAGE_BITS = 12;
     private static final int PAGE_ENTRIES = 1 << PAGE_BITS;
 
-    private final Arena arena = Arena.ofShared();
+    private final GrowingMemory source = new GrowingMemory(PAGE_ENTRIES * Long.BYTES);
     private MemorySegment[] pages = new MemorySegment[4];
     private int pageCount;
 
@@ -29,18 +29,18 @@ final class Entries implements AutoCloseable {
             if (pageCount == pages.length) {
                 pages = Arrays.copyOf(pages, 2 * pageCount);
             }
-            pages[pageCount] = arena.allocate(JAVA_LONG, PAGE_ENTRIES);
+            pages[pageCount] = source.take();
             pageCount++;
         }
         set(index, value);
     }
 
     long bytes() {
-        return (long) pageCount * PAGE_ENTRIES * Long.BYTES;
+        return source.bytes();
     }
 
     @Override
     public void close() {
-        arena.close();
+        source.close();
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.counter.tally;
 
+import hushcount.server.store.HugePages;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,8 @@ record OffHeap(MemorySegment memory, @Nullable Arena owner) implements AutoClose
             return new OffHeap(Arena.ofAuto().allocate(bytes, Long.BYTES), null);
         }
         Arena arena = Arena.ofShared();
-        return new OffHeap(arena.allocate(bytes, Long.BYTES), arena);
+        return new OffHeap(
+                bytes < HugePages.BYTES ? arena.allocate(bytes, Long.BYTES) : HugePages.allocate(bytes, arena), arena);
     }
 
     /** The size that follows this one: steps are large while memory is cheap, and leave little unused later. */

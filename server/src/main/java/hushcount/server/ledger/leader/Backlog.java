@@ -58,10 +58,10 @@ final class Backlog {
         return part;
     }
 
-    /** Takes the oldest parts until they have that many bytes. */
-    synchronized List<Part> take(int enoughBytes) {
+    /** Takes the oldest parts that fit in that many bytes, which must be enough for any one. */
+    synchronized List<Part> take(int mostBytes) {
         List<Part> taken = new ArrayList<>();
-        for (int left = bytes - enoughBytes; !parts.isEmpty() && bytes > left; ) {
+        for (int left = bytes - mostBytes; !parts.isEmpty() && bytes - weight(parts.getFirst()) >= left; ) {
             taken.add(removeOldest());
         }
         return taken;

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Proposer {
     private static final int FULL_ENTRY_BYTES = 1 << 20;
+    /** Holds the largest batch, and leaves an entry room for its rules. */
+    private static final int MOST_BATCH_BYTES = (EventBatch.MAX_BYTES + Replica.MAX_ENTRY_BYTES) / 2;
     /** All that a seal can ever wait behind. */
     private static final int MOST_IN_FLIGHT = 3;
 
@@ -84,7 +86,7 @@ public final class Proposer {
             seal(new Entry(news, orders.timeMillis(), orders.splitChild(), List.of()));
         }
         while (entryIsDue(now)) {
-            List<Part> parts = backlog.take(FULL_ENTRY_BYTES);
+            List<Part> parts = backlog.take(MOST_BATCH_BYTES);
             if (parts.isEmpty()) {
                 break;
             }

@@ -3,8 +3,8 @@ package hushcount.server.ledger.table;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import hushcount.server.store.GrowingMemory;
 import hushcount.wire.ByteWriter;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
@@ -33,7 +33,7 @@ final class Memory implements AutoCloseable {
     private static final int OFFSET_BITS = 18;
     private static final int ALIGNMENT = 32;
 
-    private final Arena arena = Arena.ofShared();
+    private final GrowingMemory source = new GrowingMemory(SLAB_BYTES);
     private long[] slabs = new long[8];
     private int slabCount;
     private int used = SLAB_BYTES;
@@ -51,7 +51,7 @@ final class Memory implements AutoCloseable {
             if (slabCount == slabs.length) {
                 slabs = Arrays.copyOf(slabs, 2 * slabCount);
             }
-            slabs[slabCount] = arena.allocate(SLAB_BYTES, LINE_BYTES).address() | (long) slabCount << NATIVE_BITS;
+            slabs[slabCount] = source.take().address() | (long) slabCount << NATIVE_BITS;
             slabCount++;
             used = 0;
         }
@@ -61,7 +61,7 @@ final class Memory implements AutoCloseable {
     }
 
     long bytes() {
-        return (long) slabCount * SLAB_BYTES;
+        return source.bytes();
     }
 
     /** Reads an address from the four bytes of a cell. */
@@ -119,6 +119,6 @@ final class Memory implements AutoCloseable {
 
     @Override
     public void close() {
-        arena.close();
+        source.close();
     }
 }
