@@ -1,6 +1,8 @@
 package hushcount.bench;
 
 import hushcount.bench.accuracy.AccuracyBenchmark;
+import hushcount.bench.audit.AuditBenchmark;
+import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
 import hushcount.bench.counter.CounterBenchmark;
 import hushcount.bench.faults.FaultsBenchmark;
@@ -24,10 +26,12 @@ import picocli.CommandLine.ScopeType;
             CounterBenchmark.class,
             ClientBenchmark.class,
             AccuracyBenchmark.class,
+            AuditBenchmark.class,
             FaultsBenchmark.class,
             GeneratorBenchmark.class,
             InterfacesBenchmark.class,
             LedgerBenchmark.class,
+            LookUpTiming.class,
             MainBenchmark.class,
             PeerBenchmark.class,
             TallyCheck.class,

@@ -15,10 +15,12 @@ import hushcount.server.counter.query.Row;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +116,39 @@ class CountingTest {
                             .map(Row::key)
                             .toList());
         }
+    }
+
+    @Test
+    void theOrderInWhichKeysWerePlayedShowsInNoAnswer() {
+        List<Integer> order = new ArrayList<>(IntStream.range(0, 500).boxed().toList());
+        List<List<String>> answers = new ArrayList<>();
+        for (int run = 0; run < 2; run++) {
+            Collections.shuffle(order, new Random(run));
+            // Without noise, every count is tied with many others.
+            try (var cluster = new CounterCluster(
+                    root.resolve("run" + run), 5, Parameters.DEFAULT.withEpsilon(1e7), MIDNIGHT, "n1")) {
+                cluster.ledgers.write(
+                        1,
+                        order.stream()
+                                .map(i -> Map.entry(Reference.key(i), 200L + i % 3))
+                                .toList());
+                cluster.ledgers.seal(MIDNIGHT, 0);
+                cluster.publishThrough(MIDNIGHT);
+                View view = cluster.current();
+                View.Published day = view.newestOf(DAY).orElseThrow();
+                KeyFilter all = KeyFilter.all(0);
+                Page release = cluster.reader()
+                        .listed(view.topology(), day, MIDNIGHT, all, new byte[0])
+                        .join();
+                List<Row> top = cluster.reader()
+                        .top(view.topology(), day, MIDNIGHT, all, 200)
+                        .join();
+                answers.add(Stream.concat(release.rows().stream(), top.stream())
+                        .map(row -> KeyCodec.decode(row.key()) + " " + row.count())
+                        .toList());
+            }
+        }
+        assertThat(answers.getFirst()).hasSize(700).isEqualTo(answers.getLast());
     }
 
     @Test

@@ -22,7 +22,7 @@ import java.util.List;
  * The published counts of some of one shard's keys at some minutes. Every key is sought in every run up to the last
  * minute, and an absent key is sought under a stand-in ordinal, so the reads do not show whether a key was played.
  */
-final class LookUp implements Run.Points {
+public final class LookUp implements Run.Points {
     /** From this many minutes on, deriving the noise of their whole span is cheaper than deriving each. */
     private static final int SERIES_MINUTES = 8;
 
@@ -51,14 +51,14 @@ final class LookUp implements Run.Points {
     }
 
     /** {@code minutes} count from the epoch. */
-    static byte[] question(int[] minutes, List<byte[]> keys) {
+    public static byte[] question(int[] minutes, List<byte[]> keys) {
         ByteWriter out = new ByteWriter().writeVarint(minutes.length);
         Arrays.stream(minutes).forEach(minute -> out.writeVarint(Minutes.ofDay(minute)));
         keys.forEach(out::writeBytes);
         return out.toByteArray();
     }
 
-    static byte[] answer(History history, int lastPublished, KeyHasher hasher, ByteReader question) {
+    public static byte[] answer(History history, int lastPublished, KeyHasher hasher, ByteReader question) {
         int[] minutes = new int[question.readCount()];
         for (int i = 0; i < minutes.length; i++) {
             minutes[i] = question.readVarint();
@@ -75,7 +75,7 @@ final class LookUp implements Run.Points {
         return lookUp.publish();
     }
 
-    static KeyCounts readNext(ByteReader answer, int minuteCount) {
+    public static KeyCounts readNext(ByteReader answer, int minuteCount) {
         int firstListed = answer.readVarint();
         int firstValue = answer.readVarint();
         long[] values = new long[minuteCount - firstValue];

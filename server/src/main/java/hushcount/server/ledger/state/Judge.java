@@ -145,13 +145,16 @@ final class Judge {
         table.keyStates(listener, block, event, keyStates);
         CapRule.Fit fit = book.caps.fit(capState, keyStates, minuteOfDay);
         if (fit != CapRule.Fit.FITS) {
-            if (book.caps.tallies(capState, block.id(event)) && outflow.hasRoomFor(minutes[event])) {
-                table.setCapState(listener, block, event, book.caps.afterTally(capState));
+            if (book.caps.tallies(capState, block.id(event)) && !table.wasTallied(listener, block, event)) {
+                if (!hasRoom(table, event)) {
+                    return Verdict.RETRY;
+                }
+                table.noteTallied(listener, block, event, book.caps.afterTally(capState));
                 tally(event, book, Tallies.ALL_CAPPED, Tallies.GROUP_CAPPED);
             }
             return verdictFor(fit);
         }
-        if (table.isFull() || !outflow.hasRoomFor(minutes[event])) {
+        if (!hasRoom(table, event)) {
             return Verdict.RETRY;
         }
         long charged = book.caps.charge(capState, keyStates, minuteOfDay);
@@ -166,6 +169,11 @@ final class Judge {
         }
         table.count(listener, block, event, minuteOfDay, charged, keyStates);
         return Verdict.COUNTED;
+    }
+
+    /** Listeners share this room, so a lack of it may put an event off but never changes what the event adds. */
+    private boolean hasRoom(ListenerDay table, int event) {
+        return !table.isFull() && outflow.hasRoomFor(minutes[event]);
     }
 
     private void tally(int event, Book book, int ofAll, int ofGroup) {

@@ -122,7 +122,7 @@ public final class ListenerDay implements AutoCloseable {
     /** Records a counted event, and the states that it leads to. */
     public void count(int listener, EventBlock block, int event, int minuteOfDay, long capState, int[] keyStates) {
         for (int index = 0; index < dumps.size(); index++) {
-            dumps.get(index).beforeChange(listener, block, event, keyStates.length);
+            dumps.get(index).beforeChange(listener, block, event, block.ids[event], keyStates.length);
         }
         weight += 1L + keyStates.length + (listener == NONE ? LISTENER_WEIGHT : 0);
         long record =
@@ -134,11 +134,20 @@ public final class ListenerDay implements AutoCloseable {
         }
     }
 
-    /** Changes the cap state of a listener who has had an event counted. */
-    public void setCapState(int listener, EventBlock block, int event, long capState) {
+    public boolean wasTallied(int listener, EventBlock block, int event) {
+        return ids.get(listeners.record(listener) + IDS, ~block.ids[event]) != 0;
+    }
+
+    /**
+     * Records that a capped event was tallied, under the complement of its id: it is no duplicate if it comes again. The
+     * listener must have had an event counted.
+     */
+    public void noteTallied(int listener, EventBlock block, int event, long capState) {
         for (int index = 0; index < dumps.size(); index++) {
-            dumps.get(index).beforeChange(listener, block, event, 0);
+            dumps.get(index).beforeChange(listener, block, event, ~block.ids[event], 0);
         }
+        weight++;
+        ids.add(listeners.record(listener) + IDS, ~block.ids[event], 1);
         Memory.putLong(listeners.record(listener) + CAP_STATE, capState);
     }
 
@@ -209,12 +218,12 @@ public final class ListenerDay implements AutoCloseable {
             return next < end || undo.size() > 0;
         }
 
-        private void beforeChange(int listener, EventBlock block, int event, int keyCount) {
+        private void beforeChange(int listener, EventBlock block, int event, long id, int keyCount) {
             if (listener >= next && listener < end && range.contains(block.hashes[event])) {
                 int start = undo.size();
                 long record = listeners.record(listener);
                 writeHead(record, undo);
-                ids.writeOne(record + IDS, block.ids[event], undo);
+                ids.writeOne(record + IDS, id, undo);
                 undo.writeByte(0);
                 for (int key = 0; key < keyCount; key++) {
                     keys.writeOne(record + KEYS, block.key(event, key), undo);

@@ -6,7 +6,10 @@ import static hushcount.server.ledger.Fixtures.batch;
 import static hushcount.server.ledger.Fixtures.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Tallies;
 import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
@@ -106,14 +109,7 @@ class LedgerTest {
 
     @Test
     void aFloodOfFutureRowsIsHeldOffAndLeavesInSmallChunks() {
-        long counted = 0;
-        String padding = "x".repeat(1_000);
-        for (int round = 0; round < 50; round++) {
-            Event[] events = IntStream.range(400 * round, 400 * round + 400)
-                    .mapToObj(user -> new Event(user, 1, T0 + Minutes.MILLIS, padding + user))
-                    .toArray(Event[]::new);
-            counted += apply(T0, events).count(Verdict.COUNTED);
-        }
+        long counted = floodTheNextMinute();
         assertThat(counted).isBetween(15_000L, 17_000L);
         assertThat(judge(T0, new Event(-2, 1, T0, "now"))).containsExactly(Verdict.COUNTED);
         judge(T0 + 2 * Minutes.MILLIS);
@@ -126,6 +122,23 @@ class LedgerTest {
     }
 
     @Test
+    void aCappedEventIsTalliedOnceHoweverOftenItIsSentAndWhateverOthersSend() {
+        DayRules estimating = new DayRules(
+                DAY, Calibration.of(Parameters.DEFAULT.withCaps(new Caps(1, 1, 0))), HOUR, 5 * Minutes.MILLIS);
+        ledger.apply(new Entry(List.of(estimating), T0, 0, List.of()));
+        Event capped = new Event(-2, 2, T0 + Minutes.MILLIS, "a");
+        judge(T0, new Event(-2, 1, T0, "a"));
+        floodTheNextMinute();
+        assertThat(judge(T0, capped)).containsExactly(Verdict.RETRY);
+        assertThat(judge(T0 + Minutes.MILLIS, capped, capped, capped)).containsOnly(Verdict.CAPPED_PER_KEY);
+        judge(T0 + 2 * Minutes.MILLIS);
+        assertThat(Fixtures.sums(chunks.stream()
+                        .flatMap(chunk -> Fixtures.slices(chunk).stream())
+                        .toList()))
+                .containsEntry(Tallies.ALL_CAPPED + ":", 1L);
+    }
+
+    @Test
     void theHeadCoversTheRows() {
         judge(T0, new Event(1, 1, T0, "a"));
         judge(T0 + Minutes.MILLIS);
@@ -135,6 +148,19 @@ class LedgerTest {
         judge(T0, new Event(1, 1, T0, "a"), new Event(2, 1, T0, "a"));
         judge(T0 + Minutes.MILLIS);
         assertThat(ledger.end().head()).isNotEqualTo(head);
+    }
+
+    /** Returns how many of the events were counted. */
+    private long floodTheNextMinute() {
+        long counted = 0;
+        String padding = "x".repeat(1_000);
+        for (int round = 0; round < 50; round++) {
+            Event[] events = IntStream.range(400 * round, 400 * round + 400)
+                    .mapToObj(user -> new Event(user, 1, T0 + Minutes.MILLIS, padding + user))
+                    .toArray(Event[]::new);
+            counted += apply(T0, events).count(Verdict.COUNTED);
+        }
+        return counted;
     }
 
     private List<Verdict> judge(long timeMillis, Event... events) {

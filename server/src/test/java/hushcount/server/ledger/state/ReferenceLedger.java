@@ -6,8 +6,10 @@ import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.wire.Verdict;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The ledgers' rules in the plainest form: one shard, exact keys, and maps. */
@@ -25,6 +27,7 @@ final class ReferenceLedger {
     private final Map<Id, Integer> counted = new HashMap<>();
     private final Map<Holder, Long> listenerStates = new HashMap<>();
     private final Map<Holder, Integer> keyStates = new HashMap<>();
+    private final Set<Holder> talliedAsCapped = new HashSet<>();
     private final long startMillis;
     private long time;
     private long horizon;
@@ -76,7 +79,9 @@ final class ReferenceLedger {
         Holder listener = new Holder(day.day(), event.user(), "");
         long state = listenerStates.getOrDefault(listener, 0L);
         CapRule.Fit fit = caps.fit(state, states, Minutes.ofDay(minute));
-        if (caps.tallies(state, event.id())) {
+        if (caps.tallies(state, event.id())
+                && (fit == CapRule.Fit.FITS
+                        || talliedAsCapped.add(new Holder(day.day(), event.user(), "" + event.id())))) {
             state = caps.afterTally(state);
             listenerStates.put(listener, state);
             tally(event, day, minute, fit == CapRule.Fit.FITS);

@@ -1,0 +1,68 @@
+package hushcount.bench.audit;
+
+import hushcount.bench.Figures;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Exits with 1 if an attack beats the claim, or if a planted bug is caught in no scenario. */
+@Command(name = "audit", description = "Attacks neighbouring inputs, with and without planted bugs.")
+public final class AuditBenchmark implements Callable<Integer> {
+    @Option(
+            names = "--keys",
+            description = "Keys read in each scenario, each at all 1,440 minutes; a quarter with a bug.")
+    private int keys = 400_000;
+
+    @Option(names = "--seed", description = "Fixes the days' secrets.")
+    private long seed = 1;
+
+    @Override
+    public Integer call() {
+        Figures figures = new Figures();
+        Set<Bug> caught = EnumSet.noneOf(Bug.class);
+        System.err.println("scenario           bug             trials  epsilon  shift  exact  allowed");
+        for (Scenario scenario : Scenario.values()) {
+            Audit audit = new Audit(scenario);
+            Figures byBug = new Figures().put("allowed_shift", audit.allowedShift());
+            for (Bug bug : Bug.values()) {
+                Audit.Outcome outcome = audit.run(bug, bug == Bug.NONE ? keys : keys / 4, seed);
+                if (audit.refutes(outcome)) {
+                    caught.add(bug);
+                }
+                byBug.put(name(bug), report(scenario, bug, audit, outcome));
+            }
+            figures.put(name(scenario), byBug);
+        }
+        boolean holds = caught.equals(EnumSet.complementOf(EnumSet.of(Bug.NONE)));
+        figures.put("passed", holds).print();
+        return holds ? 0 : 1;
+    }
+
+    private static Figures report(Scenario scenario, Bug bug, Audit audit, Audit.Outcome outcome) {
+        Bounds measured = outcome.measured();
+        System.err.printf(
+                Locale.ROOT,
+                "%-18s %-14s %7d %8.2f %6.3f %6.4f %7.4f  %s%n",
+                name(scenario),
+                name(bug),
+                outcome.trials(),
+                measured.epsilon(),
+                measured.shift(),
+                outcome.exactShift(),
+                audit.allowedShift(),
+                audit.refutes(outcome) ? "refuted" : "");
+        return new Figures()
+                .put("trials", outcome.trials())
+                .put("epsilon_at_least", measured.epsilon())
+                .put("shift_at_least", measured.shift())
+                .put("exact_shift", outcome.exactShift())
+                .put("refuted", audit.refutes(outcome));
+    }
+
+    private static String name(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

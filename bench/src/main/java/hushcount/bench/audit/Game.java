@@ -1,0 +1,128 @@
+package hushcount.bench.audit;
+
+import hushcount.bench.audit.Scenario.Play;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Tallies;
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.query.KeyCounts;
+import hushcount.wire.EventBatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A day with many trials, each with its own target, tracks and region, and so with its own noise. Other listeners leave
+ * each of the target's tracks one play short of the floor. Late in the day both shards crash, and the target tries it all
+ * again.
+ */
+final class Game {
+    private static final int CRASH_MINUTE = 1380;
+    private static final int[] BEFORE_CRASH = IntStream.range(0, CRASH_MINUTE).toArray();
+    private static final int[] WHOLE_DAY = IntStream.range(0, Minutes.PER_DAY).toArray();
+    private static final long SPREAD = 0x9e3779b97f4a7c15L;
+
+    /** One key as it read before the crash and at the day's end, and what the other listeners gave it. */
+    record Reading(KeyCounts before, KeyCounts after, long background) {
+        /** The mean of the reads, less the background. Two reads of one minute differ only if there is a bug. */
+        double excess(int minute) {
+            long last = after.count(minute);
+            return (last + (minute < CRASH_MINUTE ? before.count(minute) : last)) / 2.0 - background;
+        }
+
+        boolean listed() {
+            return after.listed(Minutes.PER_DAY - 1);
+        }
+    }
+
+    private final Scenario scenario;
+    private final Calibration calibration;
+    private final Bug bug;
+    private final long background;
+
+    Game(Scenario scenario, Calibration calibration, Bug bug) {
+        this.scenario = scenario;
+        this.calibration = calibration;
+        this.bug = bug;
+        background = calibration.floor(0) - 1;
+    }
+
+    /** Every key that a trial's target can move, but for the tallies over everyone, which all trials share. */
+    List<byte[]> keysOf(int trial) {
+        List<byte[]> keys = new ArrayList<>();
+        for (int track = 0; track < scenario.tracks(); track++) {
+            Map<String, String> values = Map.of("track", trial + "/" + track, "region", "R" + trial);
+            for (int index = 0; index < scenario.parameters().keys().size(); index++) {
+                keys.add(KeyCodec.encode(
+                        index,
+                        scenario.parameters().keys().get(index).fields().stream()
+                                .map(values::get)
+                                .toList()));
+            }
+        }
+        if (scenario.parameters().estimation().enabled()) {
+            keys.addAll(Tallies.keys(List.of("R" + trial)));
+        }
+        return keys;
+    }
+
+    /** Plays the day under the secret that the seed gives, and reads these keys. */
+    List<Reading> play(long seed, int trials, IntPredicate present, List<byte[]> keys) {
+        try (Pipeline day = new Pipeline(calibration, bug, seed)) {
+            day.send(0, IntStream.range(0, trials).mapToObj(this::others).toArray(EventBatch[]::new));
+            scenario.plays().stream()
+                    .collect(Collectors.groupingBy(Play::sent, TreeMap::new, Collectors.toList()))
+                    .forEach((sent, plays) -> day.send(sent, targets(trials, present, sent, plays)));
+            day.send(CRASH_MINUTE);
+            List<KeyCounts> before = day.lookUp(day.history(), keys, BEFORE_CRASH);
+            day.crash();
+            day.send(CRASH_MINUTE, targets(trials, present, CRASH_MINUTE, scenario.plays()));
+            day.send(Minutes.PER_DAY);
+            List<KeyCounts> after = day.lookUp(day.history(), keys, WHOLE_DAY);
+            return IntStream.range(0, keys.size())
+                    .mapToObj(key -> new Reading(
+                            before.get(key),
+                            after.get(key),
+                            Tallies.isTally(KeyCodec.keyIndex(keys.get(key), 0)) ? 0 : background))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** One event each, with an id that is never tallied. */
+    private EventBatch others(int trial) {
+        EventBatch.Writer events = new EventBatch.Writer(scenario.parameters().fields());
+        for (int other = 1; other <= background * scenario.tracks(); other++) {
+            events.add(((long) other << Integer.SIZE | trial) * SPREAD, 0, -1, Pipeline.millis(0))
+                    .value(trial + "/" + other % scenario.tracks())
+                    .value("R" + trial);
+        }
+        return events.finish();
+    }
+
+    /** The ids are small, so every event asks to be tallied. */
+    private EventBatch target(int trial, int sent, List<Play> plays) {
+        EventBatch.Writer events = new EventBatch.Writer(scenario.parameters().fields());
+        int id = sent << Short.SIZE;
+        for (Play play : plays) {
+            events.add(trial * SPREAD, 0, id++, Pipeline.millis(Math.max(sent, play.minute())))
+                    .value(trial + "/" + play.track())
+                    .value("R" + trial);
+        }
+        return events.finish();
+    }
+
+    private EventBatch[] targets(int trials, IntPredicate present, int sent, List<Play> plays) {
+        return IntStream.range(0, trials)
+                .filter(present)
+                .mapToObj(trial -> target(trial, sent, plays))
+                .toArray(EventBatch[]::new);
+    }
+}

@@ -1,0 +1,148 @@
+package hushcount.bench.audit;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.DaySecret;
+import hushcount.server.cluster.Origin;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.Settings;
+import hushcount.server.counter.file.DayContents;
+import hushcount.server.counter.file.DayLog;
+import hushcount.server.counter.file.Identity;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.query.KeyCounts;
+import hushcount.server.counter.serve.LookUp;
+import hushcount.server.counter.tally.DayTally;
+import hushcount.server.counter.tally.History;
+import hushcount.server.counter.tally.Plan;
+import hushcount.server.counter.tally.Position;
+import hushcount.server.ledger.feed.DeltaFeed;
+import hushcount.server.ledger.outbox.Chunk;
+import hushcount.server.ledger.outbox.Slice;
+import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Entry;
+import hushcount.server.ledger.state.Image;
+import hushcount.server.ledger.state.Ledger;
+import hushcount.wire.ByteReader;
+import hushcount.wire.EventBatch;
+import hushcount.wire.HashRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** One day of a ledger shard and a counter shard, with the counter's file and look-up. Minutes are of the day. */
+final class Pipeline implements AutoCloseable {
+    private static final int DAY = 20_517;
+    private static final int MIDNIGHT = Minutes.firstOf(DAY);
+    private static final Genesis.HashKey KEY = new Genesis.HashKey(1, 2);
+    private static final Genesis GENESIS =
+            new Genesis("audit", KEY, KEY, KEY, 1, List.of(), Settings.DEFAULT, List.of(), null);
+    private static final Origin ORIGIN = new Origin(MIDNIGHT, 0, List.of(new Origin.Shard(1, HashRange.ALL)));
+
+    private final KeyHasher hasher = new KeyHasher(KEY);
+    private final Path file = Files.createTempFile("hushcount-audit-", ".log");
+    private final Calibration calibration;
+    private final Bug bug;
+    private final SplittableRandom secrets;
+    private final DayRules rules;
+    private Ledger ledger = Ledger.empty(GENESIS, ORIGIN, ORIGIN.shards().getFirst());
+    private DayLog log = new DayLog(file);
+    private Plan plan;
+    private DayTally counter;
+
+    /** The seed fixes the day's secret. */
+    Pipeline(Calibration calibration, Bug bug, long seed) throws IOException {
+        this.calibration = calibration;
+        this.bug = bug;
+        secrets = new SplittableRandom(seed);
+        rules = new DayRules(
+                DAY,
+                bug.inLedger(calibration),
+                Settings.DEFAULT.lateness().toMillis(),
+                Settings.DEFAULT.earliness().toMillis());
+        plan = newPlan();
+        counter = new DayTally(
+                new Identity(0, DAY, MIDNIGHT, plan.fingerprint()), plan, hasher, MIDNIGHT, Position.of(ORIGIN));
+    }
+
+    static long millis(int minute) {
+        return Minutes.startMillis(MIDNIGHT + minute);
+    }
+
+    /** Closes all minutes before this one, and then judges the events. */
+    void send(int minute, EventBatch... batches) {
+        for (Chunk chunk : ledger.apply(new Entry(List.of(rules), millis(minute), 0, List.of(batches)))
+                .chunks()) {
+            Slice rows = new Slice(0, chunk.body(), 0, chunk.body().length);
+            counter.accept(
+                    chunk.header().from(),
+                    new DeltaFeed.Deltas(List.of(rows), chunk.header().next(), null));
+            for (boolean closed = true; closed; ) {
+                closed = counter.closeMinute();
+            }
+        }
+    }
+
+    /** Saves the closed minutes, which are read from the file from then on. */
+    DayContents save() throws IOException {
+        DayContents saved = log.append(counter.checkpoint(counter.closedMinute()));
+        counter.saved(saved);
+        return saved;
+    }
+
+    /** Brings both shards back from their saved bytes. The open minute must have no events yet. */
+    void crash() throws IOException {
+        save();
+        counter.close();
+        log.close();
+        log = new DayLog(file);
+        log.recover();
+        plan = bug == Bug.FRESH_NOISE ? newPlan() : plan;
+        counter = DayTally.restore(Objects.requireNonNull(log.contents()), plan, hasher);
+
+        try (Ledger old = ledger;
+                Image image = old.image()) {
+            ledger = Ledger.restore(GENESIS, Objects.requireNonNull(image.next()));
+            for (byte[] piece = image.next(); piece != null && bug != Bug.FORGOTTEN_CAPS; piece = image.next()) {
+                ledger.load(piece);
+            }
+        }
+    }
+
+    Path file() {
+        return file;
+    }
+
+    History history() {
+        return counter.history();
+    }
+
+    List<KeyCounts> lookUp(History history, List<byte[]> keys, int[] minutes) {
+        ByteReader answer = new ByteReader(LookUp.answer(
+                history, counter.closedMinute() - MIDNIGHT, hasher, new ByteReader(LookUp.question(minutes, keys))));
+        return Stream.generate(() -> LookUp.readNext(answer, minutes.length))
+                .limit(keys.size())
+                .toList();
+    }
+
+    @Override
+    public void close() throws IOException {
+        ledger.close();
+        counter.close();
+        log.close();
+        Files.delete(file);
+    }
+
+    private Plan newPlan() {
+        byte[] secret = new byte[32];
+        secrets.nextBytes(secret);
+        return Plan.of(new DayPlan(
+                DAY, bug.inCounter(calibration), new DaySecret(HexFormat.of().formatHex(secret))));
+    }
+}

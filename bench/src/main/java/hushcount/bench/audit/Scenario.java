@@ -1,0 +1,71 @@
+package hushcount.bench.audit;
+
+import hushcount.privacy.Caps;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Lookups;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A cluster's settings, and what the target tries to play: always more than the caps allow. */
+enum Scenario {
+    /** At a large delta the guarantee is tight for events that a few thousand trials can see. */
+    ONE_PLAY(plain(new Caps(1, 1, 0)), 0),
+    REPEATS(plain(new Caps(4, 2, 0)), 0),
+    DEFAULTS(Parameters.DEFAULT, 0),
+    /** Repeats that get the spaced discount, and one that arrives after a later one. */
+    SPACED_WITH_ROLLUP(
+            Parameters.of(
+                    2,
+                    0.05,
+                    Lookups.ANY,
+                    new Caps(24, 4, 0, Repeats.SPACED),
+                    List.of("track", "region"),
+                    List.of(new KeySpec(List.of("track"), 0.3))),
+            0,
+            33,
+            31,
+            64);
+
+    /** An event that counts in {@code minute}. It is sent early if the next play's minute is earlier. */
+    record Play(int sent, int minute, int track) {}
+
+    @SuppressWarnings("ImmutableEnumChecker") // Its lists are copies.
+    private final Parameters parameters;
+
+    @SuppressWarnings("ImmutableEnumChecker") // Never written.
+    private final int[] minutes;
+
+    Scenario(Parameters parameters, int... minutes) {
+        this.parameters = parameters;
+        this.minutes = minutes;
+    }
+
+    private static Parameters plain(Caps caps) {
+        return Parameters.of(2, 0.05, Lookups.ANY, caps, List.of("track", "region"), List.of());
+    }
+
+    Parameters parameters() {
+        return parameters;
+    }
+
+    /** Enough that the last points can be spent one at a time. */
+    int tracks() {
+        Caps caps = parameters.caps();
+        return caps.points() / (caps.perKey() * caps.perKey()) + caps.perKey();
+    }
+
+    /** Each track is played once too often, one track after the other, going round the scenario's minutes. */
+    List<Play> plays() {
+        List<Play> plays = new ArrayList<>();
+        for (int track = 0; track < tracks(); track++) {
+            for (int repeat = 0; repeat <= parameters.caps().perKey(); repeat++) {
+                int at = Math.min(repeat, minutes.length - 1);
+                int next = minutes[Math.min(at + 1, minutes.length - 1)];
+                plays.add(new Play(Math.min(minutes[at], next), minutes[at], track));
+            }
+        }
+        return plays;
+    }
+}

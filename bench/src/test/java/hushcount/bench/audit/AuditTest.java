@@ -1,0 +1,54 @@
+package hushcount.bench.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The short form of {@code bench/run audit}. */
+class AuditTest {
+    private static final Audit ONE_PLAY = new Audit(Scenario.ONE_PLAY);
+
+    @Test
+    void theAttackComesCloseToTheClaimAndStaysUnderIt() {
+        Audit.Outcome outcome = ONE_PLAY.run(Bug.NONE, 4_000, 1);
+        assertThat(outcome.measured().epsilon()).isBetween(1.0, 2.0);
+        assertThat(outcome.measured().shift()).isBetween(0.75 * ONE_PLAY.allowedShift(), outcome.exactShift());
+        assertThat(outcome.exactShift()).isBetween(0.99 * ONE_PLAY.allowedShift(), ONE_PLAY.allowedShift());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SMALL_NOISE, 2000",
+        "FRESH_NOISE, 2000",
+        "CAP_OFF_BY_ONE, 4000",
+        "FORGOTTEN_CAPS, 2000",
+        "LOW_THRESHOLD, 200"
+    })
+    void theTrialsCatchAPlantedBug(Bug bug, int keys) {
+        assertThat(ONE_PLAY.run(bug, keys, 1).measured().shift()).isGreaterThan(ONE_PLAY.allowedShift());
+    }
+
+    @Test
+    void atTheDefaultsTheWorstListenerFitsTheBudgetAndOneMorePointDoesNot() {
+        Audit defaults = new Audit(Scenario.DEFAULTS);
+        assertThat(defaults.attack(Bug.NONE).shift())
+                .isBetween(0.99 * defaults.allowedShift(), defaults.allowedShift());
+        assertThat(defaults.attack(Bug.CAP_OFF_BY_ONE).shift()).isGreaterThan(defaults.allowedShift());
+    }
+
+    /** The answers are scipy's beta.ppf(risk, hits, trials - hits + 1). */
+    @ParameterizedTest
+    @CsvSource({
+        "0, 10, 0.025, 0",
+        "1, 10, 0.025, 0.0025285785",
+        "500, 1000, 0.001, 0.4507710540",
+        "1000, 1000, 0.0003, 0.9919210832",
+        "199000, 200000, 0.0003, 0.9944356904"
+    })
+    void theConfidenceBoundIsClopperPearsons(int hits, int trials, double risk, double rate) {
+        assertThat(Bounds.leastRate(hits, trials, risk)).isCloseTo(rate, within(1e-8));
+    }
+}

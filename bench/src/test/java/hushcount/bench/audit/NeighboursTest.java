@@ -1,0 +1,102 @@
+package hushcount.bench.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Tallies;
+import hushcount.server.config.Minutes;
+import hushcount.server.counter.query.KeyCounts;
+import hushcount.wire.EventBatch;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Two days under one secret that differ in one listener, from the ledger to the published values. */
+class NeighboursTest {
+    private static final int[] LAST_MINUTE = {Minutes.PER_DAY - 1};
+    private static final int TARGET = 0;
+    private static final int TRACKS = 300;
+
+    private record Play(int minute, int listener, long id, List<String> key) {}
+
+    @Test
+    void aBotMovesItsOwnKeysWithinTheCapsAndNothingElse() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Play> plays = new ArrayList<>();
+        for (int event = 0; event < 40_000; event++) {
+            int listener = random.nextBoolean() ? TARGET : 1 + random.nextInt(100);
+            int track = listener == TARGET ? 2 * random.nextInt(1 + event / 300) : random.nextInt(TRACKS);
+            plays.add(new Play(event / 28, listener, random.nextLong(), List.of("t" + track, "US")));
+        }
+        List<byte[]> keys = Stream.of(
+                        IntStream.range(0, TRACKS)
+                                .mapToObj(track -> KeyCodec.encode(0, List.of("t" + track, "US")))
+                                .toList(),
+                        Tallies.keys(List.of()),
+                        Tallies.keys(List.of("US")))
+                .flatMap(List::stream)
+                .toList();
+        long[] moved = movedByTarget(Parameters.DEFAULT, plays, keys);
+
+        Caps caps = Parameters.DEFAULT.caps();
+        assertThat(IntStream.range(0, TRACKS))
+                .allMatch(track -> moved[track] >= 0 && moved[track] <= (track % 2 == 0 ? caps.perKey() : 0));
+        assertThat(IntStream.range(0, TRACKS).mapToLong(track -> moved[track]).sum())
+                .isBetween((long) caps.points() / caps.perKey(), (long) caps.points());
+        assertThat(List.of(moved[TRACKS] + moved[TRACKS + 1], moved[TRACKS + 2] + moved[TRACKS + 3]))
+                .containsOnly(32L);
+    }
+
+    @Test
+    void keysThatLookAlikeAreCappedAndCountedApart() throws IOException {
+        List<List<String>> alike = List.of(
+                List.of("a", "bc"),
+                List.of("ab", "c"),
+                List.of("a,b", "c"),
+                List.of("a", "b,c"),
+                List.of("A", "bc"),
+                List.of("a ", "bc"),
+                List.of("\u00e9", "c"),
+                List.of("e\u0301", "c"),
+                List.of("x".repeat(127), "xc"),
+                List.of("x".repeat(128), "c"));
+        List<Play> plays = IntStream.range(0, 5 * alike.size())
+                .mapToObj(id -> new Play(0, TARGET, id, alike.get(id % alike.size())))
+                .toList();
+        List<byte[]> keys = alike.stream().map(key -> KeyCodec.encode(0, key)).toList();
+        assertThat(movedByTarget(Parameters.DEFAULT.withCaps(new Caps(100, 2, 0)), plays, keys))
+                .containsOnly(2);
+    }
+
+    private static long[] movedByTarget(Parameters parameters, List<Play> plays, List<byte[]> keys) throws IOException {
+        List<KeyCounts> with = publish(parameters, plays, keys);
+        List<KeyCounts> without = publish(
+                parameters,
+                plays.stream().filter(play -> play.listener() != TARGET).toList(),
+                keys);
+        return IntStream.range(0, keys.size())
+                .mapToLong(key -> with.get(key).count(0) - without.get(key).count(0))
+                .toArray();
+    }
+
+    private static List<KeyCounts> publish(Parameters parameters, List<Play> plays, List<byte[]> keys)
+            throws IOException {
+        try (Pipeline day = new Pipeline(Calibration.of(parameters), Bug.NONE, 1)) {
+            for (Play play : plays) {
+                EventBatch.Writer event = new EventBatch.Writer(parameters.fields())
+                        .add(play.listener(), 0, play.id(), Pipeline.millis(play.minute()));
+                play.key().forEach(event::value);
+                day.send(play.minute(), event.finish());
+            }
+            day.send(Minutes.PER_DAY);
+            return day.lookUp(day.history(), keys, LAST_MINUTE);
+        }
+    }
+}
