@@ -7,9 +7,11 @@ import hushcount.cli.api.Times;
 import hushcount.cli.demo.DemoCommand;
 import hushcount.cli.generate.GenerateCommand;
 import hushcount.cli.local.UpCommand;
+import hushcount.cli.plan.PlanCommand;
 import hushcount.cli.read.ExportCommand;
 import hushcount.cli.read.GetCommand;
 import hushcount.cli.read.TopCommand;
+import hushcount.cli.replay.ReplayCommand;
 import hushcount.cli.send.SendCommand;
 import hushcount.cli.setup.InitCommand;
 import hushcount.cli.setup.NodeCommand;
@@ -43,6 +45,8 @@ public final class Main {
             InitCommand.class,
             NodeCommand.class,
             SendCommand.class,
+            ReplayCommand.class,
+            PlanCommand.class,
             GetCommand.class,
             TopCommand.class,
             ExportCommand.class,

@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
-/** Aligned columns for a terminal. Columns of numbers are set to the right. */
+/** Aligned columns for a terminal. Columns that are mostly numbers are set to the right. */
 public final class Table {
     private final List<List<String>> rows = new ArrayList<>();
 
@@ -59,7 +59,10 @@ public final class Table {
     private String format(int column) {
         List<String> cells = rows.stream().map(row -> row.get(column)).toList();
         int width = cells.stream().mapToInt(String::length).reduce(1, Math::max);
-        boolean numbers = cells.stream().skip(1).allMatch(cell -> cell.matches("-?[0-9,.]*"));
-        return "%" + (numbers ? "" : "-") + width + "s";
+        long numbers = cells.stream()
+                .skip(1)
+                .filter(cell -> cell.matches("[-+±]?[0-9,.]*%?"))
+                .count();
+        return "%" + (5 * numbers >= 4L * (cells.size() - 1) ? "" : "-") + width + "s";
     }
 }

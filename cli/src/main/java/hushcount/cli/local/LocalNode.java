@@ -80,7 +80,7 @@ public final class LocalNode {
         return running != null && running.isAlive();
     }
 
-    CompletableFuture<Integer> onExit() {
+    public CompletableFuture<Integer> onExit() {
         return started().onExit().thenApply(Process::exitValue);
     }
 

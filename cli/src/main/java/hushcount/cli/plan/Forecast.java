@@ -39,13 +39,17 @@ public record Forecast(
         Score total = simulation.forEachKey(() -> new Score(new Releases(simulation, trial)), Score::add).stream()
                 .reduce(Score::merge)
                 .orElseThrow();
+        return of(simulation, trial, total.estimates, total.counts, total.listed);
+    }
+
+    static Forecast of(Simulation simulation, Trial trial, UsefulShare estimates, UsefulShare counts, long listed) {
         long[] raw = simulation.raw();
         long[] counted = simulation.counted(simulation.indexOf(trial));
         return new Forecast(
                 trial.plan().calibration().parameters(),
-                total.estimates.of(simulation),
-                total.counts.of(simulation),
-                total.listed,
+                estimates.of(simulation),
+                counts.of(simulation),
+                listed,
                 capped(raw, counted, 0, MINUTES),
                 IntStream.range(0, 24)
                         .mapToObj(hour -> capped(raw, counted, 60 * hour, 60 * hour + 60))

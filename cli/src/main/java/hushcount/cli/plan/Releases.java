@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /** What analysts would read of a trial's keys, from the product's own noise, listing and estimates. One per thread. */
 public final class Releases {
-    private final Trial trial;
+    private final TallySource tallySource;
     private final Simulation simulation;
     private final int bounding;
     private final Calibration calibration;
@@ -31,9 +31,18 @@ public final class Releases {
     private final long[] estimates = new long[MINUTES];
     private int readableFrom;
 
+    /** Gives exact running tallies as {@link Trial#tally} does, in a new array. */
+    interface TallySource {
+        long[] tally(int firstGroup, int endGroup, int outcome, double scale);
+    }
+
     public Releases(Simulation simulation, Trial trial) {
+        this(simulation, trial, trial::tally);
+    }
+
+    Releases(Simulation simulation, Trial trial, TallySource tallySource) {
         this.simulation = simulation;
-        this.trial = trial;
+        this.tallySource = tallySource;
         bounding = simulation.indexOf(trial);
         calibration = trial.plan().calibration();
         publisher = new Publisher(trial.plan());
@@ -52,19 +61,26 @@ public final class Releases {
 
     /** False if listing the key would take noise of five standard deviations. */
     public boolean mayList(KeyDay key) {
-        return key.total() >= leastListable;
+        return mayList(key.total());
+    }
+
+    boolean mayList(long total) {
+        return total >= leastListable;
     }
 
     /** Publishes the key's day, and returns the minute from which it is listed, or 1440. */
     public int publish(KeyDay key) {
-        int listed = publishAndList(key);
+        return publish(key.key(), key.counted(bounding));
+    }
+
+    int publish(long key, long[] exact) {
+        int listed = publishAndList(key, exact);
         readableFrom = calibration.parameters().lookups() == Lookups.ANY ? 0 : listed;
         return listed;
     }
 
-    private int publishAndList(KeyDay key) {
-        byte[] name = KeyCodec.encode(0, List.of(Long.toString(key.key())));
-        long[] exact = key.counted(bounding);
+    private int publishAndList(long key, long[] exact) {
+        byte[] name = KeyCodec.encode(0, List.of(Long.toString(key)));
         System.arraycopy(exact, 0, counts, 0, MINUTES);
         publisher.publishSeries(name, 0, name.length, 0, MINUTES - 1, counts);
         for (int minute = 0; minute < MINUTES; minute++) {
@@ -102,7 +118,8 @@ public final class Releases {
             List<byte[]> keys = Tallies.keys(all ? List.of() : List.of(Integer.toString(group)));
             long[][] tallies = new long[2][];
             for (int outcome = 0; outcome < 2; outcome++) {
-                tallies[outcome] = trial.tally(all ? 0 : group, all ? group : group + 1, outcome, simulation.scale());
+                tallies[outcome] =
+                        tallySource.tally(all ? 0 : group, all ? group : group + 1, outcome, simulation.scale());
                 publisher.publishSeries(
                         keys.get(outcome), 0, keys.get(outcome).length, 0, MINUTES - 1, tallies[outcome]);
             }

@@ -4,14 +4,17 @@ import static hushcount.privacy.Tree.MINUTES;
 
 /** Sums, minute by minute, the raw events of the keys whose reported value is within 10% of their raw count. */
 public final class UsefulShare {
-    private final long[] useful = new long[MINUTES];
+    private final double[] useful = new double[MINUTES];
 
     /** Adds a key that can be read from {@code firstMinute} on. */
     public void add(KeyDay key, int firstMinute, long[] reported) {
-        long[] raw = key.raw();
-        long weight = key.weight();
+        add(key.raw(), key.weight(), firstMinute, reported);
+    }
+
+    void add(long[] raw, double weight, int firstMinute, long[] reported) {
         for (int minute = firstMinute; minute < MINUTES; minute++) {
-            useful[minute] += 10 * Math.abs(reported[minute] - raw[minute]) <= raw[minute] ? weight * raw[minute] : 0;
+            useful[minute] +=
+                    10 * Math.abs(reported[minute] - raw[minute]) <= raw[minute] ? weight * (double) raw[minute] : 0;
         }
     }
 
@@ -29,7 +32,7 @@ public final class UsefulShare {
         int minutes = 0;
         for (int minute = 0; minute < MINUTES; minute++) {
             if (raw[minute] > 0) {
-                sum += (double) useful[minute] / raw[minute];
+                sum += Math.min(1, useful[minute] / raw[minute]);
                 minutes++;
             }
         }

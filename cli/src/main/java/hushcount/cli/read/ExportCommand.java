@@ -5,17 +5,12 @@ import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.server.config.Role;
 import hushcount.server.read.format.RowFormat;
-import hushcount.server.store.Directories;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Locale;
@@ -39,9 +34,6 @@ import picocli.CommandLine.Option;
         },
         sortOptions = false)
 public final class ExportCommand implements Callable<Integer> {
-    private static final DateTimeFormatter FILE_NAME =
-            DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HHmm'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
-
     @Option(names = "--minute", paramLabel = "MINUTE", description = GetCommand.MINUTE)
     @Nullable
     String minute;
@@ -83,30 +75,27 @@ public final class ExportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Api api = connection.api(Role.ANALYST);
+        Download download = new Download(api, keys.question(), format());
         if (from != null || follow) {
-            exportRange(api);
+            exportRange(api, download);
         } else if (to != null) {
             throw new Failure("--to needs --from");
         } else if (out == null) {
             // Unlike System.out, this reports a full disk.
-            api.copy(path(minute), new FileOutputStream(FileDescriptor.out));
+            download.copy(minute, new FileOutputStream(FileDescriptor.out));
         } else {
-            save(api, path(minute), out);
+            download.save(minute, out);
         }
         return 0;
     }
 
-    private void exportRange(Api api) throws IOException {
+    private void exportRange(Api api, Download download) throws IOException {
         if (minute != null || out == null) {
             throw new Failure("a range needs the folder --out, and takes no --minute");
         }
         Path folder = Files.createDirectories(out);
         Instant first = from == null ? ReleaseWalk.latest(api) : from.truncatedTo(ChronoUnit.MINUTES);
-        ReleaseWalk walk = new ReleaseWalk(api, first, release -> {
-            Path file = folder.resolve(FILE_NAME.format(release) + "." + format().extension());
-            save(api, path(release.toString()), file);
-            System.out.println(file);
-        });
+        ReleaseWalk walk = new ReleaseWalk(api, first, release -> System.out.println(download.saveIn(folder, release)));
         if (follow) {
             walk.follow(Objects.requireNonNullElse(to, Instant.MAX));
         } else {
@@ -122,11 +111,6 @@ public final class ExportCommand implements Callable<Integer> {
         }
     }
 
-    private String path(@Nullable String release) {
-        String name = Api.encode(Objects.requireNonNullElse(release, "latest"));
-        return keys.question().with("format", format().extension()).at("/v1/releases/" + name + "/counts");
-    }
-
     private RowFormat format() {
         String name = String.valueOf(out).toLowerCase(Locale.ROOT);
         return format != null
@@ -135,24 +119,5 @@ public final class ExportCommand implements Callable<Integer> {
                         .filter(known -> name.endsWith("." + known.extension()))
                         .findAny()
                         .orElse(RowFormat.NDJSON);
-    }
-
-    private static void save(Api api, String path, Path file) throws IOException {
-        // Renaming onto a device or a link would replace it.
-        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
-            throw new Failure(file + " is not a plain file. Name one, or leave out --out to write to standard output.");
-        }
-        Path draft = file.resolveSibling(
-                "." + file.getFileName() + "." + ProcessHandle.current().pid() + ".part");
-        Files.createDirectories(draft.toAbsolutePath().resolveSibling("."));
-        try {
-            try (OutputStream body = Files.newOutputStream(draft)) {
-                api.copy(path, body);
-            }
-            Directories.sync(draft);
-            Directories.move(draft, file);
-        } finally {
-            Files.deleteIfExists(draft);
-        }
     }
 }

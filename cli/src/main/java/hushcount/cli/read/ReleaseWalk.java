@@ -11,12 +11,12 @@ import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** Hands the published minutes of a range to a sink, in order and each once. */
-final class ReleaseWalk {
+public final class ReleaseWalk {
     private static final Duration POLL_PAUSE = Duration.ofMillis(500);
     private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(2);
 
     /** Where releases go. After a failure it may be given the same minute again. */
-    interface Sink {
+    public interface Sink {
         void write(Instant minute) throws IOException;
     }
 
@@ -25,7 +25,7 @@ final class ReleaseWalk {
     private Instant next;
     private long written;
 
-    ReleaseWalk(Api api, Instant from, Sink sink) {
+    public ReleaseWalk(Api api, Instant from, Sink sink) {
         this.api = api;
         this.next = from;
         this.sink = sink;
@@ -61,7 +61,7 @@ final class ReleaseWalk {
     }
 
     /** Waits for each release in turn, through any outage of the cluster. */
-    void follow(Instant last) throws IOException {
+    public void follow(Instant last) throws IOException {
         while (!next.isAfter(last)) {
             try {
                 // Before the first release there is no latest one.

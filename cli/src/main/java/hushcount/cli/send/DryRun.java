@@ -1,9 +1,6 @@
 package hushcount.cli.send;
 
 import hushcount.server.config.Json;
-import hushcount.server.ingest.ParsedEvent;
-import hushcount.wire.EventRules;
-import hushcount.wire.Verdict;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -28,24 +25,20 @@ final class DryRun implements Destination {
     }
 
     @Override
-    public void add(String source, ParsedEvent event) throws IOException {
-        String problem = event.problem() != null
-                ? Refusals.withoutLine(event.problem())
-                : EventRules.checkTime(event.timeMillis());
-        if (problem != null) {
+    public void add(Row row) throws IOException {
+        if (row.problem() != null) {
             invalid++;
-            refusals.add(
-                    new Refusals.Refused(source, event.line(), Verdict.INVALID.status(), problem, event.rawText()));
+            refusals.add(row.asInvalid());
             return;
         }
         valid++;
         ObjectNode line = Json.MAPPER
                 .createObjectNode()
-                .put("event_id", event.eventId().toString())
-                .put("user", event.user().toString())
-                .put("time", Instant.ofEpochMilli(event.timeMillis()).toString());
+                .put("event_id", row.value(Row.EVENT_ID))
+                .put("user", row.value(Row.USER))
+                .put("time", Instant.ofEpochMilli(row.timeMillis()).toString());
         for (int field = 0; field < fields.size(); field++) {
-            line.put(fields.get(field), event.field(field).toString());
+            line.put(fields.get(field), row.value(Row.FIRST_FIELD + field));
         }
         out.write(Json.write(line));
         out.write('\n');

@@ -13,11 +13,11 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.GZIPInputStream;
-import org.jspecify.annotations.Nullable;
 
 /** A file of events, or standard input for the name "-". Either may be compressed with gzip. */
-record FileSource(Path file) {
+public record FileSource(Path file) {
     private static final int BUFFER_BYTES = 1 << 16;
     private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
 
@@ -25,7 +25,7 @@ record FileSource(Path file) {
         return file.toString().equals("-");
     }
 
-    void requireReadable() {
+    public void requireReadable() {
         if (!isStandardInput() && (Files.isDirectory(file) || !Files.isReadable(file))) {
             throw new Failure(file
                     + (Files.isDirectory(file)
@@ -34,13 +34,20 @@ record FileSource(Path file) {
         }
     }
 
-    void sendTo(Destination destination, EventReader.@Nullable Format format, EventLayout layout) {
+    /** With {@code readIds} false, the records need no id, and the rows have none. */
+    public void sendTo(Destination destination, LayoutOptions options, List<String> fields, boolean readIds) {
+        EventLayout layout = options.layout(fields, readIds);
+        Row row = new Row(fields.size());
         String name = isStandardInput() ? "stdin" : file.toString();
         try (InputStream raw = isStandardInput() ? System.in : new FileInputStream(file.toFile());
                 InputStream in = inflated(flushingWhenIdle(raw, destination))) {
-            EventReader reader = EventReader.open(in, format, layout);
+            EventReader reader = EventReader.open(in, options.format, layout);
             for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
-                destination.add(name, event);
+                row.load(name, event.line(), event);
+                if (readIds) {
+                    row.set(Row.EVENT_ID, event.eventId());
+                }
+                destination.add(row);
             }
         } catch (EOFException e) {
             throw new Failure(name + " is cut short: its gzip stream has no end");

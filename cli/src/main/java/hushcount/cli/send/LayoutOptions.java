@@ -2,6 +2,7 @@ package hushcount.cli.send;
 
 import hushcount.cli.api.Failure;
 import hushcount.server.ingest.EventLayout;
+import hushcount.server.ingest.EventReader;
 import hushcount.server.ingest.TimeFormat;
 import java.time.ZoneId;
 import java.util.LinkedHashMap;
@@ -11,8 +12,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** How the input names its fields and writes its times. */
+/** What format the input has, and how it names its fields and writes its times. */
 public final class LayoutOptions {
+    @Option(
+            names = "--input-format",
+            paramLabel = "FORMAT",
+            description = "ndjson, json or csv (default: told from the content).")
+    EventReader.@Nullable Format format;
+
     @Option(
             names = "--field",
             paramLabel = "FIELD=NAME",
@@ -40,17 +47,17 @@ public final class LayoutOptions {
     @Nullable
     String pattern;
 
-    public EventLayout layout(List<String> keyFields) {
+    EventLayout layout(List<String> keyFields, boolean readIds) {
         List<String> needed = Stream.concat(Stream.of("event_id", "user", "time"), keyFields.stream())
                 .toList();
         for (String field : renamed.keySet()) {
             if (!needed.contains(field)) {
-                throw new Failure("--field " + field + "=...: the cluster needs no such field, only "
-                        + String.join(", ", needed));
+                throw new Failure(
+                        "--field " + field + "=...: no such field is needed, only " + String.join(", ", needed));
             }
         }
         try {
-            return new EventLayout(keyFields, renamed, TimeFormat.fromOptions(unit, zone, pattern), true);
+            return new EventLayout(keyFields, renamed, TimeFormat.fromOptions(unit, zone, pattern), readIds);
         } catch (IllegalArgumentException e) {
             throw new Failure("--time-format", e);
         }

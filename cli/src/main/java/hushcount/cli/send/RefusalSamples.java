@@ -5,10 +5,16 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Shows the first few refused events of each status on standard error. */
-final class RefusalSamples implements Refusals {
+public final class RefusalSamples implements Refusals {
     private static final int SHOWN_PER_STATUS = 10;
 
     private final Map<String, Long> seen = new HashMap<>();
+    private final String advice;
+
+    /** The advice, with a space in front, follows the notice that no more are shown. */
+    public RefusalSamples(String advice) {
+        this.advice = advice;
+    }
 
     @Override
     public boolean needsRecords() {
@@ -22,7 +28,7 @@ final class RefusalSamples implements Refusals {
             Progress.note(Table.printable(
                     "%s:%d: %s: %s".formatted(refused.source(), refused.line(), refused.status(), refused.reason())));
         } else if (count == SHOWN_PER_STATUS + 1) {
-            Progress.note("Further " + refused.status() + " events are not shown. --refused FILE keeps them all.");
+            Progress.note("Further " + refused.status() + " events are not shown." + advice);
         }
     }
 

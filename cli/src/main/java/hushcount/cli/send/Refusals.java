@@ -4,14 +4,9 @@ import java.io.Closeable;
 import java.io.IOException;
 
 /** Where refused events are reported, in the order of the input. One thread calls it at a time. */
-interface Refusals extends Closeable {
+public interface Refusals extends Closeable {
     /** The record is as the input had it, or empty unless {@link #needsRecords}. */
     record Refused(String source, long line, String status, String reason, String record) {}
-
-    /** A reader's problem starts with its line, which is reported apart. */
-    static String withoutLine(String problem) {
-        return problem.replaceFirst("^line \\d+: ", "");
-    }
 
     /** Keeping each record's text until its verdict costs time, so it is done only on request. */
     boolean needsRecords();

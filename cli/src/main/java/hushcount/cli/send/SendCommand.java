@@ -4,11 +4,8 @@ import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.client.HushcountClient;
 import hushcount.server.config.Json;
-import hushcount.server.ingest.EventLayout;
-import hushcount.server.ingest.EventReader;
 import hushcount.wire.Verdict;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -35,23 +32,13 @@ import picocli.CommandLine.Parameters;
         footer = {"", "Example:", "  hushcount send --dir local --refused refused.ndjson plays.csv.gz"},
         sortOptions = false)
 public final class SendCommand implements Callable<Integer> {
-    private static final int SOME_INVALID = 3;
+    public static final int SOME_INVALID = 3;
 
     @Parameters(paramLabel = "FILE", arity = "1..*", description = "The files, or - for standard input.")
     List<Path> files = List.of();
 
-    @Option(
-            names = "--refused",
-            paramLabel = "FILE",
-            description = "Append each refused event here as a line of JSON, with its place and the reason.")
-    @Nullable
-    Path refused;
-
-    @Option(
-            names = "--format",
-            paramLabel = "FORMAT",
-            description = "ndjson, json or csv (default: told from the content).")
-    EventReader.@Nullable Format format;
+    @Mixin
+    RefusalOptions refused = new RefusalOptions();
 
     @Mixin
     LayoutOptions layoutOptions = new LayoutOptions();
@@ -78,37 +65,28 @@ public final class SendCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         List<FileSource> sources = files.stream().map(FileSource::new).toList();
-        for (FileSource source : sources) {
-            source.requireReadable();
-            if (refused != null
-                    && Files.exists(refused)
-                    && !source.isStandardInput()
-                    && Files.isSameFile(refused, source.file())) {
-                throw new Failure("--refused names an input file");
-            }
-        }
+        sources.forEach(FileSource::requireReadable);
         try (HushcountClient client = connection.client().deadline(deadline).connect();
-                Refusals refusals = refused == null ? new RefusalSamples() : new RefusalFile(refused)) {
+                Refusals refusals = refused.open(sources)) {
             List<String> fields = client.fields();
-            EventLayout layout = layoutOptions.layout(fields);
             long invalid = dryRun
-                    ? rehearse(sources, layout, new DryRun(fields, refusals))
-                    : upload(sources, layout, new Uploader(client, fields, totals, refusals));
+                    ? rehearse(sources, fields, new DryRun(fields, refusals))
+                    : upload(sources, fields, new Uploader(client, fields, totals, refusals));
             return invalid > 0 ? SOME_INVALID : 0;
         }
     }
 
-    private long rehearse(List<FileSource> sources, EventLayout layout, DryRun rehearsal) throws IOException {
-        read(sources, layout, rehearsal);
+    private long rehearse(List<FileSource> sources, List<String> fields, DryRun rehearsal) throws IOException {
+        read(sources, fields, rehearsal);
         System.err.println(rehearsal.summary());
         return rehearsal.invalid();
     }
 
-    private long upload(List<FileSource> sources, EventLayout layout, Uploader uploader) throws IOException {
+    private long upload(List<FileSource> sources, List<String> fields, Uploader uploader) throws IOException {
         // An endless input ends with Ctrl-C, and deserves its totals too.
         Runtime.getRuntime().addShutdownHook(new Thread(this::printTotals));
-        try (Progress _ = new Progress(totals)) {
-            read(sources, layout, uploader);
+        try (Progress _ = Progress.of(totals)) {
+            read(sources, fields, uploader);
         } finally {
             printTotals();
         }
@@ -119,9 +97,9 @@ public final class SendCommand implements Callable<Integer> {
     }
 
     /** What came before an unreadable part is still seen through. */
-    private void read(List<FileSource> sources, EventLayout layout, Destination destination) throws IOException {
+    private void read(List<FileSource> sources, List<String> fields, Destination destination) throws IOException {
         try {
-            sources.forEach(source -> source.sendTo(destination, format, layout));
+            sources.forEach(source -> source.sendTo(destination, layoutOptions, fields, true));
         } finally {
             destination.flush().join();
         }

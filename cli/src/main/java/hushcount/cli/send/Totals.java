@@ -9,7 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 
 /** What became of the records read. The statuses, with {@code unanswered}, always add up to {@code read}. */
-final class Totals {
+public final class Totals {
     private static final List<Verdict> VERDICTS = List.of(Verdict.values());
 
     private final long[] byVerdict = new long[VERDICTS.size()];
@@ -25,11 +25,17 @@ final class Totals {
         }
     }
 
-    synchronized long of(Verdict verdict) {
+    /** For a record that is never sent. */
+    public synchronized void addInvalid() {
+        read++;
+        byVerdict[Verdict.INVALID.code()]++;
+    }
+
+    public synchronized long of(Verdict verdict) {
         return byVerdict[verdict.code()];
     }
 
-    synchronized long read() {
+    public synchronized long read() {
         return read;
     }
 
@@ -48,7 +54,7 @@ final class Totals {
         return read - acknowledged() - refused();
     }
 
-    synchronized Map<String, Long> byStatus() {
+    public synchronized Map<String, Long> byStatus() {
         Map<String, Long> statuses = new LinkedHashMap<>();
         statuses.put("read", read);
         for (Verdict verdict : VERDICTS) {
@@ -60,7 +66,7 @@ final class Totals {
         return statuses;
     }
 
-    synchronized Table table() {
+    public synchronized Table table() {
         Table table = new Table(List.of("status", "events", ""));
         for (Verdict verdict : VERDICTS) {
             if (verdict != Verdict.RETRY && (verdict.acknowledged() || of(verdict) > 0)) {
@@ -77,7 +83,7 @@ final class Totals {
         return table;
     }
 
-    static String grouped(long number) {
+    public static String grouped(long number) {
         return String.format(Locale.ROOT, "%,d", number);
     }
 }

@@ -3,7 +3,6 @@ package hushcount.cli.send;
 import hushcount.cli.api.Failure;
 import hushcount.client.EventBuffer;
 import hushcount.client.HushcountClient;
-import hushcount.server.ingest.ParsedEvent;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
@@ -15,7 +14,7 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Batches records from any source, and accounts for each one's verdict in the order of the input. For one thread. */
-final class Uploader implements Destination {
+public final class Uploader implements Destination {
     private static final int BATCH_EVENTS = 4096;
     private static final int BATCH_TEXT_CHARS = 1 << 20;
     private static final int BATCHES_IN_FLIGHT = 128;
@@ -28,7 +27,7 @@ final class Uploader implements Destination {
     private @Nullable Batch batch;
     private CompletableFuture<?> accounted = CompletableFuture.completedFuture(null);
 
-    Uploader(HushcountClient client, List<String> fields, Totals totals, Refusals refusals) {
+    public Uploader(HushcountClient client, List<String> fields, Totals totals, Refusals refusals) {
         this.client = client;
         this.fields = fields;
         this.totals = totals;
@@ -36,14 +35,11 @@ final class Uploader implements Destination {
     }
 
     @Override
-    public void add(String source, ParsedEvent event) {
-        if (batch != null && !batch.source.equals(source)) {
-            var _ = flush();
-        }
+    public void add(Row row) {
         if (batch == null) {
-            batch = new Batch(source);
+            batch = new Batch();
         }
-        batch.add(event);
+        batch.add(row);
         if (batch.buffer.size() == BATCH_EVENTS || batch.textChars >= BATCH_TEXT_CHARS) {
             var _ = flush();
         }
@@ -72,43 +68,43 @@ final class Uploader implements Destination {
     }
 
     private final class Batch {
-        final String source;
         final EventBuffer buffer = client.newBuffer(BATCH_EVENTS);
         int textChars;
         private final int[] columns = fields.stream().mapToInt(buffer::column).toArray();
+        private final String[] sources = new String[BATCH_EVENTS];
         private final long[] lines = new long[BATCH_EVENTS];
         private final List<String> texts = new ArrayList<>();
 
-        Batch(String source) {
-            this.source = source;
+        Batch() {
             if (!fields.containsAll(client.fields())) {
                 throw new Failure("the cluster now needs the fields " + client.fields() + ". Run the command again.");
             }
         }
 
-        void add(ParsedEvent event) {
-            lines[buffer.size()] = event.line();
+        void add(Row row) {
+            sources[buffer.size()] = row.source();
+            lines[buffer.size()] = row.line();
             if (refusals.needsRecords()) {
-                texts.add(event.rawText());
+                texts.add(row.text());
                 textChars += texts.getLast().length();
             }
-            String problem = event.problem();
+            String problem = row.problem();
             if (problem != null) {
-                buffer.addInvalid(Refusals.withoutLine(problem));
+                buffer.addInvalid(problem);
                 return;
             }
-            set(EventBuffer.EVENT_ID, event.eventId());
-            set(EventBuffer.USER, event.user());
+            set(EventBuffer.EVENT_ID, row, Row.EVENT_ID);
+            set(EventBuffer.USER, row, Row.USER);
             for (int field = 0; field < columns.length; field++) {
                 if (columns[field] >= 0) {
-                    set(columns[field], event.field(field));
+                    set(columns[field], row, Row.FIRST_FIELD + field);
                 }
             }
-            buffer.add(event.timeMillis());
+            buffer.add(row.timeMillis());
         }
 
-        private void set(int column, ParsedEvent.Value value) {
-            buffer.set(column, value.bytes(), 0, value.length());
+        private void set(int column, Row row, int from) {
+            buffer.set(column, row.array(from), row.offset(from), row.length(from));
         }
 
         void account(Verdicts verdicts) {
@@ -119,7 +115,7 @@ final class Uploader implements Destination {
                     String reason = verdicts.reason(i);
                     if (reason != null) {
                         refusals.add(new Refusals.Refused(
-                                source, lines[i], verdict.status(), reason, texts.isEmpty() ? "" : texts.get(i)));
+                                sources[i], lines[i], verdict.status(), reason, texts.isEmpty() ? "" : texts.get(i)));
                     }
                 }
                 refusals.flush();

@@ -1,0 +1,40 @@
+package hushcount.cli.plan;
+
+import hushcount.generator.Model;
+import hushcount.generator.Shape;
+
+/**
+ * The listeners that a plan is for, and the sample of them that it simulates.
+ *
+ * @param origin where the sample comes from, in words
+ */
+record Audience(Population sample, long listeners, String origin) {
+    static Audience generated(Shape shape, int sampleEvents) {
+        Population all = new GeneratedPopulation(new Model(shape, 1));
+        int size = Math.clamp((long) (sampleEvents / shape.eventsPerListener()), 1, shape.listeners());
+        return new Audience(new EvenlySpread(all, size), shape.listeners(), "simulated listeners");
+    }
+
+    double scale() {
+        return (double) listeners / sample.listeners();
+    }
+
+    /** The generator orders its listeners by region and activity, so these are in proportion. */
+    private record EvenlySpread(Population all, int listeners) implements Population {
+        @Override
+        public int groups() {
+            return all.groups();
+        }
+
+        @Override
+        public int groupOf(long key) {
+            return all.groupOf(key);
+        }
+
+        @Override
+        public Reader reader() {
+            Reader reader = all.reader();
+            return (listener, diary) -> reader.read((int) ((listener + 0.5) * all.listeners() / listeners), diary);
+        }
+    }
+}

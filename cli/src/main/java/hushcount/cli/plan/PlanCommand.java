@@ -1,0 +1,230 @@
+package hushcount.cli.plan;
+
+import static java.util.Objects.requireNonNullElse;
+
+import hushcount.cli.api.Failure;
+import hushcount.cli.generate.Amounts;
+import hushcount.cli.send.FileSource;
+import hushcount.cli.send.LayoutOptions;
+import hushcount.cli.send.Progress;
+import hushcount.cli.send.RefusalSamples;
+import hushcount.cli.send.SendCommand;
+import hushcount.cli.send.Totals;
+import hushcount.cli.setup.CreationOptions;
+import hushcount.generator.Shape;
+import hushcount.privacy.Parameters;
+import hushcount.server.config.Json;
+import hushcount.server.config.Settings;
+import hushcount.server.config.SettingsToml;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "plan",
+        header = "See what a budget would give, and get caps that suit your traffic.",
+        description = "Simulates a day under two dozen sets of caps, from a sample of your events or a description of"
+                + " the traffic. It needs no cluster and publishes nothing. What it prints about real events is not"
+                + " private.",
+        footer = {
+            "",
+            "Examples:",
+            "  hushcount plan --listeners 5M --events-per-listener 30 --epsilon 1 --out plan.html",
+            "  hushcount plan sample.csv.gz --listeners 40M --write-config settings.toml"
+        },
+        sortOptions = false)
+public final class PlanCommand implements Callable<Integer> {
+    private static final double MOST_LISTENERS = 2e9;
+
+    @CommandLine.Parameters(
+            paramLabel = "FILE",
+            arity = "0..*",
+            description = "A whole UTC day of some of your listeners, as for 'send'. Ids of events are not needed.")
+    List<Path> files = List.of();
+
+    @Option(names = "--config", paramLabel = "FILE", description = "The current settings (default: the defaults).")
+    @Nullable
+    Path config;
+
+    @Option(
+            names = "--epsilon",
+            paramLabel = "E",
+            description = "Each listener's daily budget, in place of the settings'.")
+    @Nullable
+    Double epsilon;
+
+    @Option(names = "--delta", paramLabel = "D", description = "The same for delta.")
+    @Nullable
+    Double delta;
+
+    @Option(
+            names = "--listeners",
+            paramLabel = "N",
+            converter = Amounts.Quantity.class,
+            description = "All your listeners of a day, such as 5M (default: those in FILE, else 40M).")
+    @Nullable
+    Double listeners;
+
+    @Option(
+            names = "--shape",
+            paramLabel = "NAME",
+            converter = Amounts.ShapeName.class,
+            description =
+                    "Without FILE, their habits: realistic (the default), casual or full-rate, as for 'generate'.")
+    @Nullable
+    Shape shape;
+
+    @Option(
+            names = "--events-per-listener",
+            paramLabel = "N",
+            converter = Amounts.Quantity.class,
+            description = "Without FILE, their mean events a day, from 10 to 10k (default: the shape's).")
+    @Nullable
+    Double eventsPerListener;
+
+    @Option(names = "--regions", paramLabel = "N", description = "Without FILE, how many regions they live in.")
+    @Nullable
+    Integer regions;
+
+    @Option(
+            names = "--sample",
+            paramLabel = "N",
+            converter = Amounts.Quantity.class,
+            description = "The most events to simulate, from 10k to 200M (default: 6M). Time and memory follow it.")
+    double sampleEvents = 6e6;
+
+    @Option(names = "--out", paramLabel = "FILE", description = "Also write a page with plots, such as plan.html.")
+    @Nullable
+    Path out;
+
+    @Option(
+            names = "--write-config",
+            paramLabel = "FILE",
+            description = "Write the settings with the recommended caps.")
+    @Nullable
+    Path writeConfig;
+
+    @Option(names = "--json", description = "Print the figures as JSON.")
+    boolean json;
+
+    @Mixin
+    LayoutOptions layout = new LayoutOptions();
+
+    private long invalid;
+
+    @Override
+    public Integer call() throws IOException {
+        Settings settings = config == null ? Settings.DEFAULT : CreationOptions.readSettings(config);
+        Parameters given = withBudget(settings.privacy());
+        if (listeners != null && (listeners < 1 || listeners > MOST_LISTENERS)) {
+            throw new Failure("--listeners must be from 1 to 2000M");
+        }
+        if (sampleEvents < 1e4 || sampleEvents > 2e8) {
+            throw new Failure("--sample must be from 10k to 200M");
+        }
+        requireNoInput(out);
+        requireNoInput(writeConfig);
+        Audience audience = files.isEmpty() ? Audience.generated(describedShape(), (int) sampleEvents) : read(given);
+        AtomicReference<Double> done = new AtomicReference<>(0.0);
+        Advice advice;
+        try (Progress _ = new Progress(() -> Progress.bar(requireNonNullElse(done.get(), 0.0)) + "  trying caps")) {
+            advice = Advice.search(audience, given, done::set);
+        }
+        Report report = new Report(advice, !files.isEmpty());
+        print(report);
+        String recommended = SettingsToml.format(new Settings(
+                advice.recommended().forecast().parameters(),
+                settings.lateness(),
+                settings.earliness(),
+                settings.retentionDays()));
+        if (writeConfig != null) {
+            Files.writeString(writeConfig, recommended);
+        }
+        if (out != null) {
+            Files.writeString(out, new Page(report, recommended).html());
+        }
+        return invalid > 0 ? SendCommand.SOME_INVALID : 0;
+    }
+
+    private void print(Report report) {
+        if (json) {
+            System.out.println(Json.MAPPER.writeValueAsString(report.json()));
+        } else {
+            System.out.println(report.subject() + "\n\n" + report.table() + "\n");
+            report.findings().forEach(System.out::println);
+            if (out == null && writeConfig == null) {
+                Progress.note("--out plan.html draws plots, and --write-config FILE saves the recommended settings.");
+            }
+        }
+        if (report.fromRealEvents()) {
+            (json ? System.err : System.out).println(Report.NOT_PRIVATE);
+        }
+    }
+
+    private void requireNoInput(@Nullable Path output) throws IOException {
+        for (Path file : files) {
+            if (output != null && Files.exists(output) && Files.exists(file) && Files.isSameFile(output, file)) {
+                throw new Failure(output + " is an input file, and would be overwritten");
+            }
+        }
+    }
+
+    private Parameters withBudget(Parameters base) {
+        return new Parameters(
+                requireNonNullElse(epsilon, base.epsilon()),
+                requireNonNullElse(delta, base.delta()),
+                base.lookups(),
+                base.caps(),
+                base.keys(),
+                base.estimation());
+    }
+
+    private Shape describedShape() {
+        Shape base = requireNonNullElse(shape, Shape.REALISTIC);
+        if (eventsPerListener != null && (eventsPerListener < 10 || eventsPerListener > 10_000)) {
+            throw new Failure(
+                    "--events-per-listener must be from 10 to 10k. For other traffic, give a sample of events.");
+        }
+        if (regions != null && (regions < 1 || regions > Shape.REALISTIC.regions())) {
+            throw new Failure("--regions must be from 1 to " + Shape.REALISTIC.regions());
+        }
+        return new Shape(
+                listeners == null ? base.listeners() : (int) Math.round(listeners),
+                requireNonNullElse(eventsPerListener, base.eventsPerListener()),
+                base.activitySpread(),
+                requireNonNullElse(regions, base.regions()),
+                base.tracks(),
+                base.medianRank(),
+                base.rankSpread(),
+                base.favouriteShare(),
+                base.botShare(),
+                base.withinCaps());
+    }
+
+    private Audience read(Parameters given) {
+        if (shape != null || eventsPerListener != null || regions != null) {
+            throw new Failure("--shape, --events-per-listener and --regions describe traffic in place of a file");
+        }
+        List<FileSource> sources = files.stream().map(FileSource::new).toList();
+        sources.forEach(FileSource::requireReadable);
+        List<String> key = given.keys().getFirst().fields();
+        EventSample sample = new EventSample(key, given.estimation().by(), (int) sampleEvents, new RefusalSamples(""));
+        try (Progress _ = new Progress(() -> Totals.grouped(sample.read()) + " records read")) {
+            sources.forEach(source -> source.sendTo(sample, layout, key, false));
+        }
+        invalid = sample.invalid();
+        if (invalid > 0) {
+            Progress.note("%s of %s records are invalid, and were left out."
+                    .formatted(Totals.grouped(invalid), Totals.grouped(sample.read())));
+        }
+        return sample.busiestDay(listeners == null ? null : Math.round(listeners));
+    }
+}

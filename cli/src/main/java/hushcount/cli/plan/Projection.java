@@ -1,0 +1,197 @@
+package hushcount.cli.plan;
+
+import hushcount.privacy.Parameters;
+import hushcount.server.config.Minutes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Forecasts a whole audience's day from a sample of its listeners.
+ *
+ * <p>Multiplying the sample's counts would also multiply their chance: a key that one sampled listener played would
+ * pass for a hit, and a key's capped share would seem far more erratic than it is. So only the events of a key's other
+ * listeners are scaled up, and each series is drawn towards its group's until it has the chance variation of the whole
+ * audience. A sample of everyone is left as it is.
+ */
+final class Projection {
+    private static final int MINUTES = Minutes.PER_DAY;
+    private static final int LAST = MINUTES - 1;
+    private static final long NOISE_SEED = 1;
+
+    /** Keys are scored with a chance in proportion to their size, and this many would stand for all events. */
+    private static final int SCORED_KEYS = 8000;
+
+    /** With this many counted events in the sample, half of a key's difference from its group is taken as real. */
+    private static final double CONVINCING_EVENTS = 1000;
+
+    private final Simulation simulation;
+    private final List<Trial> trials;
+    private final double scale;
+    private final double eventsPerScoredKey;
+    /** Running totals by group. */
+    private final long[][] raw;
+    /** By trial, then group. */
+    private final long[][][] counted;
+
+    private final List<long[][][]> tallies;
+
+    private Projection(Audience audience, List<Parameters> settings) {
+        scale = audience.scale();
+        trials = settings.stream()
+                .map(setting -> new Trial(setting, audience.sample(), NOISE_SEED))
+                .toList();
+        List<Bounding> boundings = new ArrayList<>(trials);
+        boundings.add((diary, _, fits) -> Arrays.fill(fits, 0, diary.size(), true));
+        simulation = new Simulation(audience.sample(), scale, boundings);
+        eventsPerScoredKey = (double) simulation.raw()[LAST] / SCORED_KEYS;
+        raw = new long[simulation.groups()][];
+        Arrays.setAll(raw, simulation::raw);
+        counted = new long[trials.size()][raw.length][];
+        for (int trial = 0; trial < counted.length; trial++) {
+            for (int group = 0; group < raw.length; group++) {
+                counted[trial][group] = simulation.counted(trial, group);
+            }
+        }
+        tallies = IntStream.range(0, trials.size())
+                .parallel()
+                .mapToObj(this::tallies)
+                .toList();
+    }
+
+    /** Takes fewer settings than {@link Simulation#MAX_BOUNDINGS}. */
+    static List<Outlook> of(Audience audience, List<Parameters> settings) {
+        return new Projection(audience, settings).outlooks();
+    }
+
+    private List<Outlook> outlooks() {
+        List<List<Score>> byThread = simulation.forEachKey(
+                () -> IntStream.range(0, trials.size()).mapToObj(Score::new).toList(), this::score);
+        long[] all = simulation.raw();
+        List<Long> eventsByHour = IntStream.range(0, 24)
+                .mapToObj(hour -> all[60 * hour + 59] - (hour == 0 ? 0 : all[60 * hour - 1]))
+                .toList();
+        return IntStream.range(0, trials.size())
+                .mapToObj(trial -> byThread.stream()
+                        .map(scores -> scores.get(trial))
+                        .reduce(Score::merge)
+                        .orElseThrow()
+                        .outlook(eventsByHour))
+                .toList();
+    }
+
+    private void score(List<Score> scores, KeyDay key) {
+        double events = (double) key.total() * key.weight();
+        double chance = Math.min(1, events / eventsPerScoredKey);
+        if ((Diary.mix(3 * key.key()) >>> 11) * 0x1p-53 < chance) {
+            double listeners = key.listeners(trials.size())[LAST];
+            double shrink = (listeners - scale + 1) / listeners;
+            scores.forEach(score -> score.add(key, shrink, key.weight() / chance / shrink));
+        }
+    }
+
+    /** By outcome, then group, with everyone last. A group's is drawn towards its events at everyone's rate. */
+    private long[][][] tallies(int trial) {
+        long[][][] tallies = new long[2][raw.length + 1][];
+        for (int outcome = 0; outcome < 2; outcome++) {
+            long[] everyones = trials.get(trial).tally(0, raw.length, outcome, scale);
+            long[] allEvents = withOutcome(outcome, simulation.raw(), simulation.counted(trial));
+            tallies[outcome][raw.length] = everyones;
+            for (int group = 0; group < raw.length; group++) {
+                long[] own = trials.get(trial).tally(group, group + 1, outcome, scale);
+                long[] groupEvents = withOutcome(outcome, raw[group], counted[trial][group]);
+                double trust = trust((double) own[LAST]);
+                Arrays.setAll(own, minute -> {
+                    double expected = (double) groupEvents[minute] * everyones[minute] / Math.max(1, allEvents[minute]);
+                    return Math.round(trust * own[minute] + (1 - trust) * expected);
+                });
+                tallies[outcome][group] = own;
+            }
+        }
+        return tallies;
+    }
+
+    private static long[] withOutcome(int outcome, long[] all, long[] kept) {
+        return outcome == 0
+                ? kept
+                : IntStream.range(0, MINUTES)
+                        .mapToLong(minute -> all[minute] - kept[minute])
+                        .toArray();
+    }
+
+    /** The weight of a series' own course. Its chance variation is √scale times that of the real series. */
+    private double trust(double scaledEvents) {
+        return Math.max(1 / Math.sqrt(scale), scaledEvents / (scaledEvents + CONVINCING_EVENTS * scale));
+    }
+
+    /** One thread's sums for one trial. */
+    private final class Score {
+        private final int trial;
+        private final Releases releases;
+        private final UsefulShare estimates = new UsefulShare();
+        private final UsefulShare counts = new UsefulShare();
+        private final long[] keyRaw = new long[MINUTES];
+        private final long[] keyCounted = new long[MINUTES];
+        private double listed;
+        private double listedRaw;
+        private double listedEstimates;
+
+        Score(int trial) {
+            this.trial = trial;
+            releases = new Releases(
+                    simulation,
+                    trials.get(trial),
+                    (first, end, outcome, _) ->
+                            tallies.get(trial)[outcome][end - first == 1 ? first : raw.length].clone());
+        }
+
+        void add(KeyDay key, double shrink, double weight) {
+            if (!releases.mayList(Math.round((double) key.total() * shrink))) {
+                return;
+            }
+            int group = key.group();
+            double shareOfGroup = (double) key.total() / raw[group][LAST];
+            double trust = trust(shareOfGroup * counted[trial][group][LAST]);
+            mix(keyRaw, shrink * trust, key.raw(), shrink * (1 - trust) * shareOfGroup, raw[group]);
+            mix(
+                    keyCounted,
+                    shrink * trust,
+                    key.counted(trial),
+                    shrink * (1 - trust) * shareOfGroup,
+                    counted[trial][group]);
+            int first = releases.publish(key.key(), keyCounted);
+            if (first < MINUTES) {
+                long[] estimated = releases.estimates(key, first);
+                counts.add(keyRaw, weight, first, releases.counts());
+                estimates.add(keyRaw, weight, first, estimated);
+                listed += weight;
+                listedRaw += weight * keyRaw[LAST];
+                listedEstimates += weight * estimated[LAST];
+            }
+        }
+
+        private static void mix(long[] result, double ownWeight, long[] own, double groupWeight, long[] group) {
+            for (int minute = 0; minute < MINUTES; minute++) {
+                result[minute] = Math.round(ownWeight * own[minute] + groupWeight * group[minute]);
+            }
+        }
+
+        Score merge(Score other) {
+            estimates.merge(other.estimates);
+            counts.merge(other.counts);
+            listed += other.listed;
+            listedRaw += other.listedRaw;
+            listedEstimates += other.listedEstimates;
+            return this;
+        }
+
+        Outlook outlook(List<Long> eventsByHour) {
+            return new Outlook(
+                    Forecast.of(simulation, trials.get(trial), estimates, counts, Math.round(listed)),
+                    trials.get(trial).plan().calibration(),
+                    eventsByHour,
+                    listedRaw == 0 ? 0 : listedEstimates / listedRaw - 1);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package hushcount.cli.read;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Failure;
+import hushcount.server.read.format.RowFormat;
+import hushcount.server.store.Directories;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches the listed rows of whole releases. A null minute means the latest. */
+public final class Download {
+    private static final DateTimeFormatter FILE_NAME =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HHmm'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+    private final Api api;
+    private final Question question;
+    private final RowFormat format;
+
+    Download(Api api, Question question, RowFormat format) {
+        this.api = api;
+        this.question = question.with("format", format.extension());
+        this.format = format;
+    }
+
+    /** Of every row of the key or rollup with these fields. */
+    public static Download ofKey(Api api, List<String> fields, RowFormat format) {
+        return new Download(api, Question.about(List.of()).with("key", String.join(",", fields)), format);
+    }
+
+    void copy(@Nullable String minute, OutputStream out) throws IOException {
+        String name = Api.encode(Objects.requireNonNullElse(minute, "latest"));
+        api.copy(question.at("/v1/releases/" + name + "/counts"), out);
+    }
+
+    /** Returns the file, which is named after the minute. */
+    public Path saveIn(Path folder, Instant minute) throws IOException {
+        Path file = folder.resolve(FILE_NAME.format(minute) + "." + format.extension());
+        save(minute.toString(), file);
+        return file;
+    }
+
+    /** The file appears only once it is complete. */
+    void save(@Nullable String minute, Path file) throws IOException {
+        // Renaming onto a device or a link would replace it.
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+            throw new Failure(file + " is not a plain file. Name one, or leave out --out to write to standard output.");
+        }
+        Path draft = file.resolveSibling(
+                "." + file.getFileName() + "." + ProcessHandle.current().pid() + ".part");
+        Files.createDirectories(draft.toAbsolutePath().resolveSibling("."));
+        try {
+            try (OutputStream body = Files.newOutputStream(draft)) {
+                copy(minute, body);
+            }
+            Directories.sync(draft);
+            Directories.move(draft, file);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package hushcount.cli.replay;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Failure;
+import hushcount.cli.local.LocalCluster;
+import hushcount.cli.send.FileSource;
+import hushcount.cli.send.LayoutOptions;
+import hushcount.cli.send.Progress;
+import hushcount.cli.send.RefusalOptions;
+import hushcount.cli.send.Refusals;
+import hushcount.cli.send.SendCommand;
+import hushcount.cli.send.Totals;
+import hushcount.cli.send.Uploader;
+import hushcount.cli.setup.CreationOptions;
+import hushcount.client.HushcountClient;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Parameters;
+import hushcount.server.config.Json;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.Role;
+import hushcount.server.config.Settings;
+import hushcount.server.read.format.RowFormat;
+import hushcount.wire.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+        name = "replay",
+        header = "Run past events through a throw-away cluster and write the releases.",
+        description = "The events may come in any order, and each counts in its own minute. The caps and the noise are"
+                + " real. Every replay draws new noise, so each one spends a fresh budget on the same listeners: to try"
+                + " settings, use 'plan'. The exit codes are those of 'send'.",
+        footer = {"", "Example:", "  hushcount replay plays.csv.gz --out releases --every 1h --format parquet"},
+        sortOptions = false)
+public final class ReplayCommand implements Callable<Integer> {
+    private static final int SPOOL_MEMORY_BYTES = 32 << 20;
+    private static final int MOST_DAYS = 3660;
+
+    @CommandLine.Parameters(paramLabel = "FILE", arity = "1..*", description = "The files, or - for standard input.")
+    List<Path> files = List.of();
+
+    @Option(names = "--out", paramLabel = "DIR", required = true, description = "A new or empty folder.")
+    Path out = Path.of("");
+
+    @Option(names = "--config", paramLabel = "FILE", description = "The settings, in TOML (default: the defaults).")
+    @Nullable
+    Path config;
+
+    @Option(names = "--format", paramLabel = "FORMAT", description = "ndjson (the default), json, csv or parquet.")
+    RowFormat format = RowFormat.NDJSON;
+
+    @Option(
+            names = "--every",
+            paramLabel = "TIME",
+            description = "Write only the release that ends each such span, such as 1h or 1d (default: 1m).")
+    Duration every = Duration.ofMinutes(1);
+
+    @Option(names = "--from", paramLabel = "DAY", description = "The first UTC day (default: the first event's).")
+    @Nullable
+    LocalDate from;
+
+    @Option(names = "--to", paramLabel = "DAY", description = "The last UTC day (default: the last event's).")
+    @Nullable
+    LocalDate to;
+
+    @Option(names = "--test", description = "Accept an epsilon above 20. The releases are then not private.")
+    boolean test;
+
+    @Mixin
+    RefusalOptions refused = new RefusalOptions();
+
+    @Mixin
+    LayoutOptions layout = new LayoutOptions();
+
+    @Option(names = "--json", description = "Print the totals as JSON.")
+    boolean json;
+
+    private final Totals totals = new Totals();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Settings settings = config == null ? Settings.DEFAULT : CreationOptions.readSettings(config);
+        checkOptions(settings.privacy());
+        List<FileSource> sources = files.stream().map(FileSource::new).toList();
+        sources.forEach(FileSource::requireReadable);
+        List<String> fields = settings.privacy().fields();
+        try (Refusals refusals = refused.open(sources);
+                Spool spool = new Spool(fields.size(), refusals.needsRecords(), SPOOL_MEMORY_BYTES)) {
+            Intake intake = new Intake(spool, totals, refusals, from, to);
+            try (Progress _ = new Progress(() -> "Sorting: " + Totals.grouped(intake.read()) + " records read")) {
+                sources.forEach(source -> source.sendTo(intake, layout, fields, true));
+            }
+            List<Spool.Minute> minutes = List.copyOf(spool.finish());
+            if (minutes.isEmpty()) {
+                throw new Failure("there is no valid event" + (intake.onOtherDays() > 0 ? " on those days" : ""));
+            }
+            Days days = Days.of(minutes, from, to);
+            if (days.first() < 1 || days.last() - days.first() >= MOST_DAYS) {
+                throw new Failure(days + " must lie after 1970-01-01 and within ten years: check --from and --to");
+            }
+            Files.createDirectories(out);
+            Replay replay = new Replay(spool, minutes, days, settings.privacy().keys());
+            try (LocalCluster cluster = replay.startCluster(settings)) {
+                HushcountClient client = cluster.client().connect();
+                try {
+                    Uploader uploader = new Uploader(client, fields, totals, refusals);
+                    replay.run(cluster, uploader, totals, new Replay.Output(out, format, (int) every.toMinutes()));
+                } finally {
+                    client.abort();
+                }
+                printTotals(intake.onOtherDays());
+                conclude(cluster.api(Role.ANALYST), days, settings.privacy());
+            }
+        }
+        return totals.of(Verdict.INVALID) > 0 ? SendCommand.SOME_INVALID : 0;
+    }
+
+    private void checkOptions(Parameters privacy) throws IOException {
+        if (!test && !isPrivate(privacy)) {
+            throw new Failure("privacy.epsilon above 20 protects nobody. If this is a test, add --test.");
+        }
+        long span = every.toMinutes();
+        if (span < 1 || !every.equals(Duration.ofMinutes(span)) || Minutes.PER_DAY % span != 0) {
+            throw new Failure("--every must be whole minutes that divide a day, such as 5m, 1h or 1d");
+        }
+        if (from != null && to != null && from.isAfter(to)) {
+            throw new Failure("--from is after --to");
+        }
+        if (Files.isDirectory(out)) {
+            try (Stream<Path> entries = Files.list(out)) {
+                if (entries.findAny().isPresent()) {
+                    throw new Failure(out + " is not empty. Two replays have different noise, and must not be mixed.");
+                }
+            }
+        } else if (Files.exists(out)) {
+            throw new Failure(out + " is not a folder");
+        }
+    }
+
+    private static boolean isPrivate(Parameters privacy) {
+        return privacy.epsilon() <= Parameters.MAX_PRODUCTION_EPSILON;
+    }
+
+    private void printTotals(long onOtherDays) {
+        if (json) {
+            Map<String, Long> statuses = totals.byStatus();
+            statuses.put("other_days", onOtherDays);
+            statuses.merge("read", onOtherDays, Long::sum);
+            System.out.println(Json.MAPPER.writeValueAsString(statuses));
+        } else {
+            System.out.println(totals.table());
+            if (onOtherDays > 0) {
+                System.out.println(Totals.grouped(onOtherDays) + " more events are on other days, and were left out.");
+            }
+        }
+    }
+
+    /** The manifest comes last, and so marks the folder as complete. It holds nothing exact. */
+    private void conclude(Api api, Days days, Parameters privacy) throws IOException {
+        ObjectNode manifest = Json.MAPPER.createObjectNode().put("private", isPrivate(privacy));
+        manifest.putArray("days")
+                .addAll(IntStream.rangeClosed(days.first(), days.last())
+                        .mapToObj(day -> api.read("/v1/privacy?day=" + Minutes.formatDay(day))
+                                .require())
+                        .toList());
+        Files.write(out.resolve("replay.json"), Json.write(manifest));
+        Progress.note("Wrote %s releases of %s to %s."
+                .formatted(Totals.grouped(days.minutes() / every.toMinutes()), days, out));
+        if (api.read("/v1/top?n=1").require().required("rows").isEmpty()) {
+            Progress.note("The last release lists no key: that takes a count of about %s. 'hushcount plan' shows why."
+                    .formatted(Totals.grouped(Calibration.of(privacy).threshold(0, Minutes.PER_DAY - 1))));
+        }
+        Progress.note(
+                isPrivate(privacy)
+                        ? ("They spend epsilon %s for each listener and day, on top of any other release of these"
+                                        + " events. Every replay spends a fresh budget. The totals above are exact, and not private.")
+                                .formatted(privacy.epsilon())
+                        : "This was a test: the releases are not private.");
+    }
+}

@@ -1,0 +1,131 @@
+package hushcount.cli.replay;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import hushcount.cli.send.Destination;
+import hushcount.cli.send.Row;
+import hushcount.server.config.Minutes;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Sorts events by minute through a temporary file, and keeps their order within a minute. The file has no name from
+ * the moment that it is opened, so not even a kill leaves listeners' data behind.
+ */
+final class Spool implements Closeable {
+    private final FileChannel file =
+            FileChannel.open(Files.createTempFile("hushcount-", ".spool"), READ, WRITE, DELETE_ON_CLOSE);
+    private final TreeMap<Integer, Minute> minutes = new TreeMap<>();
+    private final Map<Integer, ByteWriter> unwritten = new HashMap<>();
+    private final List<String> sources = new ArrayList<>();
+    private final Row out;
+    private final boolean keepsText;
+    private final int memoryBytes;
+    private long unwrittenBytes;
+
+    private record Extent(long start, int length) {}
+
+    /** The events of one minute. */
+    static final class Minute {
+        final int number;
+        /** Where one of them stands in the input. */
+        final String example;
+
+        long events;
+        long valueBytes;
+        private final List<Extent> extents = new ArrayList<>();
+
+        private Minute(int number, String example) {
+            this.number = number;
+            this.example = example;
+        }
+    }
+
+    Spool(int fields, boolean keepsText, int memoryBytes) throws IOException {
+        this.out = new Row(fields);
+        this.keepsText = keepsText;
+        this.memoryBytes = memoryBytes;
+    }
+
+    /** Takes a valid row. */
+    void add(Row row) throws IOException {
+        if (sources.isEmpty() || !sources.getLast().equals(row.source())) {
+            sources.add(row.source());
+        }
+        Minute minute = minutes.computeIfAbsent(
+                Minutes.of(row.timeMillis()), number -> new Minute(number, row.source() + ":" + row.line()));
+        ByteWriter bytes = unwritten.computeIfAbsent(minute.number, _ -> new ByteWriter());
+        int before = bytes.size();
+        bytes.writeVarint(sources.size() - 1).writeVarint(row.line()).writeLong(row.timeMillis());
+        bytes.writeString(keepsText ? row.text() : "");
+        for (int column = 0; column < row.columns(); column++) {
+            bytes.writeBytes(row.array(column), row.offset(column), row.length(column));
+            minute.valueBytes += column < Row.FIRST_FIELD ? 0 : row.length(column);
+        }
+        minute.events++;
+        unwrittenBytes += bytes.size() - before;
+        if (unwrittenBytes >= memoryBytes) {
+            writeOut();
+        }
+    }
+
+    /** Ends the input, and returns the minutes that have events, in order. */
+    Collection<Minute> finish() throws IOException {
+        writeOut();
+        return minutes.values();
+    }
+
+    void sendTo(Destination destination, Minute minute) throws IOException {
+        for (Extent extent : minute.extents) {
+            ByteReader in = new ByteReader(
+                    Channels.newInputStream(file.position(extent.start())).readNBytes(extent.length()));
+            while (in.hasRemaining()) {
+                String source = sources.get(in.readVarint());
+                long line = in.readVarlong();
+                long timeMillis = in.readLong();
+                String text = in.readString();
+                out.begin(source, line, timeMillis, () -> text);
+                for (int column = 0; column < out.columns(); column++) {
+                    int length = in.readVarint();
+                    out.set(column, in.array(), in.skip(length), length);
+                }
+                destination.add(out);
+            }
+        }
+    }
+
+    private void writeOut() throws IOException {
+        for (Map.Entry<Integer, ByteWriter> entry : unwritten.entrySet()) {
+            ByteBuffer bytes = ByteBuffer.wrap(
+                    entry.getValue().array(), 0, entry.getValue().size());
+            Objects.requireNonNull(minutes.get(entry.getKey()))
+                    .extents
+                    .add(new Extent(file.position(), bytes.remaining()));
+            while (bytes.hasRemaining()) {
+                file.write(bytes);
+            }
+        }
+        unwritten.clear();
+        unwrittenBytes = 0;
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+}

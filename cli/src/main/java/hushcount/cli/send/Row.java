@@ -1,0 +1,109 @@
+package hushcount.cli.send;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hushcount.server.ingest.ParsedEvent;
+import hushcount.wire.EventRules;
+import hushcount.wire.Verdict;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One record of an input, valid or not. A source fills the same row again and again. */
+public final class Row {
+    public static final int EVENT_ID = 0;
+    public static final int USER = 1;
+    public static final int FIRST_FIELD = 2;
+
+    private final byte[][] arrays;
+    private final int[] offsets;
+    private final int[] lengths;
+    private String source = "";
+    private long line;
+    private long timeMillis;
+    private @Nullable String problem;
+    private Supplier<String> text = () -> "";
+
+    public Row(int fields) {
+        arrays = new byte[FIRST_FIELD + fields][0];
+        offsets = new int[arrays.length];
+        lengths = new int[arrays.length];
+    }
+
+    /** Starts a valid record, whose columns are set next. */
+    public void begin(String newSource, long newLine, long newTimeMillis, Supplier<String> newText) {
+        source = newSource;
+        line = newLine;
+        timeMillis = newTimeMillis;
+        text = newText;
+        problem = null;
+    }
+
+    /** Takes all but the id, which not every source reads from its records. */
+    public void load(String newSource, long newLine, ParsedEvent event) {
+        begin(newSource, newLine, event.timeMillis(), event::rawText);
+        String fault = event.problem();
+        // A reader's problem starts with its line, which is reported apart.
+        problem = fault != null ? fault.replaceFirst("^line \\d+: ", "") : EventRules.checkTime(timeMillis);
+        set(USER, event.user());
+        for (int column = FIRST_FIELD; column < arrays.length; column++) {
+            set(column, event.field(column - FIRST_FIELD));
+        }
+    }
+
+    public void set(int column, ParsedEvent.Value value) {
+        set(column, value.bytes(), 0, value.length());
+    }
+
+    public void set(int column, byte[] bytes, int offset, int length) {
+        arrays[column] = bytes;
+        offsets[column] = offset;
+        lengths[column] = length;
+    }
+
+    /** Why the record is no event, or null. Only an event has a time and columns. */
+    public @Nullable String problem() {
+        return problem;
+    }
+
+    /** The report of a row that has a {@link #problem}. */
+    public Refusals.Refused asInvalid() {
+        return new Refusals.Refused(source, line, Verdict.INVALID.status(), String.valueOf(problem), text());
+    }
+
+    public String source() {
+        return source;
+    }
+
+    public long line() {
+        return line;
+    }
+
+    public long timeMillis() {
+        return timeMillis;
+    }
+
+    /** The record as the input had it. */
+    public String text() {
+        return text.get();
+    }
+
+    public int columns() {
+        return arrays.length;
+    }
+
+    public byte[] array(int column) {
+        return arrays[column];
+    }
+
+    public int offset(int column) {
+        return offsets[column];
+    }
+
+    public int length(int column) {
+        return lengths[column];
+    }
+
+    public String value(int column) {
+        return new String(arrays[column], offsets[column], lengths[column], UTF_8);
+    }
+}

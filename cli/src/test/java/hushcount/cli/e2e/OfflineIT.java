@@ -1,0 +1,109 @@
+package hushcount.cli.e2e;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofHours;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.config.Json;
+import hushcount.server.config.Settings;
+import hushcount.server.config.SettingsToml;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The commands that need no running cluster: replay and plan. */
+class OfflineIT {
+    private static final Instant EVENING = Instant.parse("2026-03-05T22:59:59Z");
+
+    @TempDir
+    Path work;
+
+    @Test
+    void replayCountsShuffledEventsInTheirOwnMinutesAcrossMidnight() throws IOException {
+        List<Play> plays = new ArrayList<>(Play.crowd(300, "a", "US", EVENING));
+        plays.addAll(Play.crowd(200, "a", "NO", EVENING.plusSeconds(1)));
+        plays.addAll(Play.crowd(150, "b", "US", EVENING.plus(ofHours(2))));
+        IntStream.range(0, 3).forEach(i -> plays.add(new Play("r" + i, "fan", "a", "US", EVENING)));
+        plays.add(plays.getFirst());
+        plays.add(new Play("stray", "u", "a", "US", EVENING.minus(ofDays(400))));
+        Collections.shuffle(plays, new Random(1));
+        Files.writeString(work.resolve("plays"), "{\"broken\n" + Play.ndjson(plays));
+        Files.writeString(work.resolve("exact.toml"), """
+                privacy.epsilon = 1e7
+                caps.per_key = 2
+                rollups = [{key = ["track"], share = 0.3}]
+                """);
+        Cli cli = Cli.in(work);
+        cli.run("replay", "plays", "--out", "out", "--config", "exact.toml").failsWith("--test");
+        cli.run("replay", "plays", "--out", "out").failsWith("2025-01-29T22:59:00Z (plays:", "--from");
+
+        String totals = cli.run((Object[]) ("replay plays --out out --config exact.toml --test --every 1h"
+                                + " --from 2026-03-05 --refused refused --json")
+                        .split(" "))
+                .exits(3);
+
+        assertThat(Json.MAPPER.readTree(totals)).isEqualTo(Json.MAPPER.readTree("""
+                {"read": 656, "counted": 652, "duplicate": 1, "late": 0, "early": 0, "capped": 1, "invalid": 1,
+                 "unanswered": 0, "other_days": 1}"""));
+        assertThat(counts("2026-03-05T2159Z")).isEmpty();
+        assertThat(counts("2026-03-05T2259Z")).containsExactly(302L);
+        assertThat(counts("2026-03-05T2359Z")).containsExactly(200L, 302L);
+        assertThat(counts("by-track/2026-03-05T2359Z")).containsExactly(502L);
+        assertThat(counts("2026-03-06T0059Z")).containsExactly(150L);
+        assertThat(work.resolve("out").toFile().list()).hasSize(48 + 2);
+        assertThat(work.resolve("out/replay.json")).content().contains("\"private\":false");
+        assertThat(Files.readAllLines(work.resolve("refused")))
+                .hasSize(2)
+                .last()
+                .asString()
+                .contains("capped", "fan");
+        cli.run("replay", "plays", "--out", "out").failsWith("not empty");
+    }
+
+    private List<Long> counts(String release) throws IOException {
+        return Files.readAllLines(work.resolve("out/" + release + ".ndjson")).stream()
+                .map(line -> Json.MAPPER.readTree(line).required("count").asLong())
+                .toList();
+    }
+
+    @Test
+    void planRecommendsCapsThatFitASampleAndSaysThatItIsNotPrivate() throws IOException {
+        // Everyone plays the same ten tracks, once each. Only half of the listeners fit the sample.
+        StringBuilder csv = new StringBuilder("user,<b>,time\n");
+        IntStream.range(0, 16_000)
+                .forEach(i -> csv.append("u" + i / 10 + ",t" + i % 10 + "," + EVENING.minus(ofHours(i % 10)) + "\n"));
+        Files.writeString(work.resolve("sample.csv"), csv);
+        Files.writeString(work.resolve("old.toml"), """
+                key = ["<b>"]
+                caps.points = 3
+                time.lateness = "2h"
+                """);
+
+        Cli.Run run = Cli.in(work).run((Object[]) ("plan sample.csv --config old.toml --listeners 50k --sample 10k"
+                        + " --out plan.html --write-config new.toml --json")
+                .split(" "));
+
+        JsonNode plan = run.json();
+        assertThat(run.err()).contains("not private");
+        assertThat(plan.required("events").asLong()).isEqualTo(500_000);
+        assertThat(plan.at("/current/capped_share").asDouble()).isEqualTo(0.7);
+        assertThat(plan.at("/recommended/useful_share").asDouble()).isGreaterThan(0.99);
+        assertThat(plan.at("/recommended/keys_listed").asLong()).isEqualTo(10);
+        Settings written = SettingsToml.parse(Files.readString(work.resolve("new.toml")));
+        assertThat(written.privacy().caps().points()).isEqualTo(10);
+        assertThat(written.lateness()).isEqualTo(ofHours(2));
+        assertThat(work.resolve("plan.html"))
+                .content()
+                .contains("not private", "<polyline", "&lt;b>")
+                .doesNotContain("<b>", "NaN", "Infinity");
+    }
+}

@@ -1,0 +1,43 @@
+package hushcount.cli.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import hushcount.generator.Shape;
+import hushcount.privacy.Parameters;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AdviceTest {
+    @Test
+    void aSampleForecastsItsWholeAudience() {
+        Shape shape = new Shape(40_000, 30, 0.9, 3, 100_000, 300, 3, 0.35, 0, false);
+        List<Parameters> setting = List.of(Parameters.DEFAULT.withEpsilon(16));
+        Forecast whole = Forecast.of(
+                        Audience.generated(shape, Integer.MAX_VALUE).sample(), 1, setting, 1)
+                .getFirst();
+
+        Forecast projected = Projection.of(Audience.generated(shape, 40_000), setting)
+                .getFirst()
+                .forecast();
+
+        assertThat(whole.usefulShare()).isGreaterThan(0.15);
+        assertThat(projected.usefulShare()).isCloseTo(whole.usefulShare(), withinPercentage(20));
+        assertThat(projected.keysListed()).isCloseTo(whole.keysListed(), withinPercentage(20));
+        assertThat(projected.cappedShare()).isCloseTo(whole.cappedShare(), within(0.02));
+    }
+
+    @Test
+    void heavyListenersGetCapsThatLastIntoTheEvening() {
+        Shape shape = new Shape(4_000_000, 1000, 0.5, 2, 2000, 20, 1.5, 0, 0, false);
+
+        Advice advice = Advice.search(Audience.generated(shape, 60_000), Parameters.DEFAULT, _ -> {});
+
+        assertThat(advice.given().keepsMoving()).isFalse();
+        assertThat(advice.given().forecast().cappedByHour().get(22)).isGreaterThan(0.95);
+        assertThat(advice.recommended().keepsMoving()).isTrue();
+        assertThat(advice.recommended().score())
+                .isGreaterThan(2 * advice.given().score());
+    }
+}
