@@ -73,5 +73,5 @@ captures quickly and the rest is written in the background. A follower fetches w
 replica, so installing, seeding a split, mending damage and an ordinary start are one path, tested by every test. The
 restart costs up to a second, which a follower that far behind does not notice.
 
-Both the list above and the gate lean on the insides of one version, and in one place on a private field. An upgrade of
+Both the list above and the gate lean on the insides of one version, and in two places on private fields. An upgrade of
 Ratis needs the source read again, and the soak test.

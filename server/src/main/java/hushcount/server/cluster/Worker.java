@@ -46,7 +46,8 @@ public final class Worker implements AutoCloseable {
                 Duration rest = AFTER_FAILURE;
                 try {
                     rest = step.run();
-                } catch (IOException | RuntimeException e) {
+                } catch (IOException | RuntimeException | Error e) {
+                    // An error too, such as a failed read of a mapped file: a node without this thread would look well.
                     if (!closed) {
                         LOG.warn("A step of {} failed", Thread.currentThread().getName(), e);
                     }

@@ -2,6 +2,7 @@ package hushcount.server.raft;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -27,25 +28,35 @@ final class Inbox {
     /** Ratis acknowledges a resent entry without waiting for the disk, and cannot take two batches at once. */
     private final Semaphore batchTurn = new Semaphore(1);
 
+    private final Arrears arrears = new Arrears();
+    private final Map<?, ?> transactions;
+
     /** After a restart, the floor's term does this job. */
     private long borrowedVoteTerm;
 
     Inbox(RaftServer.Division division, ReplicaParts parts, Health health, Supplier<TermIndex> last) {
         this.last = last;
         this.division = division;
+        this.transactions = HeldTransactions.of(division);
         this.parts = parts;
         this.health = health;
     }
 
     CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) throws IOException {
         admit(request);
+        if (isTooFarBehind()) {
+            throw new IOException("too many entries are waiting to be applied");
+        }
         if (!batchTurn.tryAcquire()) {
             throw new IOException("the previous entries are still being written");
         }
         try {
             return division.getRaftServer()
                     .appendEntriesAsync(request)
-                    .whenComplete((_, _) -> batchTurn.release())
+                    .whenComplete((_, _) -> {
+                        transactions.clear();
+                        batchTurn.release();
+                    })
                     .thenApply(reply -> confirmed(request, reply));
         } catch (IOException | RuntimeException e) {
             batchTurn.release();
@@ -116,6 +127,13 @@ final class Inbox {
                 .build();
     }
 
+    /** A slow follower falls behind and later copies a snapshot. With nothing committed to apply, it must take more. */
+    private boolean isTooFarBehind() {
+        long applied = division.getInfo().getLastAppliedIndex();
+        return arrears.weightAfter(applied) > 2 * parts.snapshotter().weightLimit()
+                && applied < division.getRaftLog().getLastCommittedIndex();
+    }
+
     private void admit(AppendEntriesRequestProto request) throws IOException {
         if (!parts.gate().admitsLeader(request.getLeaderTerm())) {
             throw new IOException("the restart gate does not admit this leader");
@@ -130,6 +148,9 @@ final class Inbox {
                 && division.getRaftLog().getFlushIndex() >= last;
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && !holds) {
             throw new IllegalStateException("the entries cannot be acknowledged now");
+        }
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            arrears.add(request.getEntriesList());
         }
         return reply;
     }

@@ -3,6 +3,7 @@ package hushcount.server.raft;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -49,6 +50,11 @@ final class MachineDriver extends BaseStateMachine {
         setLastAppliedTermIndex(applied.position());
     }
 
+    static long weightOf(LogEntryProto entry) {
+        return (long) ENTRY_WEIGHT_BYTES
+                + entry.getStateMachineLogEntry().getLogData().size();
+    }
+
     long appliedIndex() {
         return applied.position().getIndex();
     }
@@ -83,13 +89,7 @@ final class MachineDriver extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        try {
-            byte[] answer = apply(entry);
-            proposals.answer(entry.getStateMachineLogEntry(), answer);
-        } catch (IOException | RuntimeException | Error e) {
-            // Never thrown at Ratis, whose thread would spin for good if the replica were closing.
-            health.fail(e);
-        }
+        applyOrFail(entry).ifPresent(answer -> proposals.answer(entry.getStateMachineLogEntry(), answer));
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
         return DONE;
     }
@@ -152,7 +152,18 @@ final class MachineDriver extends BaseStateMachine {
         return position.equals(Standing.NOTHING) ? null : new FileListSnapshotInfo(List.of(), position);
     }
 
-    private synchronized byte[] apply(LogEntryProto entry) throws IOException {
+    /** A failure ends the run under the lock, or a waiting snapshot could capture half an entry. */
+    private synchronized Optional<byte[]> applyOrFail(LogEntryProto entry) {
+        try {
+            return Optional.of(apply(entry));
+        } catch (IOException | RuntimeException | Error e) {
+            // Never thrown at Ratis, whose thread would spin for good if the replica were closing.
+            health.fail(e);
+            return Optional.empty();
+        }
+    }
+
+    private byte[] apply(LogEntryProto entry) throws IOException {
         health.check();
         StateMachineLogEntryProto body = entry.getStateMachineLogEntry();
         Proposals.Kind kind = Proposals.Kind.of(body);
@@ -160,7 +171,7 @@ final class MachineDriver extends BaseStateMachine {
                 ? machine.apply(entry.getIndex(), body.getLogData().toByteArray())
                 : new byte[0];
         applied = new SnapshotLabel(TermIndex.valueOf(entry), applied.membersEntry());
-        logWeight.addAndGet(ENTRY_WEIGHT_BYTES + body.getLogData().size());
+        logWeight.addAndGet(weightOf(entry));
         if (kind == Proposals.Kind.LAST_PADDING) {
             parts.snapshotter().segmentClosed();
         }

@@ -18,7 +18,7 @@ final class Snapshotter {
     private volatile boolean requested;
     private volatile boolean segmentMustClose;
     private CompletableFuture<byte[]> padding = CompletableFuture.completedFuture(new byte[0]);
-    private long weightLimit;
+    private volatile long weightLimit;
     private long notBeforeNanos = System.nanoTime();
     private boolean purgeOwed;
 
@@ -28,6 +28,11 @@ final class Snapshotter {
         this.tuning = tuning;
         this.nodeTurn = nodeTurn;
         this.written = written;
+    }
+
+    /** How far the applied part of the log may grow before the next snapshot. */
+    long weightLimit() {
+        return weightLimit;
     }
 
     void request() {

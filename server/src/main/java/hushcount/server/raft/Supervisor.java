@@ -139,7 +139,14 @@ final class Supervisor {
     }
 
     private RatisRun startRun() throws IOException {
+        // A sole member may time out before its elections are paused, and its raised term would look like a lost log.
+        boolean beginsAlone = view.mayStartEmpty()
+                && view.members().equals(List.of(parts.link().self()))
+                && !Files.exists(files.directory());
         files.recover();
+        if (beginsAlone) {
+            files.markIntact();
+        }
         if (files.snapshot().isEmpty()) {
             machine.reset();
         } else {

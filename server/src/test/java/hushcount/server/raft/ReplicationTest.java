@@ -76,6 +76,21 @@ class ReplicationTest {
     }
 
     @Test
+    void aFollowerThatCannotApplyStopsTakingEntriesAndLaterCatchesUp() {
+        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            String slow = group.others(group.leader()).getFirst();
+            synchronized (group.node(slow).machine()) {
+                group.write(100, LARGE);
+                // Twice the longest log is 21 of these, and one more batch holds 35 at most.
+                ReplicaStatus status = group.status(slow);
+                assertThat(status.lastIndex() - status.appliedIndex()).isLessThan(70);
+            }
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
     void leadershipGoesWhereItIsSent() {
         try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
             String leader = group.leader();
