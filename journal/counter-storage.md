@@ -55,6 +55,8 @@ ten runs for each key.
 
 ## Memory: 47.3 bytes a key
 
+This was the first layout. [hot-path.md](hot-path.md) adds a second hash to each entry, and says why.
+
 A 27-byte key takes 28 bytes in the mapped log, 8 for its place and count, and about 11.3 in the hash table. Counts have 24
 bits, and the few larger ones live in a map. Slots of 4 bytes would save 5 more, but growing the table would have to read
 and hash every key; with 32 hash bits in the slot it is one sequential pass. The first version grew the counts by copying
@@ -103,8 +105,7 @@ mapped page can be read from the disk again at any time.
 
 - Each 256-byte block of a table has a checksum and names the range of ids that it covers. One verified block proves that
   an id is there or is not, so the index needs no checksum.
-- When a slot's hash bits match and the key's bytes do not, the stored key is hashed again. If it no longer has those bits
-  it is damaged. This costs nothing on the usual path.
+- Counting never reads a saved key. Whoever does read one holds it against the key's second hash, which is in memory.
 
 A test flips a bit in every byte of a log and of an archive, and demands the same answer or a refusal. It found that a
 damaged key length escaped as a bounds error, which would not have started a repair.

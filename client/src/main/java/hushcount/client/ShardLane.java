@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class ShardLane {
     private static final long FIRST_PAUSE_MILLIS = 10;
     private static final long LONGEST_PAUSE_MILLIS = 200;
+    private static final int STREAM_EVENTS = 1_000;
+    private static final long STREAM_GAP_MILLIS = 125;
 
     /** A batch in flight. An answer counts only while its attempt is the lane's current one. */
     static final class Attempt {
@@ -46,6 +48,7 @@ final class ShardLane {
     private @Nullable Attempt attempt;
     private int failures;
     private long notBeforeMillis;
+    private long gatherUntilMillis;
 
     ShardLane(Shard shard, List<String> fields) {
         this.fields = fields;
@@ -77,7 +80,10 @@ final class ShardLane {
     }
 
     boolean isReady(long now) {
-        return attempt == null && !waiting.isEmpty() && now >= notBeforeMillis;
+        return attempt == null
+                && !waiting.isEmpty()
+                && now >= notBeforeMillis
+                && (now >= gatherUntilMillis || next().isFull());
     }
 
     /** Encodes at once, while the submission is read in order: gathering later would miss the cache for each event. */
@@ -117,6 +123,12 @@ final class ShardLane {
     /** Events marked {@code retry} go to the back, where a listener that is being shed holds up nobody. */
     void finish(Attempt finished, Verdicts verdicts, long now) {
         attempt = null;
+        // A log entry costs the servers as much as thousands of events. So a busy lane whose caller did not wait for
+        // the
+        // answer rests for as long again as the answer took, which makes its next batch larger.
+        if (!waiting.isEmpty() && finished.batch.count() >= STREAM_EVENTS) {
+            gatherUntilMillis = Math.min(2 * now - finished.sentMillis, finished.sentMillis + STREAM_GAP_MILLIS);
+        }
         if (finished.batch.judge(verdicts, this::add)) {
             failures = 0;
         } else {

@@ -41,7 +41,8 @@ final class RatisSettings {
 
         Log.setQueueElementLimit(properties, Integer.MAX_VALUE);
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(tuning.segmentBytes()));
-        Log.setSegmentCacheNumMax(properties, 1);
+        // A closed segment leaves the heap as soon as nobody needs it, before the collector takes it for long-lived.
+        Log.setSegmentCacheNumMax(properties, 0);
         // Ratis preallocates by writing zeros, which sends every byte to the disk twice. LogFiles leaves a hole
         // instead.
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf(1));

@@ -3,18 +3,19 @@ package hushcount.server.store;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /**
- * Memory for large tables that are read at random. With small pages nearly every read also misses the processor's cache
- * of addresses, which costs most in a virtual machine.
+ * Zeroed memory for large tables that are read at random. With small pages nearly every read also misses the processor's cache
+ * of addresses, which costs most in a virtual machine. A page takes no room until it is used.
+ *
+ * <p>Nothing stops a read after {@link #close}: an arena would, but closing a shared one stops every thread.
  */
 @SuppressWarnings("restricted")
-public final class HugePages {
+public final class HugePages implements AutoCloseable {
     public static final int BYTES = 2 << 20;
 
     private static final int READ_WRITE = 3;
@@ -27,19 +28,30 @@ public final class HugePages {
             link("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final MethodHandle MUNMAP = link("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
 
-    private HugePages() {}
+    private final long mapped;
+    private final MemorySegment memory;
+    private boolean closed;
 
-    /** Zeroed memory that is freed with the arena. A page takes no room until it is used. */
-    public static MemorySegment allocate(long bytes, Arena arena) {
-        long mappedBytes = bytes + BYTES;
-        long mapped = (long) call(MMAP, 0L, mappedBytes, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L);
+    public HugePages(long bytes) {
+        mapped = (long) call(MMAP, 0L, bytes + BYTES, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L);
         if (mapped == FAILED) {
             throw new OutOfMemoryError("cannot map " + bytes + " bytes");
         }
-        long aligned = Math.ceilDiv(mapped, BYTES) * BYTES;
+        memory = MemorySegment.ofAddress(Math.ceilDiv(mapped, BYTES) * BYTES).reinterpret(bytes);
         // Only advice: a system without huge pages refuses it, and uses small ones.
-        call(MADVISE, aligned, bytes, MADV_HUGEPAGE);
-        return MemorySegment.ofAddress(aligned).reinterpret(bytes, arena, _ -> call(MUNMAP, mapped, mappedBytes));
+        call(MADVISE, memory.address(), bytes / BYTES * BYTES, MADV_HUGEPAGE);
+    }
+
+    public MemorySegment memory() {
+        return memory;
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            call(MUNMAP, mapped, memory.byteSize() + BYTES);
+        }
     }
 
     private static MethodHandle link(String name, FunctionDescriptor signature) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record DayContents(MemorySegment file, List<Section> sections, Commit commit) {
     /** Receives a log's keys in the order of their ordinals, each with the place of its bytes in the file. */
     public interface KeyVisitor {
-        void key(int ordinal, long hash, long offset, int length);
+        void key(int ordinal, long hash, long fingerprint, long offset, int length);
     }
 
     /** Empty if the file has no whole checkpoint. It verifies no more than a power cut could have torn. */
@@ -74,7 +74,8 @@ public record DayContents(MemorySegment file, List<Section> sections, Commit com
             for (ByteReader keys = new ByteReader(section.bytes()); keys.hasRemaining(); ordinal++) {
                 int length = keys.readVarint();
                 int at = keys.skip(length);
-                visitor.key(ordinal, hasher.hash(keys.array(), at, length), start + at, length);
+                long hash = hasher.hash(keys.array(), at, length);
+                visitor.key(ordinal, hash, hasher.fingerprint(keys.array(), at, length), start + at, length);
             }
         }
     }

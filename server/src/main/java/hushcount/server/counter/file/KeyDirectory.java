@@ -47,7 +47,7 @@ public final class KeyDirectory implements KeyIndex {
     static void write(DayContents log, KeyHasher hasher, Sink sink) {
         long[] byId = new long[log.commit().keyCount()];
         long[] places = new long[byId.length];
-        log.forEachKey(hasher, (ordinal, hash, offset, length) -> {
+        log.forEachKey(hasher, (ordinal, hash, _, offset, length) -> {
             byId[ordinal] = (long) id(hash) << Integer.SIZE | ordinal;
             places[ordinal] = offset << Short.SIZE | length;
         });

@@ -9,6 +9,11 @@ public record KeyHasher(HashKey key) {
         return SipHash.hash64(key.k0(), key.k1(), bytes, offset, length);
     }
 
+    /** A second hash, unrelated to the first. */
+    public long fingerprint(byte[] bytes, int offset, int length) {
+        return SipHash.hash64(key.k0(), ~key.k1(), bytes, offset, length);
+    }
+
     public long hash(byte[] bytes) {
         return hash(bytes, 0, bytes.length);
     }

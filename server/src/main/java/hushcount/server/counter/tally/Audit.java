@@ -30,7 +30,7 @@ public final class Audit implements Run.Points {
         int keyCount = file.commit().keyCount();
         long[] hashes =
                 file.directory().map(keys -> keys.hashes(hasher, keyCount)).orElseGet(() -> new long[keyCount]);
-        file.forEachKey(hasher, (ordinal, hash, offset, length) -> hashes[ordinal] = hash);
+        file.forEachKey(hasher, (ordinal, hash, _, offset, length) -> hashes[ordinal] = hash);
         of(file, hasher, hashes);
     }
 

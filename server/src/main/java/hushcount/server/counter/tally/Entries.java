@@ -1,46 +1,64 @@
 package hushcount.server.counter.tally;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import hushcount.server.store.GrowingMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.Objects;
 
-/** An array of longs off the heap that grows a page at a time, so it is never copied and has no room to spare. */
+/**
+ * An array of pairs of longs, a value and a fingerprint, off the heap. It grows a page at a time, so it is never copied.
+ * Pages are kept as bare addresses, since a segment for each would be one more cache miss for every read.
+ */
 final class Entries implements AutoCloseable {
-    private static final int PAGE_BITS = 12;
-    private static final int PAGE_ENTRIES = 1 << PAGE_BITS;
+    @SuppressWarnings("restricted")
+    private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
-    private final GrowingMemory source = new GrowingMemory(PAGE_ENTRIES * Long.BYTES);
-    private MemorySegment[] pages = new MemorySegment[4];
-    private int pageCount;
+    private static final int PAGE_BITS = 11;
+    private static final int PAGE_ENTRIES = 1 << PAGE_BITS;
+    private static final int ENTRY_BYTES = 2 * Long.BYTES;
+
+    private final GrowingMemory source = new GrowingMemory(PAGE_ENTRIES * ENTRY_BYTES);
+    private long[] pages = new long[4];
+    private int size;
 
     long get(int index) {
-        return pages[index >>> PAGE_BITS].getAtIndex(JAVA_LONG, index & (PAGE_ENTRIES - 1));
+        return ALL.get(JAVA_LONG_UNALIGNED, address(index));
     }
 
     void set(int index, long value) {
-        pages[index >>> PAGE_BITS].setAtIndex(JAVA_LONG, index & (PAGE_ENTRIES - 1), value);
+        ALL.set(JAVA_LONG_UNALIGNED, address(index), value);
     }
 
-    /** Sets the entry after the last. */
-    void append(int index, long value) {
-        if (index >>> PAGE_BITS == pageCount) {
-            if (pageCount == pages.length) {
-                pages = Arrays.copyOf(pages, 2 * pageCount);
+    long fingerprint(int index) {
+        return ALL.get(JAVA_LONG_UNALIGNED, address(index) + Long.BYTES);
+    }
+
+    void append(long value, long fingerprint) {
+        if (size % PAGE_ENTRIES == 0) {
+            int page = size >>> PAGE_BITS;
+            if (page == pages.length) {
+                pages = Arrays.copyOf(pages, 2 * page);
             }
-            pages[pageCount] = source.take();
-            pageCount++;
+            pages[page] = source.take().address();
         }
-        set(index, value);
+        set(size++, value);
+        ALL.set(JAVA_LONG_UNALIGNED, address(size - 1) + Long.BYTES, fingerprint);
     }
 
     long bytes() {
         return source.bytes();
     }
 
+    /** Every later use throws. */
     @Override
     public void close() {
+        size = 0;
         source.close();
+    }
+
+    private long address(int index) {
+        return pages[Objects.checkIndex(index, size) >>> PAGE_BITS] + (long) (index & PAGE_ENTRIES - 1) * ENTRY_BYTES;
     }
 }

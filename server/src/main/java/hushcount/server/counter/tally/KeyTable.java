@@ -18,6 +18,9 @@ import java.util.Map;
  * <p>A slot holds 32 bits of a key's hash and its ordinal plus one. Slots lie nearly in the order of those bits, so
  * growing is one pass that reads no key. An entry, by ordinal, holds the key's place and 24 bits of count; the few
  * larger counts are in a map.
+ *
+ * <p>An entry also holds a second hash of 64 bits, so counting never reads a saved key, which may be paged out. With
+ * the bits that pick the shard that makes 103 secret bits: two of 300 million keys share them once in 10¹⁴ days.
  */
 final class KeyTable implements KeyIndex, AutoCloseable {
     private static final int COUNT_BITS = Long.SIZE - KeyBytes.PLACE_BITS;
@@ -37,16 +40,16 @@ final class KeyTable implements KeyIndex, AutoCloseable {
     /** Shards fill at the same pace, so each starts with different room, and they do not all pause to grow at once. */
     KeyTable(KeyHasher hasher, int shard, int expectedKeys) {
         this.hasher = hasher;
-        slotCount = (long) ((expectedKeys + 64) / MOST_LOAD * (1.02 + 0.25 * (shard * GOLDEN_RATIO % 1)));
+        slotCount = (long) ((expectedKeys + 64) / MOST_LOAD * (1.02 + 0.5 * (shard * GOLDEN_RATIO % 1)));
         slots = OffHeap.allocate(slotCount * Long.BYTES);
     }
 
     /** Takes in a log's keys, each with a count of 0, and returns their hashes by ordinal. */
     long[] restore(DayContents log) {
         long[] hashes = new long[log.commit().keyCount()];
-        log.forEachKey(hasher, (ordinal, hash, offset, length) -> {
+        log.forEachKey(hasher, (ordinal, hash, fingerprint, offset, length) -> {
             hashes[ordinal] = hash;
-            entries.append(ordinal, (offset - Varint.size(length)) << COUNT_BITS);
+            entries.append((offset - Varint.size(length)) << COUNT_BITS, fingerprint);
         });
         for (; size < hashes.length; size++) {
             place(slots.memory(), slotCount, slot(hashes[size], size));
@@ -61,12 +64,10 @@ final class KeyTable implements KeyIndex, AutoCloseable {
     }
 
     /**
-     * Reads the slots, then the entries, then the keys that these hashes lead to. The reads of one pass do not depend
+     * Reads the slots, and then the entries, that these hashes lead to. The reads of one pass do not depend
      * on each other, so their cache misses overlap. The result means nothing, but must be kept.
-     *
-     * @param keyLength a guess, which tells whether a key runs into a second cache line
      */
-    long warm(long[] hashes, int count, int keyLength, long[] work) {
+    long warm(long[] hashes, int count, long[] work) {
         MemorySegment table = slots.memory();
         for (int i = 0; i < count; i++) {
             work[i] = table.getAtIndex(JAVA_LONG, home(hashes[i], slotCount));
@@ -81,43 +82,46 @@ final class KeyTable implements KeyIndex, AutoCloseable {
             work[found] = ordinal(slot);
             found += slot == 0 ? 0 : 1;
         }
-        for (int i = 0; i < found; i++) {
-            work[i] = entries.get((int) work[i]);
-        }
+
         long sum = 0;
         for (int i = 0; i < found; i++) {
-            sum += keys.touch(work[i] >>> COUNT_BITS, keyLength);
+            sum += entries.get((int) work[i]);
         }
         return sum;
     }
 
     /** The key's ordinal, which is the next one if the key is new. */
     int intern(byte[] bytes, int offset, int length, long hash) {
-        int ordinal = find(bytes, offset, length, hash);
+        long fingerprint = hasher.fingerprint(bytes, offset, length);
+        int ordinal = find(hash, fingerprint);
         if (ordinal != ABSENT) {
             return ordinal;
         }
         if (size >= slotCount * MOST_LOAD) {
             growSlots();
         }
-        entries.append(size, keys.append(bytes, offset, length) << COUNT_BITS);
+        entries.append(keys.append(bytes, offset, length) << COUNT_BITS, fingerprint);
         place(slots.memory(), slotCount, slot(hash, size));
         return size++;
     }
 
     @Override
     public int ordinalOf(byte[] key, long hash) {
-        int ordinal = find(key, 0, key.length, hash);
-        if (ordinal == ABSENT && size > 0) {
-            var _ = keys.read(entries.get((int) home(hash, size)) >>> COUNT_BITS);
-        }
+if (slots.equals(OffHeap.NONE)) {
+throw new IllegalStateException("the day was closed");
+}
+        int ordinal = find(hash, hasher.fingerprint(key, 0, key.length));
+        if (size > 0) {
+// Finds damage early. An absent key reads another, so that it takes as long.
+var _ = key(ordinal == ABSENT ? (int) home(hash, size) : ordinal);
+}
         return ordinal;
     }
 
     /** The key's bytes, verified. */
     byte[] key(int ordinal) {
         byte[] key = keys.read(entries.get(ordinal) >>> COUNT_BITS);
-        if (find(key, 0, key.length, hasher.hash(key)) != ordinal) {
+        if (hasher.fingerprint(key, 0, key.length) != entries.fingerprint(ordinal)) {
             throw new DamageException("a saved key is damaged");
         }
         return key;
@@ -161,26 +165,20 @@ final class KeyTable implements KeyIndex, AutoCloseable {
     @Override
     public void close() {
         slots.close();
+        slots = OffHeap.NONE;
         entries.close();
         keys.close();
     }
 
-    private int find(byte[] bytes, int offset, int length, long hash) {
+    private int find(long hash, long fingerprint) {
         MemorySegment table = slots.memory();
         for (long at = home(hash, slotCount); ; at = at + 1 == slotCount ? 0 : at + 1) {
             long slot = table.getAtIndex(JAVA_LONG, at);
             if (slot == 0) {
                 return ABSENT;
             }
-            if (sameBits(slot, hash)) {
-                long place = entries.get(ordinal(slot)) >>> COUNT_BITS;
-                if (keys.holds(place, bytes, offset, length)) {
-                    return ordinal(slot);
-                }
-                // Another key with the same bits is possible. A damaged key would look absent, and be counted twice.
-                if (!sameBits(slot, hasher.hash(keys.read(place)))) {
-                    throw new DamageException("a saved key is damaged");
-                }
+            if (sameBits(slot, hash) && entries.fingerprint(ordinal(slot)) == fingerprint) {
+                return ordinal(slot);
             }
         }
     }

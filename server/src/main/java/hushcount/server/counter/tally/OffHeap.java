@@ -5,33 +5,31 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
-/** Zeroed memory outside the heap. */
-record OffHeap(MemorySegment memory, @Nullable Arena owner) implements AutoCloseable {
+/** Zeroed memory outside the heap. Its owner must let go of it on closing it. */
+record OffHeap(MemorySegment memory, @Nullable HugePages owner) implements AutoCloseable {
     static final OffHeap NONE = new OffHeap(MemorySegment.NULL, null);
 
-    /** Freeing a shared arena briefly stops every thread, so small pieces are left to the garbage collector. */
+    /** Smaller pieces are not worth a mapping, and are left to the garbage collector. */
     private static final long SMALL_BYTES = 1 << 14;
 
-    @SuppressWarnings("MustBeClosedChecker") // The result owns the arena.
     static OffHeap allocate(long bytes) {
         if (bytes <= SMALL_BYTES) {
             return new OffHeap(Arena.ofAuto().allocate(bytes, Long.BYTES), null);
         }
-        Arena arena = Arena.ofShared();
-        return new OffHeap(
-                bytes < HugePages.BYTES ? arena.allocate(bytes, Long.BYTES) : HugePages.allocate(bytes, arena), arena);
+        HugePages pages = new HugePages(bytes);
+        return new OffHeap(pages.memory(), pages);
     }
 
-    /** The size that follows this one: steps are large while memory is cheap, and leave little unused later. */
+    /** The size that follows this one: steps are large while memory is cheap, and leave less unused later. */
     long grownBytes() {
         long bytes = memory.byteSize();
-        return bytes <= SMALL_BYTES ? 4 * bytes : (bytes + bytes / 4) & -Long.BYTES;
+        return bytes <= SMALL_BYTES ? 4 * bytes : (bytes + bytes / 2) & -Long.BYTES;
     }
 
-    /** Moves a range to the start of new memory, and frees this. */
-    OffHeap move(long from, long to, long newBytes) {
+    /** Moves the first bytes to new memory, and frees this. */
+    OffHeap resize(long usedBytes, long newBytes) {
         OffHeap moved = allocate(newBytes);
-        MemorySegment.copy(memory, from, moved.memory, 0, to - from);
+        MemorySegment.copy(memory, 0, moved.memory, 0, usedBytes);
         close();
         return moved;
     }

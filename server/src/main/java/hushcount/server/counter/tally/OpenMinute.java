@@ -85,7 +85,7 @@ final class OpenMinute {
         Batch batch = BATCHES.get();
         byte[] bytes = rows.array();
         for (int count; (count = batch.fill(rows, hasher)) > 0; ) {
-            batch.work[0] = keys.warm(batch.hashes, count, batch.lengths[0], batch.work);
+            batch.work[0] = keys.warm(batch.hashes, count, batch.work);
             for (int i = 0; i < count; i++) {
                 int ordinal = keys.intern(bytes, batch.offsets[i], batch.lengths[i], batch.hashes[i]);
                 long before = keys.count(ordinal);

@@ -83,6 +83,18 @@ public final class ListenerDay implements AutoCloseable {
         touched = sum;
     }
 
+    /** For a dump. Only a listener with one bucket gains, as a larger one's are read in long runs anyway. */
+    private void prefetchListeners(int first, int count) {
+        for (int index = 0; index < count; index++) {
+            buckets[index] = ids.cellOf(listeners.record(first + index) + IDS, 0);
+        }
+        touched = touchBuckets(ids, count);
+        for (int index = 0; index < count; index++) {
+            buckets[index] = keys.cellOf(listeners.record(first + index) + KEYS, 0);
+        }
+        touched += touchBuckets(keys, count);
+    }
+
     /** Starts from the buckets' cells. */
     private int touchBuckets(FingerprintMaps maps, int size) {
         int sum = 0;
@@ -202,6 +214,9 @@ public final class ListenerDay implements AutoCloseable {
         public boolean step(ByteWriter out) {
             out.writeVarint(weightThen);
             while (next < end && out.size() < PIECE_BYTES) {
+                if (next % EventBlock.CAPACITY == 0) {
+                    prefetchListeners(next, Math.min(end - next, EventBlock.CAPACITY));
+                }
                 long record = listeners.record(next++);
                 if (range.contains(Memory.getLong(record + HASH))) {
                     writeHead(record, out);
