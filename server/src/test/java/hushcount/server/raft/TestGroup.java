@@ -9,8 +9,10 @@ import hushcount.server.store.FileCopier;
 import hushcount.server.store.MemoryNetwork;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -236,7 +238,7 @@ final class TestGroup implements AutoCloseable {
     void await(String what, Callable<Boolean> condition) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         try {
-            while (!condition.call()) {
+            while (!holds(condition)) {
                 if (System.nanoTime() > deadline) {
                     var statuses = running().stream().map(name -> name + ": " + status(name));
                     fail("group %d waited in vain for %s%n%s", id, what, statuses.collect(Collectors.joining("\n")));
@@ -251,6 +253,18 @@ final class TestGroup implements AutoCloseable {
     @Override
     public void close() {
         stopAll();
+    }
+
+    /** A condition that lists files may meet one that a replica is just deleting. */
+    private static boolean holds(Callable<Boolean> condition) throws Exception {
+        try {
+            return condition.call();
+        } catch (IOException e) {
+            if (e.getCause() instanceof UncheckedIOException walk && walk.getCause() instanceof NoSuchFileException) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     private static void close(Node node) {

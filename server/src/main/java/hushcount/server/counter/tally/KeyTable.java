@@ -107,14 +107,15 @@ final class KeyTable implements KeyIndex, AutoCloseable {
 
     @Override
     public int ordinalOf(byte[] key, long hash) {
-if (slots.equals(OffHeap.NONE)) {
-throw new IllegalStateException("the day was closed");
-}
+        if (slots.equals(OffHeap.NONE)) {
+            throw new IllegalStateException("the day was closed");
+        }
         int ordinal = find(hash, hasher.fingerprint(key, 0, key.length));
         if (size > 0) {
-// Finds damage early. An absent key reads another, so that it takes as long.
-var _ = key(ordinal == ABSENT ? (int) home(hash, size) : ordinal);
-}
+            // Finds damage early. An absent key reads another, so that it takes as long. That stand-in stays put while
+            // keys are added, so it too is cached when asked for again.
+            var _ = key(ordinal == ABSENT ? (int) home(hash, Integer.highestOneBit(size)) : ordinal);
+        }
         return ordinal;
     }
 
