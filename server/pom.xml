@@ -97,4 +97,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../dashboard/src</directory>
+        <targetPath>dashboard</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -40,6 +40,8 @@ paths:
       responses:
         "200":
           description: The minute.
+          headers:
+            Hushcount-Clock: {description: "The node's time, or a test cluster's clock.", schema: {$ref: "#/components/schemas/Time"}}
           content:
             application/json:
               schema:
@@ -110,7 +112,7 @@ paths:
               additionalProperties: false
               properties:
                 minute: {type: string, default: latest}
-                since: {$ref: "#/components/schemas/Time"}
+                since: {$ref: "#/components/schemas/Since"}
                 group_by:
                   description: Key fields, or labels that each key carries. The rows are then the groups.
                   type: array
@@ -129,6 +131,7 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
         - {name: step, in: query, description: "Minutes, hours or days.", schema: {type: string, default: 1m}, example: 15m}
+        - {name: per, in: query, description: "In place of step: a row for each such period, with its change. It must divide a day, as 1h does.", schema: {type: string}}
         - $ref: "#/components/parameters/fields"
         - $ref: "#/components/parameters/format"
       responses:
@@ -152,7 +155,7 @@ paths:
       summary: The listed keys that rose most since an earlier minute of the day (role analyst)
       parameters:
         - $ref: "#/components/parameters/minute"
-        - {name: since, in: query, required: true, schema: {$ref: "#/components/schemas/Time"}, example: "2026-03-06T04:00:00Z"}
+        - {name: since, in: query, required: true, schema: {$ref: "#/components/schemas/Since"}, example: "2026-03-06T04:00:00Z"}
         - $ref: "#/components/parameters/n"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/search"
@@ -306,7 +309,7 @@ components:
     token: {type: http, scheme: bearer}
   parameters:
     minute: {name: minute, in: query, description: "A minute's start, or latest.", schema: {type: string, default: latest}, example: "2026-03-06T05:00:00Z"}
-    since: {name: since, in: query, description: Adds the change since this earlier minute., schema: {$ref: "#/components/schemas/Time"}, example: "2026-03-06T04:00:00Z"}
+    since: {name: since, in: query, description: Adds the change since this earlier minute., schema: {$ref: "#/components/schemas/Since"}, example: "2026-03-06T04:00:00Z"}
     day: {name: day, in: query, description: A UTC day., schema: {type: string, format: date}, example: "2026-03-06"}
     from: {name: from, in: query, description: A time in the first minute., schema: {type: string}, example: "2026-03-06T04:00:00Z"}
     to: {name: to, in: query, description: "A time in the last minute, or latest.", schema: {type: string}, example: latest}
@@ -353,6 +356,7 @@ components:
         text/csv: {}
         application/vnd.apache.parquet: {}
   schemas:
+    Since: {description: "A minute's start, or a length of time before the release, such as 1h.", type: string}
     Time: {type: string, format: date-time}
     Text: {description: "Up to 1,024 bytes. An integer means its digits.", type: [string, integer], minLength: 1}
     Event:

@@ -24,11 +24,17 @@ import tools.jackson.databind.JsonNode;
         name = "demo",
         header = "Watch private counts of simulated listeners come out of three nodes.",
         description = "Runs until Ctrl-C, then deletes its files. The noise and the caps are real, at epsilon 2. Only"
-                + " the clock is fast: a simulated minute takes about a second.")
+                + " the clock is fast: it races through yesterday, and then a minute takes about a second.")
 public final class DemoCommand implements Callable<Integer> {
     private static final int NODES = 3;
     private static final Duration MINUTE = Duration.ofMinutes(1);
     private static final Duration MINUTE_TAKES = Duration.ofSeconds(1);
+    /** The most that events may be ahead of the clock, and so the longest step that keeps each in its own minute. */
+    private static final Duration LEAP = Duration.ofMinutes(30);
+    /** Yesterday, and enough of today for the new album to show. */
+    private static final Duration HISTORY =
+            Duration.ofDays(1).plus(Titles.ALBUM_OUT).plusHours(4);
+
     private static final String SETTINGS = """
             [[rollups]]
             key = ["track"]
@@ -36,6 +42,16 @@ public final class DemoCommand implements Callable<Integer> {
             [[rollups]]
             key = ["track", "type"]
             share = 0.15
+            [caps]
+            points = 60
+            per_key = 4
+            repeats = "spaced"
+            # So few listeners need more of the budget, and no regions, for a steady estimate.
+            [estimate]
+            share = 0.15
+            by = []
+            [time]
+            earliness = "30m"
             [retention]
             days = 2
             """;
@@ -51,7 +67,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Instant start = Instant.now().truncatedTo(ChronoUnit.DAYS);
+        Instant start = Instant.now().truncatedTo(ChronoUnit.DAYS).minus(Duration.ofDays(1));
         System.out.println("Starting " + NODES + " nodes...");
         LocalCluster cluster = LocalCluster.temporary()
                 .nodes(NODES)
@@ -70,8 +86,10 @@ public final class DemoCommand implements Callable<Integer> {
 
         HushcountClient client = cluster.client().connect();
         Listeners listeners = new Listeners(client, start);
-        for (Instant end = start.plus(MINUTE); end.isBefore(start.plus(Listeners.LIFE)); end = end.plus(MINUTE)) {
-            Deadline nextMinute = Deadline.after(MINUTE_TAKES);
+        for (Instant end = start; end.isBefore(start.plus(Listeners.LIFE)); ) {
+            boolean racing = end.isBefore(start.plus(HISTORY));
+            end = end.plus(racing ? LEAP : MINUTE);
+            Deadline nextMinute = Deadline.after(racing ? Duration.ZERO : MINUTE_TAKES);
             listeners.playUntil(end);
             try {
                 cluster.setClock(end);
@@ -93,8 +111,8 @@ public final class DemoCommand implements Callable<Integer> {
 
                 Dashboard: %s/#token=%s
 
-                %,d simulated listeners are playing, at about a minute a second. Each has a budget of
-                epsilon 2 a day. A key is listed once its count stands clear of the noise.
+                %,d simulated listeners are playing, each with a budget of epsilon 2 a day. The clock races
+                through yesterday, then slows to a minute a second. An album comes out at 11:00 each day.
 
                 In another terminal, try:
                   bin/hushcount top --dir %4$s

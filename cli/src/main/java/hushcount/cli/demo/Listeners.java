@@ -1,14 +1,14 @@
 package hushcount.cli.demo;
 
+import hushcount.client.EventBuffer;
 import hushcount.client.HushcountClient;
 import hushcount.generator.Event;
 import hushcount.generator.Model;
 import hushcount.generator.Pace;
 import hushcount.generator.Quirks;
+import hushcount.generator.Regions;
 import hushcount.generator.Shape;
 import hushcount.generator.Traffic;
-import hushcount.generator.load.ClientSender;
-import hushcount.generator.load.Sender;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -19,14 +19,15 @@ import java.util.concurrent.CompletableFuture;
 final class Listeners {
     static final Duration LIFE = Duration.ofDays(365);
 
-    /** Small enough for a laptop to play a minute in a second, and fond enough of the charts that hits stand out. */
-    static final Shape SHAPE = new Shape(2_000_000, 24, 0.9, 8, 100_000, 60, 2.8, 0.2, 0.01, false);
+    /** Few enough for a laptop to play a day in seconds, and fond enough of the charts that hits stand out. */
+    static final Shape SHAPE = new Shape(80_000, 16, 0.7, 6, Titles.TRACKS, 12, 1.5, 0.1, 0.01, false);
 
     private static final long SEED = 1;
+    private static final int BATCH_EVENTS = 4096;
 
     private final Instant start;
     private final Traffic traffic;
-    private final Sender sender;
+    private final HushcountClient client;
     private final Event event = new Event();
     private long sent;
 
@@ -34,8 +35,8 @@ final class Listeners {
         this.start = start;
         Model model = new Model(SHAPE, SEED);
         traffic =
-                new Traffic(model, Pace.natural(model, start.toEpochMilli(), LIFE), Quirks.USUAL, start.toEpochMilli());
-        sender = new ClientSender(client, model);
+                new Traffic(model, Pace.natural(model, start.toEpochMilli(), LIFE), Quirks.NONE, start.toEpochMilli());
+        this.client = client;
     }
 
     long sent() {
@@ -47,12 +48,17 @@ final class Listeners {
         long due = traffic.pace().dueBefore(Duration.between(start, end).toNanos());
         List<CompletableFuture<?>> verdicts = new ArrayList<>();
         while (sent < due) {
-            long batchEnd = Math.min(due, sent + Sender.MOST_EVENTS);
-            for (; sent < batchEnd; sent++) {
+            EventBuffer batch = client.newBuffer(BATCH_EVENTS);
+            for (; sent < due && batch.size() < BATCH_EVENTS; sent++) {
                 traffic.read(sent, event);
-                sender.add(event);
+                batch.set(EventBuffer.EVENT_ID, Long.toString(sent))
+                        .set(EventBuffer.USER, Integer.toString(event.listener()))
+                        .set(batch.column("track"), Titles.of(event, traffic.model()))
+                        .set(batch.column("region"), Regions.code(event.region()))
+                        .set(batch.column("type"), event.type().text())
+                        .add(event.timeMillis());
             }
-            verdicts.add(sender.send());
+            verdicts.add(client.send(batch));
         }
         verdicts.forEach(CompletableFuture::join);
     }

@@ -39,9 +39,9 @@ public final class GetCommand implements Callable<Integer> {
     @Option(
             names = "--since",
             paramLabel = "MINUTE",
-            description = "Also show the change since this release, with its own interval.")
+            description = "Also show the change since this release, or over a time such as 1h, with its own interval.")
     @Nullable
-    Instant since;
+    String since;
 
     @Option(names = "--day", paramLabel = "DAY", description = "A row for each published minute of this UTC day.")
     @Nullable
@@ -59,6 +59,10 @@ public final class GetCommand implements Callable<Integer> {
     @Nullable
     String step;
 
+    @Option(names = "--per", paramLabel = "PERIOD", description = "A row for each period, such as 1h, with its change.")
+    @Nullable
+    String per;
+
     @Mixin
     Display display = new Display();
 
@@ -67,10 +71,10 @@ public final class GetCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        boolean series = day != null || from != null || to != null || step != null;
+        boolean series = day != null || from != null || to != null || step != null || per != null;
         if (series && (minute != null || since != null)) {
             throw new Failure(
-                    "--minute and --since ask for one row, and --day, --from, --to and --step for many: choose one");
+                    "--minute and --since ask for one row, and --day, --from, --to, --step and --per for many: choose one");
         }
         Question question = Question.about(key)
                 .with("minute", minute)
@@ -78,7 +82,8 @@ public final class GetCommand implements Callable<Integer> {
                 .with("day", day)
                 .with("from", from)
                 .with("to", to)
-                .with("step", step);
+                .with("step", step)
+                .with("per", per);
         display.print(connection.api(Role.ANALYST), series ? "/v1/series" : "/v1/counts", question);
         return 0;
     }

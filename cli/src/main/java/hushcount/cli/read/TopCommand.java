@@ -3,7 +3,6 @@ package hushcount.cli.read;
 import hushcount.cli.api.Connection;
 import hushcount.server.config.Role;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,9 +35,9 @@ public final class TopCommand implements Callable<Integer> {
     @Option(
             names = "--since",
             paramLabel = "MINUTE",
-            description = "Rank by the rise since this release, of the same day.")
+            description = "Rank by the rise since this release, of the same day, or over a time such as 1h.")
     @Nullable
-    Instant since;
+    String since;
 
     @Mixin
     KeyChoice keys = new KeyChoice();

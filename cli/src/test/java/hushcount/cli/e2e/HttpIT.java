@@ -10,6 +10,7 @@ import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -59,7 +60,7 @@ class HttpIT {
     }
 
     @Test
-    void theExamplesRun() {
+    void theExamplesRun() throws IOException {
         URI url = cluster.urls().getFirst();
         try (Cli.Run curl =
                         example("curl.sh").start(url, cluster.token(Role.INGEST), cluster.token(Role.ANALYST), START);
@@ -71,6 +72,11 @@ class HttpIT {
                     .contains("counted", "duplicate", "invalid", "\"count\":1,", "single,US,9000,");
             assertThat(python.finish().ok()).contains("the album   16500");
         }
+        Files.writeString(work.resolve("label.csv"), "track,region,album\nopener,US,First\noutro,US,First\n");
+        Cli catalogue = example("catalogue.py")
+                .with("HUSHCOUNT_URL", url.toString())
+                .with("HUSHCOUNT_TOKEN", cluster.token(Role.ANALYST));
+        assertThat(catalogue.run("label.csv", "album").ok()).contains("First,7500,");
     }
 
     @Test

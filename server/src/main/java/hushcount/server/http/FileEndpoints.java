@@ -43,7 +43,8 @@ final class FileEndpoints {
             exchange.reply()
                     .header(
                             "Content-Security-Policy",
-                            "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'");
+                            "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+                                    + " require-trusted-types-for 'script'");
             exchange.reply().whole(200, mediaType, in.readAllBytes());
         }
     }

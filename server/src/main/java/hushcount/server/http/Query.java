@@ -3,6 +3,7 @@ package hushcount.server.http;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Minutes;
 import hushcount.server.ingest.Rfc3339;
+import hushcount.server.read.Release;
 import hushcount.server.read.Releases;
 import hushcount.server.read.Selection;
 import hushcount.server.read.format.RowFormat;
@@ -99,17 +100,43 @@ final class Query {
         return text.equals("true");
     }
 
-    int stepMinutes() {
-        Matcher step = STEP.matcher(Objects.requireNonNullElse(option("step"), "1"));
-        if (!step.matches()) {
-            throw new Refusal(400, "step must be whole minutes, hours or days, such as 15m, 1h or 1d.");
+    @Nullable
+    Integer minutes(String name) {
+        String text = option(name);
+        if (text == null) {
+            return null;
         }
+        Matcher step = STEP.matcher(text);
+        if (!step.matches()) {
+            throw new Refusal(400, name + " must be whole minutes, hours or days, such as 15m, 1h or 1d.");
+        }
+        return lengthOf(step);
+    }
+
+    private static int lengthOf(Matcher step) {
         return Integer.parseInt(step.group(1))
                 * switch (step.group(2)) {
                     case "d" -> Minutes.PER_DAY;
                     case "h" -> 60;
                     default -> 1;
                 };
+    }
+
+    /** Whether it is a length of time with its unit, such as 1h. */
+    static boolean isLength(String text) {
+        return STEP.matcher(text).matches() && Character.isLetter(text.charAt(text.length() - 1));
+    }
+
+    /** An earlier minute, named by its start or by how long before the release it is. */
+    static @Nullable Integer since(@Nullable String text, Release release) {
+        if (text == null) {
+            return null;
+        }
+        Matcher length = STEP.matcher(text);
+        if (isLength(text) && length.matches()) {
+            return Math.max(0, release.minute() - lengthOf(length));
+        }
+        return minute("since", text);
     }
 
     @Nullable

@@ -14,6 +14,7 @@ import hushcount.server.read.Series;
 import hushcount.server.read.Table;
 import hushcount.server.read.format.RowFormat;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,7 +63,11 @@ final class ReadEndpoints {
     }
 
     private void latest(Exchange exchange) {
-        exchange.reply().json(Map.of("minute", Minutes.format(releases.latest().minute())));
+        Release latest = releases.latest();
+        long testClockMillis = latest.view().progress().testClockMillis();
+        Instant now = Instant.ofEpochMilli(testClockMillis != 0 ? testClockMillis : System.currentTimeMillis());
+        exchange.reply().header("Hushcount-Clock", now.toString());
+        exchange.reply().json(Map.of("minute", Minutes.format(latest.minute())));
     }
 
     private void download(Exchange exchange) throws IOException, InterruptedException {
@@ -78,8 +83,8 @@ final class ReadEndpoints {
     private void lookUpOne(Exchange exchange) throws IOException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
-        Integer since = Query.minute("since", query.option("since"));
         Release release = release(exchange, query.option("minute"));
+        Integer since = Query.since(query.option("since"), release);
         // In JSON the one row stands by itself, which is one line of NDJSON.
         lookUps.one(release, since, query.fields())
                 .writeTo(
@@ -93,8 +98,8 @@ final class ReadEndpoints {
         query.requireNoMore();
         Catalogue catalogue = Catalogue.parse(
                 exchange.body(MOST_CATALOGUE_MEBIBYTES, HEAP_PER_CATALOGUE_BYTE).readAllBytes());
-        Integer since = Query.minute("since", catalogue.since());
         Release release = release(exchange, catalogue.minute());
+        Integer since = Query.since(catalogue.since(), release);
         if (catalogue.size() > BULK_ROWS) {
             exchange.reserve((long) catalogue.size() * HEAP_PER_KEY);
             exchange.reply().takeTurn();
@@ -105,7 +110,12 @@ final class ReadEndpoints {
     private void series(Exchange exchange) throws IOException, InterruptedException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
-        int step = query.stepMinutes();
+        Integer per = query.minutes("per");
+        Integer givenStep = query.minutes("step");
+        if (per != null && givenStep != null) {
+            throw new Refusal(400, "Give step for running counts or per for each period's change, not both.");
+        }
+        int step = per != null ? per : Objects.requireNonNullElse(givenStep, 1);
         Integer day = query.day("day");
         Integer from = query.time("from", releases);
         Integer to = query.time("to", releases);
@@ -121,7 +131,10 @@ final class ReadEndpoints {
             exchange.reserve((long) points * HEAP_PER_POINT);
             exchange.reply().takeTurn();
         }
-        send(exchange, series.read(view, first, last, step, query.fields()), format);
+        Table rows = per != null
+                ? series.readPer(view, first, last, per, query.fields())
+                : series.read(view, first, last, step, query.fields());
+        send(exchange, rows, format);
     }
 
     private void top(Exchange exchange) throws IOException, InterruptedException {
@@ -137,13 +150,18 @@ final class ReadEndpoints {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
         int n = query.integer("n", USUAL_TOP_ROWS);
-        Integer since = Query.minute("since", query.option("since"));
-        if (since == null) {
-            throw new Refusal(400, "Risers need since, the earlier minute.");
+        String given = query.option("since");
+        if (given == null) {
+            throw new Refusal(400, "Risers need since: an earlier minute, or a length of time such as 1h.");
         }
         Release release = release(exchange, query.option("minute"));
+        int since = Objects.requireNonNull(Query.since(given, release));
         exchange.reply().takeTurn();
-        send(exchange, listings.risers(release, since, query.selection(), n), format);
+        // A panel of the last hour's risers should go on working in the hour after midnight.
+        Table rows = Query.isLength(given) && since < release.firstOfDay()
+                ? listings.risersOfDay(release, query.selection(), n)
+                : listings.risers(release, since, query.selection(), n);
+        send(exchange, rows, format);
     }
 
     private void privacy(Exchange exchange) {

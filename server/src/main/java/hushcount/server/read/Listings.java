@@ -45,9 +45,21 @@ public final class Listings {
 
     public Table top(Release release, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys());
+        return table(release, filter, Set.of(), largestReadings(release, filter, n));
+    }
+
+    /** The risers since the day began, when each key's change is its whole count. */
+    public Table risersOfDay(Release release, Selection selection, int n) {
+        KeyFilter filter = selection.in(release.keys());
+        Stream<Reading> readings = largestReadings(release, filter, n)
+                .map(top -> new Reading(top.key(), top.minute(), true, top.count(), top.estimate(), top.count()));
+        return table(release, filter, Set.of(Extra.CHANGE), readings);
+    }
+
+    private Stream<Reading> largestReadings(Release release, KeyFilter filter, int n) {
         List<Row> rows =
                 largest(n, most -> counters.top(release.topology(), release.day(), release.minute(), filter, most));
-        return table(release, filter, Set.of(), readings(release, filter, rows, null).stream());
+        return readings(release, filter, rows, null).stream();
     }
 
     public Table risers(Release release, int since, Selection selection, int n) {

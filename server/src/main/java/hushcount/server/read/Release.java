@@ -8,6 +8,11 @@ import hushcount.server.config.Minutes;
 
 /** A published minute, with what it takes to read it. */
 public record Release(View view, View.Published day, int minute) {
+    /** The first published minute of its day. */
+    public int firstOfDay() {
+        return Math.max(view.schedule().firstMinute(), Minutes.firstOf(Minutes.day(minute)));
+    }
+
     Topology topology() {
         return view.topology();
     }

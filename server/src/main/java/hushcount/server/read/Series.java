@@ -14,7 +14,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One key's counts through time. They start again at each midnight. */
 public final class Series {
@@ -28,39 +30,70 @@ public final class Series {
     }
 
     /**
+     * One day's rows.
+     *
+     * @param minutes those to look up, in order
+     * @param firstRow 1 if the first of them is only there to give the next its change, else 0
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Part(Release day, int[] minutes, int firstRow) {}
+
+    /**
      * The published minutes among {@code from}, {@code from + step} and so on up to {@code to}.
      *
      * @param view one from {@link Releases#viewFor} {@code to}
      */
     public Table read(View view, int from, int to, int step, Map<String, String> key) {
         checkRange(view, from, to, step);
-        List<Release> days = new ArrayList<>();
-        List<int[]> minutes = new ArrayList<>();
-        for (int day = Minutes.day(from); day <= Minutes.day(to); day++) {
-            view.newestOf(day).ifPresent(newest -> {
-                int last = Math.min(to, newest.proof().minute());
-                int first = Math.max(
-                        from,
-                        Math.max(
-                                view.schedule().firstMinute(),
-                                Minutes.firstOf(newest.day().number())));
-                int[] points = IntStream.iterate(
-                                from + Math.ceilDiv(first - from, step) * step,
-                                minute -> minute <= last,
-                                minute -> minute + step)
-                        .toArray();
-                if (points.length > 0) {
-                    days.add(new Release(view, newest, last));
-                    minutes.add(points);
-                }
-            });
+        List<Part> parts = parts(view, from, to, (day, first) -> {
+            int start = from + Math.ceilDiv(first - from, step) * step;
+            return new Part(day, stepping(start, day.minute(), step).toArray(), 0);
+        });
+        return lookUp(parts, key, false);
+    }
+
+    /**
+     * A row at the end of each period from the one that holds {@code from}, with the change over that period. Periods
+     * start at midnight, and the last ends at {@code to} or the newest release.
+     */
+    public Table readPer(View view, int from, int to, int period, Map<String, String> key) {
+        if (Minutes.PER_DAY % period != 0) {
+            throw new Refusal(400, "per must divide a day, as 15m, 1h and 1d do.");
         }
-        if (days.isEmpty()) {
+        checkRange(view, from, to, period);
+        List<Part> parts = parts(view, from, to, (day, first) -> {
+            int start = first - Math.floorMod(first, period);
+            int firstRow = start > day.firstOfDay() ? 1 : 0;
+            IntStream ends = stepping(start - 1 + (1 - firstRow) * period, day.minute() - 1, period);
+            return new Part(
+                    day, IntStream.concat(ends, IntStream.of(day.minute())).toArray(), firstRow);
+        });
+        return lookUp(parts, key, true);
+    }
+
+    private static IntStream stepping(int first, int last, int step) {
+        return IntStream.iterate(first, minute -> minute <= last, minute -> minute + step);
+    }
+
+    /** @param pick is given each day's last and first published minute in the range */
+    private static List<Part> parts(View view, int from, int to, BiFunction<Release, Integer, Part> pick) {
+        List<Part> parts = new ArrayList<>();
+        for (int day = Minutes.day(from); day <= Minutes.day(to); day++) {
+
+            view.newestOf(day)
+                    .map(newest -> new Release(
+                            view, newest, Math.min(to, newest.proof().minute())))
+                    .filter(last -> last.minute() >= Math.max(from, last.firstOfDay()))
+                    .map(last -> pick.apply(last, Math.max(from, last.firstOfDay())))
+                    .filter(part -> part.minutes().length > 0)
+                    .ifPresent(parts::add);
+        }
+        if (parts.isEmpty()) {
             throw view.standing(from) == Unreadable.NOT_YET
                     ? Releases.refusal(Unreadable.NOT_YET, "The minute " + Minutes.format(from))
                     : new Refusal(404, "No minute of that range is published.");
         }
-        return lookUp(days, minutes, key);
+        return parts;
     }
 
     private static void checkRange(View view, int from, int to, int step) {
@@ -79,30 +112,50 @@ public final class Series {
         }
     }
 
-    private Table lookUp(List<Release> days, List<int[]> minutes, Map<String, String> key) {
-        List<byte[]> encoded = days.stream().map(day -> day.keys().encode(key)).toList();
+    private Table lookUp(List<Part> parts, Map<String, String> key, boolean changes) {
+        List<byte[]> encoded =
+                parts.stream().map(part -> part.day().keys().encode(key)).toList();
         SteadyLookUp lookUp = new SteadyLookUp(counters);
-        for (int day = 0; day < days.size(); day++) {
-            lookUp.ask(days.get(day), List.of(encoded.get(day)), minutes.get(day));
+        for (int day = 0; day < parts.size(); day++) {
+            lookUp.ask(
+                    parts.get(day).day(),
+                    List.of(encoded.get(day)),
+                    parts.get(day).minutes());
         }
         List<DayLookUp.Answer> answers = lookUp.await();
         byte[] shown = encoded.getFirst();
         List<Reading> readings = new ArrayList<>();
-        for (int day = 0; day < days.size(); day++) {
+        for (int day = 0; day < parts.size(); day++) {
+            Part part = parts.get(day);
             KeyCounts counts = answers.get(day).counts(0);
             int keyIndex = KeyCodec.keyIndex(encoded.get(day), 0);
-            for (int i = 0; i < minutes.get(day).length; i++) {
-                int minute = minutes.get(day)[i];
-                double stddev = days.get(day).calibration().stddev(keyIndex, Minutes.ofDay(minute));
-                Interval count = counts.hasCount(i) ? Interval.ofRow(counts.count(i), stddev) : null;
+            for (int i = part.firstRow(); i < part.minutes().length; i++) {
                 readings.add(new Reading(
-                        shown, minute, counts.listed(i), count, answers.get(day).estimate(0, i), null));
+                        shown,
+                        part.minutes()[i],
+                        counts.listed(i),
+                        count(part, keyIndex, counts, i),
+                        answers.get(day).estimate(0, i),
+                        changes ? change(part, keyIndex, counts, i) : null));
             }
         }
-        return new RowLayout(
-                        days.getFirst().parameters(),
-                        Set.of(KeyCodec.keyIndex(shown, 0)),
-                        EnumSet.of(Extra.MINUTE, Extra.LISTED))
+        Set<Extra> extras = changes ? EnumSet.allOf(Extra.class) : EnumSet.of(Extra.MINUTE, Extra.LISTED);
+        return new RowLayout(parts.getFirst().day().parameters(), Set.of(KeyCodec.keyIndex(shown, 0)), extras)
                 .table(Map.of(), readings.stream());
+    }
+
+    private static @Nullable Interval count(Part part, int keyIndex, KeyCounts counts, int i) {
+        double stddev = part.day().calibration().stddev(keyIndex, Minutes.ofDay(part.minutes()[i]));
+        return counts.hasCount(i) ? Interval.ofRow(counts.count(i), stddev) : null;
+    }
+
+    private static @Nullable Interval change(Part part, int keyIndex, KeyCounts counts, int i) {
+        if (i == 0) {
+            return count(part, keyIndex, counts, i);
+        }
+        double stddev = part.day()
+                .calibration()
+                .stddevOfChange(keyIndex, Minutes.ofDay(part.minutes()[i - 1]), Minutes.ofDay(part.minutes()[i]));
+        return counts.hasCount(i - 1) ? Interval.ofChange(counts.count(i) - counts.count(i - 1), stddev) : null;
     }
 }

@@ -244,6 +244,36 @@ class ReadTest extends WithStagedNode {
     }
 
     @Test
+    void sinceMayBeALengthOfTimeWhichRisersCutAtMidnight() throws Exception {
+        assertThat(row("latest", HIT + "&since=6h")).isEqualTo(row("latest", HIT + "&since=2026-03-05T23:00:00Z"));
+        assertThat(node.get("/v1/risers?since=300m").json())
+                .isEqualTo(node.get("/v1/risers?since=2026-03-06T00:00:00Z").json());
+        assertThat(node.get("/v1/risers?since=301m").json().at("/rows/0"))
+                .isEqualTo(row("latest", HIT + "&since=301m").asObject().without(List.of("minute", "listed")));
+        assertThat(node.get("/v1/risers?since=60").status()).isEqualTo(400);
+    }
+
+    @Test
+    void aSeriesPerPeriodHasTheChangesThatLookUpsGive() throws Exception {
+        JsonNode series =
+                node.get("/v1/series?from=2026-03-05T23:10:00Z&per=2h&" + HIT).json();
+        assertThat(column(series, "minute"))
+                .containsExactly(
+                        "2026-03-05T23:59:00Z", "2026-03-06T01:59:00Z", "2026-03-06T03:59:00Z", "2026-03-06T05:00:00Z");
+        for (int i = 1; i < 4; i++) {
+            String since = column(series, "minute").get(i - 1);
+            assertThat(series.at("/rows/" + i))
+                    .isEqualTo(row(column(series, "minute").get(i), HIT + "&since=" + since));
+        }
+        assertThat(node.get("/v1/series?from=2026-03-06T03:59:00Z&to=2026-03-06T03:59:00Z&per=2h&" + HIT)
+                        .json()
+                        .get("rows"))
+                .containsExactly(series.at("/rows/2"));
+        assertThat(node.get("/v1/series?per=7m&" + HIT).status()).isEqualTo(400);
+        assertThat(node.get("/v1/series?per=1h&step=1h&" + HIT).status()).isEqualTo(400);
+    }
+
+    @Test
     void aLookUpThatIsReadyAtOnceStillWaitsForItsDeadline() throws Exception {
         for (int i = 0; i < 20; i++) {
             long start = System.nanoTime();

@@ -1,0 +1,78 @@
+import { token } from "./session.js";
+
+const PATIENCE_MILLIS = 10_000;
+const MOST_REMEMBERED = 40;
+
+/** The node's refusal, or status 0 if there was no answer. */
+export class Problem extends Error {
+  /**
+   * @param {number} status
+   * @param {string} detail
+   */
+  constructor(status, detail) {
+    super(detail);
+    this.status = status;
+  }
+}
+
+/**
+ * Options take an underscore in front, so that they never clash with the name of a key's field.
+ * @param {string} path
+ * @param {Record<string, string | number>} options
+ * @param {Key} fields
+ */
+export function urlOf(path, options = {}, fields = new Map()) {
+  const named = Object.entries(options).map(([name, value]) => [`_${name}`, String(value)]);
+  return `v1/${path}?${new URLSearchParams([...named, ...fields])}`;
+}
+
+/**
+ * @param {string} url
+ * @param {RequestInit} init
+ */
+export async function request(url, init = { signal: AbortSignal.timeout(PATIENCE_MILLIS) }) {
+  const headers = { Authorization: `Bearer ${encodeURI(token() ?? "")}`, "Content-Type": "application/json" };
+  const response = await fetch(url, { ...init, headers }).catch(() => {
+    throw new Problem(0, "This node does not answer.");
+  });
+  if (response.ok) return response;
+  const problem = await response.json().catch(() => ({}));
+  throw new Problem(response.status, problem.detail ?? `The request failed with status ${response.status}.`);
+}
+
+/** @type {Map<string, Promise<any>>} */
+const remembered = new Map();
+
+/**
+ * Reads something published. That never changes, so recent answers are used again.
+ * @param {string} url must name its minute or day, never "latest"
+ * @param {object} [body]
+ */
+export function read(url, body) {
+  const post = body && { method: "POST", body: JSON.stringify(body) };
+  const id = url + (post?.body ?? "");
+  const answer =
+    remembered.get(id) ??
+    request(url, { ...post, signal: AbortSignal.timeout(PATIENCE_MILLIS) }).then((response) => response.json());
+  remembered.delete(id);
+  remembered.set(id, answer);
+  answer.catch(() => remembered.delete(id));
+  [...remembered.keys()].slice(0, -MOST_REMEMBERED).forEach((old) => remembered.delete(old));
+  return answer;
+}
+
+/**
+ * @param {string} url
+ * @param {object} [body]
+ * @returns {Promise<Row[]>}
+ */
+export const readRows = async (url, body) => (await read(url, body)).rows;
+
+/**
+ * For reads of an earlier time, which may be before the cluster, past the retention, or on a day with other keys.
+ * @param {unknown} error
+ */
+export function ifAbsent(error) {
+  if (error instanceof Problem && [400, 404, 410].includes(error.status)) return undefined;
+  throw error;
+}

@@ -1,0 +1,153 @@
+import { byId, el, fill } from "./dom.js";
+import { formatMargin, formatNumber, standsClear } from "./figures.js";
+import { columnsOf, isMidHour } from "./columns.js";
+import { DAY, formatClock, HOUR } from "./time.js";
+import uPlot from "./uPlot.esm.js";
+
+const KEY_STEPS = new Map([
+  ["ArrowLeft", -15],
+  ["ArrowRight", 15],
+  ["Home", -DAY],
+  ["End", DAY],
+]);
+const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+/** @type {Point[]} */
+let points = [];
+let bars = false;
+/** @type {uPlot | undefined} */
+let plot;
+
+/**
+ * A canvas cannot use the style sheet, so it borrows the legend's colours.
+ * @param {string} id
+ */
+const ink = (id) => () => getComputedStyle(byId(id)).color;
+
+/** @type {(series: uPlot.Series) => uPlot.Series} */
+const line = (series) => ({ points: { show: false }, ...series });
+
+function createPlot() {
+  const frame = byId("chart");
+  const size = () => ({ width: frame.clientWidth, height: frame.clientHeight });
+  const axis = { stroke: ink("legend"), font: `11px ${getComputedStyle(frame).fontFamily}`, ticks: { show: false } };
+  const created = new uPlot(
+    {
+      ...size(),
+      padding: [10, 16, 0, 0],
+      legend: { show: false },
+      cursor: { y: false, drag: { x: false }, points: { show: false }, bind: { dblclick: () => null } },
+      scales: {
+        x: { time: false, range: minuteRange },
+        y: { range: (_, low, high) => [Math.min(0, low), Math.max(10, high * 1.04)] },
+      },
+      axes: [
+        {
+          ...axis,
+          size: 28,
+          space: 64,
+          grid: { show: false },
+          incrs: [5, 15, 30, 60, 120, 180, 360, 720],
+          values: (_, minutes) => minutes.map((minute) => (minute === DAY ? "24:00" : formatClock(minute))),
+        },
+        {
+          ...axis,
+          size: 44,
+          space: 34,
+          grid: { stroke: ink("chart"), width: 1 },
+          values: (_, counts) => counts.map(compact.format),
+        },
+      ],
+      series: [
+        {},
+        line({ fill: ink("ink-zero"), width: 0 }),
+        line({ fill: () => ink(bars ? "ink-band" : "ink-wash")(), width: 0 }),
+        line({ stroke: ink("ink-yesterday"), width: 1.5 }),
+        line({ stroke: "transparent" }),
+        line({ stroke: "transparent" }),
+        line({ stroke: ink("ink-estimate"), width: 1.5, dash: [5, 4] }),
+        line({ stroke: ink("ink-count"), width: 1.75 }),
+      ],
+      bands: [{ series: [4, 5], fill: () => (bars ? "transparent" : ink("ink-band")()) }],
+      hooks: { setCursor: [showReadout], draw: [drawWhiskers] },
+    },
+    columnsOf(points, bars),
+    frame,
+  );
+  new ResizeObserver(() => frame.clientWidth > 0 && created.setSize(size())).observe(frame);
+  frame.onkeydown = (event) => moveCursor(created, event);
+  frame.onblur = () => created.setCursor({ left: -1, top: -1 });
+  return created;
+}
+
+/** @param {uPlot} chart */
+function drawWhiskers(chart) {
+  if (!bars) return;
+  const width = Math.round(1.5 * devicePixelRatio);
+  chart.ctx.save();
+  chart.ctx.fillStyle = ink("ink-count")();
+  points.forEach(({ today }, minute) => {
+    if (!today || !isMidHour(minute)) return;
+    const top = chart.valToPos(today.high, "y", true);
+    const left = Math.round(chart.valToPos(minute, "x", true) - width / 2);
+    chart.ctx.fillRect(left, top, width, chart.valToPos(today.low, "y", true) - top);
+  });
+  chart.ctx.restore();
+}
+
+/** @returns {[number, number]} the whole hours that have data, or the whole day if none has */
+function minuteRange() {
+  const first = points.findIndex((point) => point.today ?? point.yesterday);
+  const last = points.findLastIndex((point) => point.today ?? point.yesterday);
+  return first < 0 ? [0, DAY] : [first - (first % HOUR), last - (last % HOUR) + HOUR];
+}
+
+/**
+ * @param {uPlot} chart
+ * @param {KeyboardEvent} event
+ */
+function moveCursor(chart, event) {
+  const step = KEY_STEPS.get(event.key);
+  if (step === undefined) return;
+  event.preventDefault();
+  const [first, end] = minuteRange();
+  const from = chart.cursor.idx ?? points.findLastIndex((point) => point.today) - (Math.abs(step) < DAY ? step : 0);
+  chart.setCursor({ left: chart.valToPos(Math.max(first, Math.min(end - 1, from + step)), "x"), top: 0 });
+}
+
+/** @param {uPlot} chart */
+function showReadout({ cursor, over }) {
+  const point = points[cursor.idx ?? -1];
+  const readout = byId("readout");
+  if (!point) return fill(readout);
+  /** @type {(name: string, value: string) => Node} */
+  const entry = (name, value) => el("p", {}, `${name} `, el("b", {}, value));
+  const { label, today, unfinished, estimate, yesterday } = point;
+  fill(
+    readout,
+    el("p", {}, `${label} UTC`),
+    today && entry(unfinished ? "So far" : "Published", `${formatNumber(today.value)} ${formatMargin(today)}`),
+    today && !standsClear(today) && el("p", { className: "unclear" }, "Cannot be told from zero"),
+    estimate !== undefined && entry("Estimate", formatNumber(estimate)),
+    yesterday && entry("Day before", `${formatNumber(yesterday.value)} ${formatMargin(yesterday)}`),
+  );
+  const left = over.offsetLeft + (cursor.left ?? 0);
+  const onRight = left < over.offsetWidth / 2;
+  readout.style.left = `${Math.max(0, onRight ? left + 12 : left - 12 - readout.offsetWidth)}px`;
+}
+
+/**
+ * @param {Point[]} dayPoints one for each minute of the day
+ * @param {boolean} hourly
+ */
+export function showChart(dayPoints, hourly) {
+  points = dayPoints;
+  bars = hourly;
+  byId("legend").classList.toggle("bars", hourly);
+  byId("legend-estimate").hidden = points.every((point) => point.estimate === undefined);
+  byId("legend-yesterday").hidden = points.every((point) => !point.yesterday);
+  plot ??= createPlot();
+  plot.setData(columnsOf(points, hourly));
+}
+
+export const repaintChart = () => plot?.redraw();

@@ -1,0 +1,55 @@
+// Lays a day's points out as the chart's columns. uPlot joins a line across undefined, and breaks it at null.
+import { standsClear } from "./figures.js";
+import { HOUR } from "./time.js";
+
+/** With more minutes than this, a line through every one would be a blur that hides its band. */
+const MOST_VERTICES = 200;
+const BAR_GAP_MINUTES = 6;
+
+/** @param {number} minute */
+export const isMidHour = (minute) => minute % HOUR === HOUR / 2;
+
+/** @typedef {(point: Point) => number | undefined} Pick */
+
+/**
+ * @param {Point[]} points one for each minute of the day
+ * @param {boolean} hourly
+ * @returns {[number[], ...(number | null | undefined)[][]]} minutes; the grey and the tinted area; the day before; the
+ *   interval's two ends; the estimate; the count
+ */
+export function columnsOf(points, hourly) {
+  const newest = points.findLastIndex((point) => point.today);
+  const stride = Math.ceil(points.filter((point) => point.today ?? point.yesterday).length / MOST_VERTICES);
+  /** @type {(pick: Pick, drawn: (minute: number) => boolean) => (number | null | undefined)[]} */
+  const through = (pick, drawn) => points.map((point, minute) => (drawn(minute) ? (pick(point) ?? null) : undefined));
+  /** @param {Pick} pick */
+  const curve = (pick) => through(pick, (minute) => minute % stride === 0 || minute === newest);
+  /** @param {number} minute */
+  const inBar = (minute) => Math.abs((minute % HOUR) - HOUR / 2) <= HOUR / 2 - BAR_GAP_MINUTES;
+  /** @param {boolean} clear */
+  const bars = (clear) =>
+    points.map(({ today }, minute) => (today && inBar(minute) && standsClear(today) === clear ? today.value : null));
+  /** @param {Pick} pick */
+  const middles = (pick) => through(pick, isMidHour);
+  return hourly
+    ? [
+        [...points.keys()],
+        bars(false),
+        bars(true),
+        middles(({ yesterday }) => yesterday?.value),
+        middles(({ today }) => today?.high),
+        middles(({ today }) => today?.low),
+        points.map(() => null),
+        points.map(() => null),
+      ]
+    : [
+        [...points.keys()],
+        curve(({ today }) => today && today.high - today.value),
+        curve(({ today }) => today?.value),
+        curve(({ yesterday }) => yesterday?.value),
+        curve(({ today }) => today?.high),
+        curve(({ today }) => today?.low),
+        curve(({ estimate }) => estimate),
+        curve(({ today }) => today?.value),
+      ];
+}

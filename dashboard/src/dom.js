@@ -1,0 +1,89 @@
+/** @typedef {Node | string | false | undefined} Child */
+
+/** @param {string} id */
+export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+
+/** @param {string} id */
+export const inputById = (id) => /** @type {HTMLInputElement} */ (byId(id));
+
+/**
+ * Replaces an element's content. Strings become text, never markup.
+ * @param {Element} parent
+ * @param {Child[]} children
+ */
+export function fill(parent, ...children) {
+  parent.replaceChildren(...children.filter((child) => child !== false && child !== undefined));
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
+ * @param {Child[]} children
+ */
+export function el(tag, properties, ...children) {
+  const element = document.createElement(tag);
+  Object.assign(element, properties);
+  fill(element, ...children);
+  return element;
+}
+
+/**
+ * Sets a live region's text, so that screen readers hear it once.
+ * @param {string} id
+ * @param {string} text
+ */
+export function say(id, text) {
+  if (byId(id).textContent !== text) byId(id).textContent = text;
+}
+
+/** @type {WeakMap<Element, Map<string, HTMLElement>>} */
+const keptChildren = new WeakMap();
+
+/**
+ * Gives an element a child for each item. A child whose id was there before is kept, so that a new release takes away
+ * neither the focus nor a click that has begun.
+ * @template {{id: string}} Item
+ * @template {HTMLElement} Made
+ * @param {Element} parent
+ * @param {Item[]} items
+ * @param {(item: Item) => Made} create
+ * @param {(child: Made, item: Item) => void} [update]
+ */
+export function keep(parent, items, create, update) {
+  const focused = document.activeElement;
+  const before = keptChildren.get(parent);
+  const now = new Map();
+  items.forEach((item, place) => {
+    const child = /** @type {Made} */ (before?.get(item.id) ?? create(item));
+    update?.(child, item);
+    now.set(item.id, child);
+    if (parent.children[place] !== child) parent.insertBefore(child, parent.children[place] ?? null);
+  });
+  [...parent.children].slice(items.length).forEach((child) => child.remove());
+  keptChildren.set(parent, now);
+  if (focused instanceof HTMLElement && focused !== document.activeElement) focused.focus({ preventScroll: true });
+}
+
+/**
+ * @param {Element} parent a list, or any other container
+ * @param {{id: string, href: string, current: boolean, content: Child[]}[]} links
+ */
+export function showLinks(parent, links) {
+  keep(
+    parent,
+    links,
+    () => (parent instanceof HTMLOListElement ? el("li", {}, el("a", {})) : el("a", {})),
+    (child, { href, current, content }) => {
+      const link = Object.assign(child.querySelector("a") ?? child, { href, ariaCurrent: String(current) });
+      fill(link, ...content);
+    },
+  );
+}
+
+/** @param {number} share of the full width */
+export function bar(share) {
+  const element = el("span", { className: "bar" });
+  element.style.setProperty("--share", String(Math.max(0, share) || 0));
+  return element;
+}

@@ -1,0 +1,60 @@
+// A key's first field is its subject, such as the track. The others, such as the region, qualify it.
+import { el } from "./dom.js";
+
+const COLUMNS = /^(count|change|(change_)?(stddev|low|high)|keys|estimate|minute|listed)$/;
+const PLACES = ["region", "country"];
+const countries = new Intl.DisplayNames("en", { type: "region" });
+
+/** @param {Privacy} privacy */
+export const viewsOf = (privacy) => [privacy, ...privacy.rollups];
+
+/** @param {View} view */
+export const idOfView = (view) => view.key.join(",");
+
+/** @param {Key} key */
+export const idOfKey = (key) => JSON.stringify([...key]);
+
+/** @param {View} view */
+export const subjectOf = (view) => view.key[0] ?? "";
+
+/**
+ * @param {Row} row
+ * @param {string} field
+ */
+export const valueOf = (row, field) => String(row[COLUMNS.test(field) ? `key_${field}` : field]);
+
+/**
+ * @param {Row} row
+ * @param {View} view
+ * @returns {Key}
+ */
+export const keyOf = (row, view) => new Map(view.key.map((field) => [field, valueOf(row, field)]));
+
+/**
+ * @param {View} view
+ * @param {Privacy} privacy
+ */
+export function nameOfView(view, privacy) {
+  const [subject, ...others] = view.key;
+  if (subject !== subjectOf(privacy)) return `Each ${view.key.join(" and ")}`;
+  if (others.length > 0) return `By ${others.join(" and ")}`;
+  return privacy.key.slice(1).some((field) => PLACES.includes(field)) ? "Worldwide" : `Each ${subject}`;
+}
+
+/**
+ * Spells out a country's code. Any other value stays as it was sent.
+ * @param {string} field
+ * @param {string} value
+ */
+export function nameOfValue(field, value) {
+  const isCode = PLACES.includes(field) && /^[A-Z]{2}$/.test(value);
+  // An alias such as UK would get the name of GB, which is another key.
+  return isCode && new Intl.Locale(`und-${value}`).region === value ? (countries.of(value) ?? value) : value;
+}
+
+/**
+ * A node for each value, isolated so that right-to-left text cannot reorder its neighbours.
+ * @param {Key} key
+ */
+export const labelsOf = (key) =>
+  [...key].map(([field, value]) => el("bdi", { title: `${field}: ${value}` }, nameOfValue(field, value)));

@@ -1,0 +1,182 @@
+// One cluster lives through four days, with real noise, and the tests follow it in order.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, afterEach, test } from "node:test";
+import { chromium } from "playwright-core";
+import { startCluster } from "./cluster.js";
+
+const HOSTILE = `=<img src=x onerror="document.title='run'">&region=US#token=x \u202e${"long".repeat(100)}`;
+
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM ?? assert.fail("Set CHROMIUM to the browser's path."),
+  chromiumSandbox: process.getuid?.() !== 0,
+});
+const cluster = await startCluster(`[[rollups]]\nkey = ["track"]\nshare = 0.4`, "2026-03-05T23:57:00Z");
+/** @type {string[]} */
+const complaints = [];
+
+after(() => Promise.all([browser.close(), cluster.stop()]));
+afterEach(async () => {
+  await Promise.all(browser.contexts().map((context) => context.close()));
+  assert.deepEqual(complaints.splice(0), []);
+});
+
+/** @typedef {import("playwright-core").Page} Page */
+
+/**
+ * Any script error, breach of the content policy or request to another origin fails the test.
+ * @param {Record<string, string>} address
+ * @param {import("playwright-core").BrowserContextOptions} [device]
+ */
+async function open(address, device) {
+  const page = await browser.newPage({ timezoneId: "Pacific/Chatham", ...device });
+  page.setDefaultTimeout(30_000);
+  page.on("pageerror", (error) => complaints.push(error.message));
+  page.on("console", (line) => line.text().startsWith("Failed to load resource") || complaints.push(line.text()));
+  page.on("request", (request) => new URL(request.url()).origin === cluster.url || complaints.push(request.url()));
+  await page.goto(`${cluster.url}/#${new URLSearchParams({ token: cluster.tokens.analyst, ...address })}`);
+  return page;
+}
+
+/** @type {(page: Page, selector: string, text: string | RegExp) => Promise<void>} */
+const shows = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
+
+/** @type {(page: Page, name: string) => Promise<void>} */
+const follow = (page, name) => page.getByRole("link", { name, exact: true }).click();
+
+/** @param {number} value */
+const spelt = (value) => value.toLocaleString("en");
+
+test("asks for a token, and waits for the first release", async () => {
+  const page = await open({ token: cluster.tokens.ingest });
+  await shows(page, "#refusal", /analyst/);
+  await page.getByLabel("Analyst token").fill(` ${cluster.tokens.analyst} `);
+  await page.keyboard.press("Enter");
+  await shows(page, "#delay", "Nothing is published yet");
+  await cluster.advanceTo("2026-03-05T23:58:00Z");
+  await shows(page, "#no-rows", "Nothing is listed yet");
+  await shows(page, "#budget", /ε = 2 a day.*7\.39 times.*1 in 1 billion/);
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await page.getByLabel("Analyst token").waitFor();
+});
+
+test("follows releases without losing the focus, and shows the published numbers", async () => {
+  await cluster.play(3000, { track: "Old Song", region: "US", time: "2026-03-05T23:58:00Z" });
+  await cluster.advanceTo("2026-03-06T00:00:00Z");
+
+  const time = "2026-03-06T00:00:00Z";
+  await cluster.play(7000, { track: "Old Song", region: "US", time });
+  await cluster.play(3000, { track: HOSTILE, region: "DE", time });
+  await cluster.advanceTo("2026-03-06T23:30:00Z");
+  const page = await open({});
+  await shows(page, "#freshness", /Live.*23:30 UTC/);
+  await page.locator("#ranking a").first().focus();
+
+  await cluster.play(11_000, { track: "New Song", region: "DE", time: "2026-03-06T23:30:00Z" });
+  await cluster.advanceTo("2026-03-06T23:59:00Z");
+  await shows(page, "#freshness", /Live.*23:59 UTC/);
+  await shows(page, "#ranking li:nth-child(2) :focus", "Old Song");
+  await page.keyboard.press("Enter");
+  await shows(page, "#key-name", /Old Song.*United States/);
+  const row = await cluster.call("analyst", "counts?track=Old+Song&region=US");
+  await shows(page, "#figures", `Published count${spelt(row.count)}± ${spelt(row.high - row.count)}`);
+  await shows(page, "#figures", `Estimate before caps${spelt(row.estimate)}`);
+  await shows(page, "#figures", /Against the day before▲ \d+%/);
+  await page.locator("#chart").press("ArrowLeft");
+  await shows(page, "#readout", `00:00 to 23:59 UTCPublished ${spelt(row.count)}`);
+});
+
+test("filters, searches and ranks risers, all kept in an address without the token", async () => {
+  const page = await open({});
+  await follow(page, "Rising");
+  await shows(page, "#ranking li:first-child", /New Song\+1\d,\d{3}/);
+  await page.getByRole("combobox", { name: "region" }).selectOption({ label: "United States" });
+  await shows(page, "#ranking li:only-child", "Old Song");
+  await follow(page, "Worldwide");
+  await page.keyboard.press("/");
+  await page.keyboard.type("new s");
+  await shows(page, "#ranking li:only-child", "New Song");
+  await follow(page, "Per hour");
+  await page.reload();
+  await shows(page, "#key-name", /New Song.*Worldwide/);
+  await page.locator("#chart").press("End");
+  await shows(page, "#readout", /23:00 to 24:00 UTCSo far 1\d,\d{3}/);
+  assert.equal(page.url(), `${cluster.url}/#list=rising&only.region=US&view=track&search=new+s&chart=hourly`);
+
+  await page.getByLabel("Day (UTC)").fill("2026-03-05");
+  await shows(page, "#no-rows", "No listed key matches");
+  await page.getByLabel("Day (UTC)").fill("2026-03-01");
+  await shows(page, "#problem", "before the cluster was created");
+  await follow(page, "Back to the latest counts");
+  await shows(page, "#ranking", "Old Song");
+});
+
+test("says when a count cannot be told from zero", async () => {
+  const keys = Array.from({ length: 20 }, (_, n) => ({ track: `unplayed ${n}`, region: "US" }));
+  /** @type {{rows: {track: string, low: number}[]}} */
+  const { rows } = await cluster.call("analyst", "counts", { keys });
+  const page = await open({});
+  await shows(page, "#key-name", "New Song");
+  assert.equal(await page.locator("#caveat").isVisible(), false);
+  await page.getByText("Look up an exact key").click();
+  // One unplayed key in 40 stands clear of zero by chance.
+  await page.locator("[name=track]").fill(String(rows.find(({ low }) => low <= 0)?.track));
+  await page.locator("[name=region]").fill("US");
+  await page.keyboard.press("Enter");
+  await shows(page, "#caveat", "Cannot be told from zero");
+});
+
+test("keeps a hostile key as text, on a dark phone and in a download", async () => {
+  const page = await open({ search: "<img" }, { viewport: { width: 360, height: 740 }, colorScheme: "dark" });
+  await page.locator("#ranking a").click();
+  await page.reload();
+  await shows(page, "#key-name", "Germany");
+  assert.equal(await page.locator("#key-name bdi").first().textContent(), HOSTILE);
+  assert.equal(await page.locator("main img").count(), 0);
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
+
+  await page.getByText("Download", { exact: true }).click();
+  const [download] = await Promise.all([page.waitForEvent("download"), page.getByLabel("release as CSV").click()]);
+  const lines = readFileSync(await download.path(), "utf8")
+    .trim()
+    .split("\n");
+  assert.equal(lines.length, 2);
+  assert.ok(lines[1]?.startsWith(`"'${HOSTILE.replaceAll('"', '""')}",DE,`), lines[1]);
+
+  const background = () => page.evaluate(() => getComputedStyle(document.documentElement).backgroundColor);
+  const dark = await background();
+  await page.getByLabel("Switch between light and dark").click();
+  assert.notEqual(await background(), dark);
+});
+
+test("works with listed look-ups and with fields named like columns and options", async () => {
+  await cluster.configure(`key = ["minute", "format"]\n[privacy]\nlookups = "listed"\n[estimate]\nshare = 0`);
+  await cluster.advanceTo("2026-03-08T00:00:00Z");
+  await cluster.play(3000, { minute: "first", format: "vinyl", time: "2026-03-08T00:00:00Z" });
+  await cluster.advanceTo("2026-03-08T00:02:00Z");
+  const page = await open({ "only.format": "vinyl" });
+  await shows(page, "#key-name", "firstvinyl");
+  await shows(page, "#figures", /^Published count[\d,]+± \d+, after caps$/);
+  await shows(await open({ "key.minute": "second", "key.format": "tape" }), "#caveat", "Not listed");
+});
+
+test("says how old the newest release is once the next is overdue", async () => {
+  const page = await open({});
+  await shows(page, "#freshness", "Live");
+  await page.route("**/releases/latest?", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, headers: { ...response.headers(), "hushcount-clock": "2026-03-08T00:09:10Z" } });
+  });
+  await shows(page, "#delay", "Releases are delayed: the newest is 7 minutes old");
+  await page.unrouteAll({ behavior: "wait" });
+  await page.locator("#delay").waitFor({ state: "hidden" });
+});
+
+test("keeps the counts and says that releases are delayed when most nodes are gone", async () => {
+  const page = await open({});
+  await shows(page, "#key-name", "firstvinyl");
+  cluster.killOtherNodes();
+  await shows(page, "#delay", /Releases are delayed.*up to 00:02 UTC stand/);
+  await shows(page, "#freshness", "Delayed");
+  await shows(page, "#ranking", "first");
+});

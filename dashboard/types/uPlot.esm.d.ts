@@ -1,0 +1,2 @@
+// Nodes serve this module from uPlot's WebJar.
+export { default } from "uplot";
