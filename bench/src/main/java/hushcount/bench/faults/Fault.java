@@ -26,6 +26,8 @@ enum Fault {
     LEAP_TO_MIDNIGHT,
     ADD_NODE,
     DRAIN_NODE,
+    /** While a node joins or is drained, one node or more are killed, and one may lose its disk. */
+    CRASH_DURING_MOVE,
     /** A node dies, and its copies must be rebuilt elsewhere unasked. */
     GONE_FOR_GOOD;
 

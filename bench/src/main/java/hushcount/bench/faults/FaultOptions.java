@@ -28,7 +28,7 @@ final class FaultOptions {
     @Option(names = "--duration", converter = Amounts.Length.class, description = "How long the load lasts.")
     Duration duration = Duration.ofMinutes(5);
 
-    @Option(names = "--rate", description = "New events a second. Each takes about 250 bytes of heap until the end.")
+    @Option(names = "--rate", description = "New events a second. All stay on the heap until the end.")
     int rate = 1000;
 
     @Option(names = "--seed", description = "Chooses the events and the faults.")

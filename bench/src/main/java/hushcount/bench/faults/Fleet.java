@@ -91,15 +91,25 @@ final class Fleet implements AutoCloseable {
         node.start();
     }
 
-    /** Returns once the node has left the cluster and stopped. */
-    void drain(LocalNode node) {
+    void beginDraining(LocalNode node) {
         String request = "{\"node\": \"" + node.id() + "\"}";
-        members.remove(node);
-        trial.expect(node.id() + " is drained", () -> {
-            trial.nodes.ask(trial.nodes.any(), Role.OPERATOR, "/v1/admin/drain", request, Nodes.READ_PATIENCE);
-            return isSettled();
+        trial.expect("the cluster agrees to drain " + node.id(), () -> {
+            Nodes.Answer answer =
+                    trial.nodes.ask(trial.nodes.any(), Role.OPERATOR, "/v1/admin/drain", request, Nodes.READ_PATIENCE);
+            return !answer.meansTryAgain();
         });
+    }
+
+    /** Returns once the node has left the cluster and stopped. */
+    void finishDraining(LocalNode node) {
+        members.remove(node);
+        trial.expect(node.id() + " is drained", this::isSettled);
         node.kill();
+    }
+
+    void drain(LocalNode node) {
+        beginDraining(node);
+        finishDraining(node);
     }
 
     /** Waits until every copy has caught up, so that any node may lose its data next. */

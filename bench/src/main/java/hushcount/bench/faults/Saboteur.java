@@ -150,6 +150,7 @@ final class Saboteur {
             case LEAP_TO_MIDNIGHT -> leapToMidnight(victim);
             case ADD_NODE -> fleet.add();
             case DRAIN_NODE -> fleet.drain(victim);
+            case CRASH_DURING_MOVE -> crashDuringMove(victim);
             case GONE_FOR_GOOD -> {
                 victim.kill();
                 victim.wipe();
@@ -158,6 +159,29 @@ final class Saboteur {
             }
         }
         return this::startStopped;
+    }
+
+    private void crashDuringMove(LocalNode leaver) {
+        boolean shrink = fleet.members().size() > FEWEST_NODES;
+        if (shrink) {
+            fleet.beginDraining(leaver);
+        } else {
+            fleet.add();
+        }
+        sleep(random.nextInt(shrink ? OUTAGE_MILLIS / 2 : 2 * OUTAGE_MILLIS));
+        List<LocalNode> nodes = new ArrayList<>(fleet.members());
+        Collections.shuffle(nodes, random);
+        List<LocalNode> victims = nodes.subList(0, 1 + random.nextInt(nodes.size()));
+        boolean wipe = random.nextBoolean();
+        trial.say("killing " + victims.stream().map(LocalNode::id).toList() + (wipe ? ", and emptying the first" : ""));
+        killAtOnce(victims);
+        if (wipe) {
+            victims.getFirst().wipe();
+        }
+        startStopped();
+        if (shrink) {
+            fleet.finishDraining(leaver);
+        }
     }
 
     private void leapToMidnight(LocalNode victim) {
