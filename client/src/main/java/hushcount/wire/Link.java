@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -29,8 +31,10 @@ final class Link {
     private static final Duration STALLED_FRAME = Duration.ofSeconds(30);
     private static final int MAX_UNREAD_BYTES = 16 << 20;
     private static final int MAX_UNREAD_FRAMES = 8192;
+    private static final Pattern COMMON_NAME = Pattern.compile("CN=([^,+]+)");
 
     private final SocketChannel channel;
+    private final @Nullable SSLEngine tls;
     private final boolean serving;
     private final FrameInput input;
     private final FrameOutput output;
@@ -49,6 +53,7 @@ final class Link {
 
     private Link(SocketChannel channel, @Nullable SSLEngine tls, boolean serving) {
         this.channel = channel;
+        this.tls = tls;
         this.serving = serving;
         input = new FrameInput(channel, tls, this::flush);
         output = new FrameOutput(channel, tls, this::nextFrame);
@@ -120,6 +125,13 @@ final class Link {
         receiver = newReceiver;
         key = EventLoop.register(channel, this);
         setInterests();
+    }
+
+    /** The common name in the peer's certificate; empty without TLS. */
+    String certifiedName() throws IOException {
+        Matcher name = COMMON_NAME.matcher(
+                tls == null ? "" : tls.getSession().getPeerPrincipal().getName());
+        return name.matches() ? name.group(1) : "";
     }
 
     /** Runs the action once, on a thread of its own, with the reason for closing. */

@@ -35,7 +35,7 @@ public final class RpcServer implements AutoCloseable {
             Math.clamp(Runtime.getRuntime().maxMemory() / 8, RpcConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));
     private final Thread acceptor;
 
-    /** A server for peers, each of which must show a certificate that the context trusts. */
+    /** A server for peers, each of which must show a certificate that the context trusts. Its name is their token. */
     public RpcServer(InetSocketAddress address, @Nullable SSLContext tls) throws IOException {
         this(address, tls, true, _ -> true);
     }
@@ -134,7 +134,8 @@ public final class RpcServer implements AutoCloseable {
                 link.close("the token was refused");
                 return;
             }
-            RpcResponder responder = new RpcResponder(link, handlers, requestBytes, hello.text(), acceptsToken);
+            String token = needClientCertificate ? link.certifiedName() : hello.text();
+            RpcResponder responder = new RpcResponder(link, handlers, requestBytes, token, acceptsToken);
             link.whenClosed(_ -> responder.end());
             link.attach(responder);
             link.send(Frame.of(Frame.WELCOME, 0, ""));

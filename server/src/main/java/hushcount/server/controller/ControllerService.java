@@ -69,7 +69,7 @@ public final class ControllerService implements AutoCloseable {
         peers.register(Protocol.REPORT, this::hear);
         peers.register(Protocol.WATCH, this::watch);
         peers.register(Protocol.FRESH_VIEW, this::freshView);
-        peers.register(Protocol.STATUS, _ -> ask(Tenure::status));
+        peers.registerForAnyCertificate(Protocol.STATUS, _ -> ask(Tenure::status));
         peers.register(Protocol.ADMIN, request -> carryOut(Json.read(request, Order.class)));
         peers.register(Protocol.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
         worker.start();

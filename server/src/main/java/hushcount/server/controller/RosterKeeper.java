@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +36,7 @@ public final class RosterKeeper {
     private final Path file;
     private final Peers peers;
     private final List<NodeAddress> seeds;
-    private final Consumer<List<NodeAddress>> addressBook;
+    private final BiConsumer<List<NodeAddress>, List<NodeAddress>> addressBook;
     private final Set<String> answered = ConcurrentHashMap.newKeySet();
     private final Set<String> asking = ConcurrentHashMap.newKeySet();
     private final AtomicReference<Roster> current;
@@ -44,8 +44,9 @@ public final class RosterKeeper {
     private long savedVersion;
     private int nextOther;
 
-    /** The address book is told every node that this one may need to call. */
-    public RosterKeeper(NodeConfig config, Path file, Peers peers, Consumer<List<NodeAddress>> addressBook)
+    /** The address book is told the roster's nodes, and the others that this one may need to ask for a newer roster. */
+    public RosterKeeper(
+            NodeConfig config, Path file, Peers peers, BiConsumer<List<NodeAddress>, List<NodeAddress>> addressBook)
             throws IOException {
         this.file = file;
         this.peers = peers;
@@ -55,7 +56,7 @@ public final class RosterKeeper {
         current = new AtomicReference<>(first);
         savedVersion = first.version();
         announce(first);
-        peers.register(Protocol.ROSTER, _ -> CompletableFuture.completedFuture(Json.write(current())));
+        peers.registerForAnyCertificate(Protocol.ROSTER, _ -> CompletableFuture.completedFuture(Json.write(current())));
     }
 
     /**
@@ -138,13 +139,17 @@ public final class RosterKeeper {
         if (roster.version() > current().version()) {
             announce(roster);
             current.set(roster);
+            if (roster.node(peers.self()).isEmpty()) {
+                LOG.warn(
+                        "This node is not in version {} of the roster, so the others do not serve it",
+                        roster.version());
+            }
         }
     }
 
     private void announce(Roster roster) {
-        addressBook.accept(Stream.concat(
-                        roster.nodes().stream(),
-                        seeds.stream().filter(seed -> roster.node(seed.id()).isEmpty()))
-                .toList());
+        addressBook.accept(
+                roster.nodes(),
+                seeds.stream().filter(seed -> roster.node(seed.id()).isEmpty()).toList());
     }
 }

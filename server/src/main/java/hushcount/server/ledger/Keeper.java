@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 /** Opens the copies that the topology gives this node, removes the others, and obeys rescue orders. */
 final class Keeper {
     private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+    /** A node writes one snapshot at a time. */
+    private static final long MOST_UNDO_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 512 << 20);
+
     private static final long NO_VERSION = -1;
     private static final long RESCUE_SECONDS = 30;
     private static final FileFormat RESCUE_FORMAT = new FileFormat("HCLR", 1);
@@ -115,7 +118,12 @@ final class Keeper {
         LedgerMachine machine = copy != null
                 ? copy.machine
                 : new LedgerMachine(
-                        genesis, topology.origin(), shard.id(), scratch().resolve("shard-" + shard.id()), surroundings);
+                        genesis,
+                        topology.origin(),
+                        shard.id(),
+                        scratch().resolve("shard-" + shard.id()),
+                        surroundings,
+                        MOST_UNDO_BYTES);
         boolean mayStartEmpty = shard.parent() == 0
                 && view.progress().nextMinute() <= topology.origin().firstMinute();
         Replica replica = raft.open(shard.id(), shard.placement().members(), mayStartEmpty, machine);

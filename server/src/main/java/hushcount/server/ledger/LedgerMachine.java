@@ -16,6 +16,7 @@ import hushcount.server.store.FileFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +45,18 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     /** Fair, so that entries and the pieces of a snapshot take turns. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
+    private final Condition imageMoved = lock.newCondition();
+    private final long mostUndoBytes;
+
     private @Nullable Ledger ledger;
     private @Nullable Image unfinished;
     private volatile @Nullable Standing standing;
     private volatile long listenerBytes;
 
-    LedgerMachine(Genesis genesis, Origin origin, int shard, Path directory, Surroundings surroundings) {
+    /** @param mostUndoBytes the heap that events may take while a snapshot is being written */
+    LedgerMachine(
+            Genesis genesis, Origin origin, int shard, Path directory, Surroundings surroundings, long mostUndoBytes) {
+        this.mostUndoBytes = mostUndoBytes;
         this.genesis = genesis;
         this.origin = origin;
         this.shard = shard;
@@ -75,6 +82,9 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     @Override
     public byte[] apply(long index, byte[] entry) throws IOException {
         try (var _ = takeTurn()) {
+            while (unfinished != null && unfinished.isOvertaken(mostUndoBytes)) {
+                imageMoved.awaitUninterruptibly();
+            }
             Ledger.Effects effects = current().apply(Entry.decode(entry));
             try (Ledger.Split split = effects.split()) {
                 for (Chunk chunk : effects.chunks()) {
@@ -165,6 +175,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private void dropUnfinished() {
         if (unfinished != null) {
             unfinished.close();
+            imageMoved.signalAll();
             unfinished = null;
         }
     }
@@ -185,12 +196,14 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         } finally {
             try (var _ = takeTurn()) {
                 image.close();
+                imageMoved.signalAll();
             }
         }
     }
 
     private byte @Nullable [] next(Image image) {
         try (var _ = takeTurn()) {
+            imageMoved.signalAll();
             return image.next();
         }
     }

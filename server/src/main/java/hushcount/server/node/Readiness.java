@@ -43,7 +43,7 @@ final class Readiness implements BooleanSupplier {
             firstViewNanos = Objects.requireNonNullElse(firstViewNanos, System.nanoTime());
             ready = System.nanoTime() - firstViewNanos > LONGEST_WAIT.toNanos() || pastEveryGate(view);
         }
-        return ready;
+        return ready && view != null && view.topology().roster().node(self).isPresent();
     }
 
     private boolean pastEveryGate(View view) {

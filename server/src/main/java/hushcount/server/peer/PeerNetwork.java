@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 
 /** {@link Peers} over sockets. Connections open at their first call, and a call to this node itself uses none. */
@@ -33,6 +35,7 @@ public final class PeerNetwork implements Peers, AutoCloseable {
     private final Map<Integer, RpcHandler> handlers = new ConcurrentHashMap<>();
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private final ExecutorService localCalls = Executors.newVirtualThreadPerTaskExecutor();
+    private volatile Set<String> members = Set.of();
 
     public PeerNetwork(String self, InetSocketAddress listenOn, SSLContext tls) throws IOException {
         this.self = self;
@@ -40,9 +43,10 @@ public final class PeerNetwork implements Peers, AutoCloseable {
         this.server = new RpcServer(listenOn, tls);
     }
 
-    /** Makes exactly these nodes reachable. */
-    public synchronized void know(List<NodeAddress> nodes) {
-        Map<String, InetSocketAddress> addresses = nodes.stream()
+    /** Serves exactly these members from now on, and can call them and the others. */
+    public synchronized void know(List<NodeAddress> present, List<NodeAddress> others) {
+        members = present.stream().map(NodeAddress::id).collect(Collectors.toUnmodifiableSet());
+        Map<String, InetSocketAddress> addresses = Stream.concat(present.stream(), others.stream())
                 .collect(Collectors.toMap(
                         NodeAddress::id, node -> InetSocketAddress.createUnresolved(node.host(), node.peerPort())));
         routes.forEach((node, route) -> {
@@ -76,6 +80,16 @@ public final class PeerNetwork implements Peers, AutoCloseable {
 
     @Override
     public void register(int method, RpcHandler handler) {
+        server.registerWithToken(
+                method,
+                (caller, request) -> members.contains(caller)
+                        ? handler.handle(request)
+                        : CompletableFuture.failedFuture(new IOException(caller + " is not a node of the cluster")));
+        handlers.put(method, handler);
+    }
+
+    @Override
+    public void registerForAnyCertificate(int method, RpcHandler handler) {
         server.register(method, handler);
         handlers.put(method, handler);
     }
@@ -88,7 +102,7 @@ public final class PeerNetwork implements Peers, AutoCloseable {
     @Override
     public void close() {
         server.close();
-        know(List.of());
+        know(List.of(), List.of());
     }
 
     /** Behaves as a remote call does: the handler runs on another thread, and failures are {@link RpcException}s. */

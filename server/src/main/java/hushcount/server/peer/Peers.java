@@ -25,6 +25,11 @@ public interface Peers {
     /** Never blocks. Fails if the node is unknown, unreachable, or silent for the time-out. */
     CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout);
 
-    /** The handler must not block. */
+    /** Serves the cluster's present nodes. The handler must not block. */
     void register(int method, RpcHandler handler);
+
+    /** Also serves a node that was removed or is not added yet, so the method must change nothing and tell no secret. */
+    default void registerForAnyCertificate(int method, RpcHandler handler) {
+        register(method, handler);
+    }
 }

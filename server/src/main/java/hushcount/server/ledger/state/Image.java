@@ -15,6 +15,7 @@ public final class Image implements AutoCloseable {
 
     private final Deque<DayDump> left = new ArrayDeque<>();
     private final ByteWriter piece = new ByteWriter();
+    private final long listeners;
     private boolean started;
     private boolean closed;
 
@@ -24,6 +25,16 @@ public final class Image implements AutoCloseable {
         for (int index = 0; index < days.size(); index++) {
             left.add(new DayDump(days.day(index), days.table(index).dump(standing.range())));
         }
+        listeners = listenersLeft();
+    }
+
+    /**
+     * Whether entries should wait for more pieces to be taken. Each event leaves an undo record on the heap until the
+     * image is done. Their allowance grows with its progress, so entries slow down and do not stop.
+     */
+    public boolean isOvertaken(long mostUndoBytes) {
+        long undoBytes = left.stream().mapToLong(day -> day.dump().undoBytes()).sum();
+        return listenersLeft() > 0 && undoBytes > mostUndoBytes * (1 - 0.75 * listenersLeft() / listeners);
     }
 
     /** The next piece, or null after the last. */
@@ -49,5 +60,9 @@ public final class Image implements AutoCloseable {
         closed = true;
         left.forEach(day -> day.dump().close());
         left.clear();
+    }
+
+    private long listenersLeft() {
+        return left.stream().mapToLong(day -> day.dump().listenersLeft()).sum();
     }
 }

@@ -62,10 +62,10 @@ public final class ListenerDay implements AutoCloseable {
         int size = block.size();
         int sum = 0;
         for (int event = 0; event < size; event++) {
-            sum += listeners.touchSlot(block.hashes[event]);
+            sum += listeners.touchSlot(block.hashes[event], block.tags[event]);
         }
         for (int event = 0; event < size; event++) {
-            records[event] = listeners.record(listeners.guess(block.hashes[event]));
+            records[event] = listeners.record(listeners.guess(block.hashes[event], block.tags[event]));
         }
         for (int event = 0; event < size; event++) {
             sum += Memory.getInt(records[event] + TAG);
@@ -208,6 +208,14 @@ public final class ListenerDay implements AutoCloseable {
 
         private Dump(HashRange range) {
             this.range = range;
+        }
+
+        public int listenersLeft() {
+            return end - next;
+        }
+
+        public int undoBytes() {
+            return undo.size();
         }
 
         /** Appends the next piece, and says whether more follow. */

@@ -47,7 +47,7 @@ final class Listeners {
     }
 
     int find(long hash, int tag) {
-        long scrambled = Scramble.of(hash ^ salt);
+        long scrambled = scramble(hash, tag);
         for (int slot = home(scrambled); index[slot] != 0; slot = next(slot)) {
             if (resembles(index[slot], scrambled)) {
                 int number = index[slot] & NUMBER_MASK;
@@ -61,13 +61,13 @@ final class Listeners {
     }
 
     /** Loads the slot at which a search starts, for its effect on the cache. */
-    int touchSlot(long hash) {
-        return index[home(Scramble.of(hash ^ salt))];
+    int touchSlot(long hash, int tag) {
+        return index[home(scramble(hash, tag))];
     }
 
     /** What {@link #find} most likely answers, from the index alone. */
-    int guess(long hash) {
-        long scrambled = Scramble.of(hash ^ salt);
+    int guess(long hash, int tag) {
+        long scrambled = scramble(hash, tag);
         int slot = home(scrambled);
         while (index[slot] != 0 && !resembles(index[slot], scrambled)) {
             slot = next(slot);
@@ -97,12 +97,17 @@ final class Listeners {
     }
 
     private void enter(int number) {
-        long scrambled = Scramble.of(Memory.getLong(record(number) + HASH) ^ salt);
+        long scrambled = scramble(Memory.getLong(record(number) + HASH), Memory.getInt(record(number) + TAG));
         int slot = home(scrambled);
         while (index[slot] != 0) {
             slot = next(slot);
         }
         index[slot] = ((int) scrambled & ~NUMBER_MASK) | number;
+    }
+
+    /** Producers choose both parts. With the hash alone, one that never varied it would make every search a scan. */
+    private long scramble(long hash, int tag) {
+        return Scramble.of((hash ^ salt) + tag * 0x9e3779b97f4a7c15L);
     }
 
     private static boolean resembles(int entry, long scrambled) {

@@ -1,0 +1,67 @@
+package hushcount.server.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.server.config.NodeAddress;
+import hushcount.server.tls.Certificates;
+import hushcount.server.tls.TlsFiles;
+import hushcount.wire.RpcConnection;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PeerNetworkTest {
+    private static final String HOST = "127.0.0.1";
+    private static final int SECRET = 1;
+    private static final int OPEN = 2;
+    private static final byte[] REQUEST = {7};
+
+    @TempDir
+    Path dir;
+
+    private InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    @Test
+    void aRemovedNodesCertificateOpensOnlyThePublicMethods() throws IOException {
+        Certificates authority = Certificates.create("test");
+        authority.issue(dir.resolve("n1"), "n1", List.of(HOST));
+        authority.issue(dir.resolve("n2"), "n2", List.of(HOST));
+        NodeAddress first = new NodeAddress("n1", HOST, 7700, "");
+        NodeAddress second = new NodeAddress("n2", HOST, 7710, "");
+        try (PeerNetwork n1 = listen();
+                RpcConnection n2 = new RpcConnection(address, TlsFiles.load(dir.resolve("n2")), "n1")) {
+            n1.register(SECRET, CompletableFuture::completedFuture);
+            n1.registerForAnyCertificate(OPEN, CompletableFuture::completedFuture);
+            n1.know(List.of(first, second), List.of());
+            assertThat(call(n2, SECRET)).isEqualTo(REQUEST);
+
+            n1.know(List.of(first), List.of(second));
+            assertThatThrownBy(() -> call(n2, SECRET)).hasMessageContaining("n2 is not a node of the cluster");
+            assertThat(call(n2, OPEN)).isEqualTo(REQUEST);
+        }
+    }
+
+    private PeerNetwork listen() throws IOException {
+        while (true) {
+            address = new InetSocketAddress(InetAddress.getLoopbackAddress(), ThreadLocalRandom.current().nextInt(20_000, 32_768));
+            try {
+                return new PeerNetwork("n1", address, TlsFiles.load(dir.resolve("n1")));
+            } catch (BindException taken) {
+                // Another port, then.
+            }
+        }
+    }
+
+    private static byte[] call(RpcConnection connection, int method) {
+        return connection.call(method, REQUEST, Duration.ofSeconds(30)).join();
+    }
+}
