@@ -4,89 +4,98 @@ import hushcount.bench.Figures;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
+import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.tally.History;
 import hushcount.wire.EventBatch;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** One large counter shard's own look-up, with no deadline and no network: the difference that the deadline must hide. */
+/**
+ * One large counter shard's own look-up, with no deadline and no network: the difference that the deadline must hide.
+ * Keys with even numbers are played once each, in the order of their numbers.
+ */
 final class BareTiming {
     private static final int STEPS = 200;
     private static final int MINUTES_PER_STEP = 7;
     private static final int KEYS_PER_STEP = 10_000;
+    private static final int FIRST_NEW_KEY = 2 * (STEPS - 1) * KEYS_PER_STEP;
     private static final int[] MINUTE = {(STEPS - 1) * MINUTES_PER_STEP - 1};
     private static final int WARM_SAMPLES = 200_000;
-    private static final int COLD_SAMPLES = 500;
+    private static final int COLD_SAMPLES = 400;
 
     private final SplittableRandom random = new SplittableRandom(1);
+    private final Pipeline day;
 
-    void measure(Figures figures) throws IOException {
+    private BareTiming(Pipeline day) {
+        this.day = day;
+    }
+
+    static void measure(Figures figures) throws IOException {
+        Path closed = Files.createTempFile("hushcount-timing-", ".archive");
         try (Pipeline day = new Pipeline(Calibration.of(Parameters.DEFAULT), Bug.NONE, 1)) {
-            for (int step = 0; step < STEPS - 1; step++) {
-                play(day, step);
+            BareTiming timing = new BareTiming(day);
+            for (int step = 0; step < STEPS; step++) {
+                timing.play(step);
             }
-            day.save();
-            History earlier = day.history();
-            play(day, STEPS - 1);
-            DayContents file = day.save();
-            History history = day.history();
-
-            Contrast warm = new Contrast();
-            for (int sample = 0; sample < WARM_SAMPLES; sample++) {
-                int number = drawKey();
-                List<byte[]> key = key(number);
-                warm.time(isPlayed(number), () -> day.lookUp(history, key, MINUTE));
+            DayContents log = day.save();
+            timing.measure("bare_open", day.history(), log, day.file(), figures);
+            try (Archive archive = day.archive(closed)) {
+                History history = History.ofArchive(day.history().plan(), archive.contents());
+                timing.measure("bare_closed", history, archive.contents(), closed, figures);
             }
-            warm.report("bare_warm", figures);
-
-            Contrast cold = new Contrast();
-            Contrast again = new Contrast();
-            Contrast late = new Contrast();
-            Contrast beside = new Contrast();
-            for (int sample = 0; sample < COLD_SAMPLES; sample++) {
-                int number = drawKey();
-                List<byte[]> key = key(number);
-                evict(day, file);
-                cold.time(isPlayed(number), () -> day.lookUp(earlier, key, MINUTE));
-                again.time(isPlayed(number), () -> day.lookUp(history, key, MINUTE));
-
-                // The analyst first looks up a key that it played itself, which brings its pages into the cache.
-                evict(day, file);
-                day.lookUp(history, key(2 * STEPS * KEYS_PER_STEP - 2), MINUTE);
-                List<byte[]> newKey = key(2 * (STEPS - 1) * KEYS_PER_STEP + number % KEYS_PER_STEP);
-                late.time(isPlayed(number), () -> day.lookUp(history, newKey, MINUTE));
-
-                evict(day, file);
-                day.lookUp(history, key(number / 2 * 2 + 2), MINUTE);
-                beside.time(isPlayed(number), () -> day.lookUp(history, key, MINUTE));
-            }
-            cold.report("bare_cold", figures);
-            again.report("bare_cold_asked_again", figures);
-            late.report("bare_cold_new_key", figures);
-            beside.report("bare_cold_neighbour", figures);
+        } finally {
+            Files.delete(closed);
         }
     }
 
-    private static void evict(Pipeline day, DayContents contents) throws IOException {
+    private void measure(String name, History history, DayContents contents, Path file, Figures figures)
+            throws IOException {
+        Contrast warm = new Contrast();
+        for (int sample = 0; sample < WARM_SAMPLES; sample++) {
+            time(warm, history, random.nextInt(FIRST_NEW_KEY));
+        }
+        warm.report(name + "_warm", figures);
+
+        Contrast cold = new Contrast();
+        Contrast newKey = new Contrast();
+        Contrast neighbour = new Contrast();
+        for (int sample = 0; sample < COLD_SAMPLES; sample++) {
+            int number = random.nextInt(FIRST_NEW_KEY);
+            evict(contents, file);
+            time(cold, history, number);
+
+            // The analyst first asks for a key that it played itself: one that is as new, or one that came just after.
+            evict(contents, file);
+            day.lookUp(history, key(FIRST_NEW_KEY + 2 * KEYS_PER_STEP - 2), MINUTE);
+            time(newKey, history, FIRST_NEW_KEY + number % KEYS_PER_STEP);
+            evict(contents, file);
+            day.lookUp(history, key(number / 2 * 2 + 2), MINUTE);
+            time(neighbour, history, number);
+        }
+        cold.report(name + "_cold", figures);
+        newKey.report(name + "_new_key", figures);
+        neighbour.report(name + "_neighbour", figures);
+    }
+
+    private void time(Contrast contrast, History history, int number) {
+        List<byte[]> key = key(number);
+        contrast.time(number % 2 == 0, () -> day.lookUp(history, key, MINUTE));
+    }
+
+    private static void evict(DayContents contents, Path file) throws IOException {
         contents.file().unload();
-        PageCache.evict(day.file());
-    }
-
-    private int drawKey() {
-        return random.nextInt(2 * (STEPS - 1) * KEYS_PER_STEP);
-    }
-
-    private static boolean isPlayed(int number) {
-        return number % 2 == 0;
+        PageCache.evict(file);
     }
 
     private static List<byte[]> key(int number) {
         return List.of(KeyCodec.encode(0, List.of(Integer.toString(number), "US")));
     }
 
-    private void play(Pipeline day, int step) {
+    private void play(int step) {
         int minute = step * MINUTES_PER_STEP;
         EventBatch.Writer events = new EventBatch.Writer(Parameters.DEFAULT.fields());
         for (int key = step * KEYS_PER_STEP; key < (step + 1) * KEYS_PER_STEP; key++) {

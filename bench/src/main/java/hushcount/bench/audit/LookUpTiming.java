@@ -47,7 +47,7 @@ public final class LookUpTiming implements Callable<Void> {
 
     @Override
     public Void call() throws IOException, InterruptedException {
-        new BareTiming().measure(figures);
+        BareTiming.measure(figures);
         try (LocalCluster cluster =
                 LocalCluster.temporary().nodes(1).testClock(MIDNIGHT).start()) {
             try (HushcountClient client = cluster.client().connect()) {

@@ -7,6 +7,7 @@ import hushcount.server.cluster.Origin;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.Minutes;
 import hushcount.server.config.Settings;
+import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Identity;
@@ -113,6 +114,12 @@ final class Pipeline implements AutoCloseable {
                 ledger.load(piece);
             }
         }
+    }
+
+    /** Writes the saved minutes as a closed day's file. The caller closes the archive. */
+    Archive archive(Path path) throws IOException {
+        Archive.write(Objects.requireNonNull(log.contents()), hasher, path);
+        return Archive.open(path);
     }
 
     Path file() {

@@ -10,7 +10,7 @@ import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** A closed day's file: its log without the runs that were merged, and with keys that need no index in memory. */
+/** A closed day's file: its log without the runs that were merged, and with keys in the order of their hashes. */
 public final class Archive implements AutoCloseable {
     private final Arena arena;
     private final DayContents contents;
@@ -25,11 +25,17 @@ public final class Archive implements AutoCloseable {
         try (FileChannel channel = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE)) {
             Commit commit = log.commit();
             SectionWriter writer = new SectionWriter(channel, 0);
-            writer.write(Kind.KEY_DIRECTORY, commit.first(), commit.last(), to -> KeyDirectory.write(log, hasher, to));
+            Renumbering numbers = new Renumbering(commit.keyCount());
+            writer.write(
+                    Kind.KEY_DIRECTORY,
+                    commit.first(),
+                    commit.last(),
+                    to -> KeyDirectory.write(log, hasher, numbers, to));
             for (Section run : log.sections(Kind.RUN)) {
-                writer.write(run);
+                writer.write(Kind.RUN, run.first(), run.last(), to -> numbers.writeRun(run, to));
             }
-            writer.join(log.sections(Kind.LISTINGS));
+            writer.join(
+                    log.sections(Kind.LISTINGS).stream().map(numbers::listings).toList());
             writer.write(commit.toSection());
             writer.sync();
         }

@@ -43,8 +43,8 @@ public final class KeyDirectory implements KeyIndex {
         return hashes;
     }
 
-    /** Writes the directory of a log's keys. */
-    static void write(DayContents log, KeyHasher hasher, Sink sink) {
+    /** Writes the directory of a log's keys, and numbers them in its order. */
+    static void write(DayContents log, KeyHasher hasher, Renumbering numbers, Sink sink) {
         long[] byId = new long[log.commit().keyCount()];
         long[] places = new long[byId.length];
         log.forEachKey(hasher, (ordinal, hash, _, offset, length) -> {
@@ -57,7 +57,8 @@ public final class KeyDirectory implements KeyIndex {
         for (int i = 0; i < byId.length; i++) {
             int ordinal = (int) byId[i];
             int length = (char) places[ordinal];
-            int at = keys.writeVarint(ordinal).writeVarint(length).reserve(length);
+            numbers.set(ordinal, i);
+            int at = keys.writeVarint(i).writeVarint(length).reserve(length);
             long offset = places[ordinal] >>> Short.SIZE;
             MemorySegment.copy(log.file(), ValueLayout.JAVA_BYTE, offset, keys.array(), at, length);
             if (i + 1 == byId.length || (byId[i + 1] ^ byId[i]) >>> Integer.SIZE != 0) {
@@ -68,7 +69,8 @@ public final class KeyDirectory implements KeyIndex {
         table.finish();
     }
 
-    private static int id(long hash) {
+    /** The 31 bits that order an archive's keys. */
+    public static int id(long hash) {
         return (int) hash >>> 1;
     }
 }

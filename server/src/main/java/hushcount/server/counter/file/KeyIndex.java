@@ -1,6 +1,6 @@
 package hushcount.server.counter.file;
 
-/** Finds a key's ordinal: its place among the day's keys in the order in which this copy first saw them. */
+/** Finds a key's ordinal: its place among the day's keys in the order in which this copy first saw them, or in an archive by hash. */
 public interface KeyIndex {
     int ABSENT = -1;
 

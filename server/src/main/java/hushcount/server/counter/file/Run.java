@@ -33,6 +33,12 @@ public final class Run {
         return table.seek(ordinal);
     }
 
+    /** The greatest ordinal that has points. Like {@link #seek}, it moves the place. */
+    public int lastOrdinal() {
+        table.seek(Integer.MAX_VALUE);
+        return table.id();
+    }
+
     /** Moves to the next key that has points. Not to be mixed with {@link #seek}. */
     public boolean next() {
         return table.next();

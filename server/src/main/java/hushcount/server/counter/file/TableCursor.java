@@ -5,6 +5,7 @@ import static hushcount.server.counter.file.TableWriter.OFFSET_BITS;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
 import hushcount.wire.LittleEndian;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -66,6 +67,11 @@ final class TableCursor {
 
     ByteReader value() {
         return new ByteReader(block, valueStart, valueLength);
+    }
+
+    /** Writes the value after its length. */
+    void writeValueTo(ByteWriter out) {
+        out.writeBytes(block, valueStart, valueLength);
     }
 
     private void step() {

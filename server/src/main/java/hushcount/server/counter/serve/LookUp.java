@@ -5,6 +5,7 @@ import hushcount.privacy.Lookups;
 import hushcount.privacy.Publisher;
 import hushcount.privacy.Tallies;
 import hushcount.server.config.Minutes;
+import hushcount.server.counter.file.KeyDirectory;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.KeyIndex;
 import hushcount.server.counter.file.Run;
@@ -19,8 +20,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The published counts of some of one shard's keys at some minutes. Every key is sought in every run up to the last
- * minute, and an absent key is sought under a stand-in ordinal, so the reads do not show whether a key was played.
+ * The published counts of some of one shard's keys at some minutes. Every key costs one seek in every run up to the last
+ * minute, so the reads do not show whether a key was played, or when. A key that a run cannot have, being absent or newer,
+ * is sought under a stand-in ordinal. That is fixed for the key and the run, so asking again reads the same block.
  */
 public final class LookUp implements Run.Points {
     /** From this many minutes on, deriving the noise of their whole span is cheaper than deriving each. */
@@ -32,7 +34,6 @@ public final class LookUp implements Run.Points {
     private final History history;
     private final int[] minutes;
     private final List<byte[]> keys;
-    private final boolean[] absent;
     private final int[] firstListed;
 
     /** By key, then position: the count at the last point since the previous position, or 0. */
@@ -44,7 +45,6 @@ public final class LookUp implements Run.Points {
         this.history = history;
         this.minutes = minutes;
         this.keys = keys;
-        absent = new boolean[keys.size()];
         firstListed = new int[keys.size()];
         exact = new long[Math.multiplyExact(keys.size(), minutes.length)];
         Arrays.fill(firstListed, minutes.length);
@@ -71,7 +71,7 @@ public final class LookUp implements Run.Points {
             keys.add(question.readBytes());
         }
         LookUp lookUp = new LookUp(history, minutes, keys);
-        lookUp.readRuns(lookUp.byOrdinal(hasher));
+        lookUp.readRuns(hasher);
         return lookUp.publish();
     }
 
@@ -87,7 +87,7 @@ public final class LookUp implements Run.Points {
     public void point(int minute, long count, boolean becomesListed) {
         int found = Arrays.binarySearch(minutes, minute);
         int position = found < 0 ? -found - 1 : found;
-        if (position < minutes.length && !absent[key]) {
+        if (position < minutes.length) {
             exact[key * minutes.length + position] = count;
             if (becomesListed) {
                 firstListed[key] = position;
@@ -95,27 +95,32 @@ public final class LookUp implements Run.Points {
         }
     }
 
-    /** Each key's ordinal and then its index, sorted. */
-    private long[] byOrdinal(KeyHasher hasher) {
-        long[] order = new long[keys.size()];
-        for (int i = 0; i < order.length; i++) {
+    private void readRuns(KeyHasher hasher) {
+        // Each holds a key's index below what it is sorted by, as rising seeks read each block once.
+        long[] byOrdinal = new long[keys.size()];
+        long[] byHash = new long[keys.size()];
+        int[] ordinals = new int[keys.size()];
+        for (int i = 0; i < ordinals.length; i++) {
             long hash = hasher.hash(keys.get(i));
             int ordinal = history.keys().ordinalOf(keys.get(i), hash);
-            absent[i] = ordinal == KeyIndex.ABSENT;
-            long standIn = Long.remainderUnsigned(hash, Math.max(1, history.keyCount()));
-            order[i] = (absent[i] ? standIn : ordinal) << Integer.SIZE | i;
+            ordinals[i] = ordinal == KeyIndex.ABSENT ? Integer.MAX_VALUE : ordinal;
+            byOrdinal[i] = (long) ordinals[i] << Integer.SIZE | i;
+            byHash[i] = (long) KeyDirectory.id(hash) << Integer.SIZE | i;
         }
-        Arrays.sort(order);
-        return order;
-    }
-
-    private void readRuns(long[] order) {
+        Arrays.sort(byOrdinal);
+        Arrays.sort(byHash);
         for (Section section : history.through(minutes[minutes.length - 1], Kind.RUN)) {
             Run run = new Run(section);
-            for (long sought : order) {
+            long known = run.lastOrdinal() + 1L;
+            for (long sought : byOrdinal) {
                 key = (int) sought;
-                if (run.seek((int) (sought >>> Integer.SIZE))) {
+                if (ordinals[key] < known && run.seek(ordinals[key])) {
                     run.points(this);
+                }
+            }
+            for (long sought : byHash) {
+                if (ordinals[(int) sought] >= known) {
+                    run.seek((int) (((sought >>> Integer.SIZE) * known) >>> (Integer.SIZE - 1)));
                 }
             }
         }

@@ -155,7 +155,7 @@ public final class DayTally implements AutoCloseable {
     public History history() {
         List<Section> sections = new ArrayList<>(savedSections);
         unsaved.forEach(minute -> sections.addAll(minute.sections()));
-        return new History(plan, keys, keys.size(), sections);
+        return new History(plan, keys, sections);
     }
 
     /** What the log lacks, through a minute that is closed and not saved. */

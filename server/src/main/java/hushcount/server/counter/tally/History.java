@@ -11,14 +11,13 @@ import java.util.List;
  *
  * @param sections those of one kind are in the order of their minutes
  */
-public record History(Plan plan, KeyIndex keys, int keyCount, List<Section> sections) {
+public record History(Plan plan, KeyIndex keys, List<Section> sections) {
     public static History ofArchive(Plan plan, DayContents archive) {
-        return new History(
-                plan, archive.directory().orElseThrow(), archive.commit().keyCount(), archive.sections());
+        return new History(plan, archive.directory().orElseThrow(), archive.sections());
     }
 
     public History with(KeyIndex guardedKeys) {
-        return new History(plan, guardedKeys, keyCount, sections);
+        return new History(plan, guardedKeys, sections);
     }
 
     /** The sections of a kind that start at or before a minute of the day. */

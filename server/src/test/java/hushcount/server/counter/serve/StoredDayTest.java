@@ -34,8 +34,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,27 @@ class StoredDayTest {
                 }
             }
         }
+    }
+
+    /** Otherwise the pages that a look-up reads would depend on when a key was first played. */
+    @Test
+    void anArchiveDoesNotKeepTheOrderInWhichKeysCame() throws IOException {
+        Set<List<Integer>> inLogs = new HashSet<>();
+        Set<List<Integer>> inArchives = new HashSet<>();
+        for (int seed = 0; seed < 2; seed++) {
+            Path path = root.resolve("archive" + seed);
+            try (DayTally tally = empty();
+                    DayLog log = new DayLog(root.resolve("log" + seed))) {
+                countThrough(tally, 20, new Random(seed));
+                inLogs.add(ordinals(tally.history()));
+                Archive.write(log.append(tally.checkpoint(MIDNIGHT + 20)), HASHER, path);
+            }
+            try (Archive archive = Archive.open(path)) {
+                inArchives.add(ordinals(History.ofArchive(PLAN, archive.contents())));
+            }
+        }
+        assertThat(inLogs).hasSize(2);
+        assertThat(inArchives).hasSize(1);
     }
 
     @Test
@@ -135,6 +158,12 @@ class StoredDayTest {
                 }
             });
         }
+    }
+
+    private static List<Integer> ordinals(History history) {
+        return KEYS.stream()
+                .map(key -> history.keys().ordinalOf(key, HASHER.hash(key)))
+                .toList();
     }
 
     private static void expectRightOrRefused(Path path, byte[] right, Callable<byte[]> read) throws Exception {
