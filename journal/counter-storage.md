@@ -105,7 +105,7 @@ mapped page can be read from the disk again at any time.
 
 - Each 256-byte block of a table has a checksum and names the range of ids that it covers. One verified block proves that
   an id is there or is not, so the index needs no checksum.
-- Counting never reads a saved key. Whoever does read one holds it against the key's second hash, which is in memory.
+- Counting and look-ups never read a log's saved key. Whoever does read one holds it against the key's second hash, which is in memory.
 
 A test flips a bit in every byte of a log and of an archive, and demands the same answer or a refusal. It found that a
 damaged key length escaped as a bounds error, which would not have started a repair.

@@ -110,13 +110,8 @@ final class KeyTable implements KeyIndex, AutoCloseable {
         if (slots.equals(OffHeap.NONE)) {
             throw new IllegalStateException("the day was closed");
         }
-        int ordinal = find(hash, hasher.fingerprint(key, 0, key.length));
-        if (size > 0) {
-            // Finds damage early. An absent key reads another, so that it takes as long. That stand-in stays put while
-            // keys are added, so it too is cached when asked for again.
-            var _ = key(ordinal == ABSENT ? (int) home(hash, Integer.highestOneBit(size)) : ordinal);
-        }
-        return ordinal;
+        // The saved key is not read: whether its page is cached would show in a look-up's duration.
+        return find(hash, hasher.fingerprint(key, 0, key.length));
     }
 
     /** The key's bytes, verified. */

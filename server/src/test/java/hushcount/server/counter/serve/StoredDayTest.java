@@ -13,6 +13,7 @@ import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.tally.DayTally;
@@ -151,7 +152,12 @@ class StoredDayTest {
             save(tally, log, 5);
             Archive.write(save(tally, log, 13), HASHER, archivePath);
             byte[] right = read(tally.history(), 13);
-            expectRightOrRefused(path, right, () -> read(tally.history(), 13));
+            expectRightOrRefused(path, right, () -> {
+                assertThat(read(tally.history(), 13)).isEqualTo(right);
+                // A look-up never reads a log's keys. Damage to them must still show when the log is checked.
+                tally.history().through(13, Kind.KEYS).forEach(Section::verify);
+                return right;
+            });
             expectRightOrRefused(archivePath, right, () -> {
                 try (Archive archive = Archive.open(archivePath)) {
                     return read(History.ofArchive(PLAN, archive.contents()), 13);
