@@ -38,6 +38,8 @@ import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -48,7 +50,15 @@ import tools.jackson.databind.JsonNode;
 final class Drill implements AutoCloseable {
     static final String EXACT = "privacy.epsilon = 1e7\ncaps.points = 60\ncaps.per_key = 3\n";
     static final String NOISY = "privacy.epsilon = 20\ncaps.points = 9\ncaps.per_key = 3\n";
-    private static final List<String> JVM = List.of(LocalCluster.QUICK_START);
+    /** Daylight saving and Arabic digits must change nothing. */
+    private static final List<String> JVM = List.of(
+            LocalCluster.QUICK_START,
+            "-Duser.timezone=America/New_York",
+            "-Duser.language=ar",
+            "-Duser.country=EG",
+            "-Xmx256m");
+
+    private static final int PER_KEY = 3;
     private static final List<Map<String, String>> KEYS = IntStream.range(0, 400)
             .mapToObj(track -> Map.of("track", "t" + track, "region", "US"))
             .toList();
@@ -60,6 +70,7 @@ final class Drill implements AutoCloseable {
     private final Map<String, LocalNode> nodes = new LinkedHashMap<>();
     private final NavigableMap<Instant, String> seen = new TreeMap<>();
     private final Random random = new Random(3);
+    private final Lock sendingTurn = new ReentrantLock(true);
     private volatile Instant now;
 
     Drill(Path work, int size, String settings, Instant start) throws IOException {
@@ -70,7 +81,7 @@ final class Drill implements AutoCloseable {
                 .nodes(size)
                 .settings(SettingsToml.parse(settings))
                 .testClock(start)
-                .javaOptions(LocalCluster.QUICK_START)
+                .javaOptions(JVM.toArray(String[]::new))
                 .start();
         cluster.nodes().forEach(node -> nodes.put(node.id(), node));
     }
@@ -180,7 +191,12 @@ final class Drill implements AutoCloseable {
         FutureTask<Boolean> sender = new FutureTask<>(() -> {
             try (client) {
                 do {
-                    tally.send(client, plays(100));
+                    sendingTurn.lock();
+                    try {
+                        tally.send(client, plays(100));
+                    } finally {
+                        sendingTurn.unlock();
+                    }
                     Thread.sleep(50);
                 } while (sending.get());
             }
@@ -217,6 +233,9 @@ final class Drill implements AutoCloseable {
         setClock(time);
         Instant minute = time.minus(ofMinutes(1));
         await("the release of " + minute, () -> latest().equals(Optional.of(minute)));
+        // The load may have events of that minute whose verdicts are still on their way.
+        sendingTurn.lock();
+        sendingTurn.unlock();
         String answer = lookUp(minute).text();
         Map<Map<String, String>, Long> expected = tally.countsAt(minute);
         JsonNode rows = Json.MAPPER.readTree(answer).required("rows");
@@ -227,6 +246,7 @@ final class Drill implements AutoCloseable {
                             expected.getOrDefault(KEYS.get(i), 0L),
                             within(7 * rows.get(i).required("stddev").asDouble()));
         }
+        assertThat(tally.mostOfOneListenerAndKey()).isLessThanOrEqualTo(PER_KEY);
         seen.put(minute, answer + ExactCountsIT.listing(api(Role.ANALYST), minute));
     }
 
@@ -235,6 +255,22 @@ final class Drill implements AutoCloseable {
         List<Play> counted = send(1500);
         publishUntil(now.plus(ofMinutes(1)));
         return counted;
+    }
+
+    /** A shard splits only as a minute ends, so on the test clock some changes need minutes to pass. */
+    Status playUntil(String what, Predicate<Status> condition) {
+        await(what, () -> {
+            playMinute();
+            return Deadline.after(Duration.ofSeconds(2))
+                    .await(() -> condition.test(api(Role.OPERATOR).status()));
+        });
+        return api(Role.OPERATOR).status();
+    }
+
+    Status playUntilSettled(int size) {
+        return playUntil(
+                size + " settled nodes",
+                status -> status.settled() && status.nodes().size() == size);
     }
 
     Optional<Instant> latest() {
@@ -278,6 +314,25 @@ final class Drill implements AutoCloseable {
                         .valueStream()
                         .map(result -> result.required("status").asString()))
                 .containsOnly("retry");
+    }
+
+    /** The sum over all labels. */
+    double metric(LocalNode node, String name) {
+        List<String> lines = cluster.api(node, Role.OPERATOR)
+                .get("/metrics")
+                .text()
+                .lines()
+                .filter(line -> line.matches("hushcount_" + name + "[ {].*"))
+                .toList();
+        assertThat(lines).as(name).isNotEmpty();
+        return lines.stream()
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+
+    /** Until every node has the newest release on its disk. */
+    void awaitCheckpoints() {
+        await("checkpoints", () -> running().stream().allMatch(node -> metric(node, "counter_unsaved_bytes") == 0));
     }
 
     Status awaitStatus(String what, Predicate<Status> condition) {

@@ -4,14 +4,21 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.Status;
 import hushcount.server.config.Role;
+import hushcount.server.store.Directories;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -42,39 +49,21 @@ class LostLedgerIT {
     }
 
     @Test
-    void survivorsThatHoldEveryReleaseGoOnWithTheirIdsAndCaps() throws IOException {
+    void survivorsOfTwoDeadNodesGoOnWithTheirIdsAndCaps() {
         List<Play> counted = drill.playMinute();
-        drill.awaitStatus("every copy to follow", Status::settled);
-        assertThatThrownBy(() -> drill.api(Role.OPERATOR).admin(new AdminRequest.DeclareLost(1, "n3")))
-                .hasMessageContaining("has a leader");
+        assertThatThrownBy(() -> declareLost(1, "n3")).hasMessageContaining("has a leader");
+        awaitEveryCopy();
         drill.node("n1").kill();
         drill.node("n2").kill();
-        // A restarted survivor shows only its snapshot until it leads.
-        drill.restart(List.of(drill.node("n3")), _ -> {});
-
-        declareLost();
-        drill.run("admin", "drain", "n1").ok();
-        drill.run("admin", "drain", "n2").ok();
-        drill.publishUntil(drill.now());
-        assertThat(drill.tally.post(drill.api(Role.INGEST), counted)).containsOnly("duplicate");
-        drill.playMinute();
-        drill.awaitStatus(
-                "three copies", status -> status.settled() && status.nodes().size() == 3);
-        drill.node("n3").kill();
-        drill.playMinute();
-        drill.assertUnchanged();
-    }
-
-    /** Declares every shard lost that has one node left. */
-    private void declareLost() {
         drill.pushClock(drill.now().plus(ofMinutes(1)));
-        assertThat(drill.awaitWithheld("not sealed").remedy()).contains("declare-lost");
         Status status = drill.awaitStatus(
                 "two silent nodes",
                 now -> now.nodes().stream()
-                                .filter(node -> node.state().equals("silent"))
-                                .count()
-                        == 2);
+                        .filter(node -> node.state().equals("silent"))
+                        .map(Status.NodeStatus::id)
+                        .toList()
+                        .equals(List.of("n1", "n2")));
+        assertThat(drill.awaitWithheld("not sealed").remedy()).contains("declare-lost");
         Map<String, String> shardsBySurvivor = status.problems().stream()
                 .map(ONE_LEFT::matcher)
                 .filter(Matcher::matches)
@@ -84,5 +73,99 @@ class LostLedgerIT {
         shardsBySurvivor.forEach(
                 (survivor, shards) -> drill.run("admin", "declare-lost", "--shard", shards, "--survivor", survivor)
                         .ok());
+
+        drill.api(Role.OPERATOR).admin(new AdminRequest.Drain("n1"));
+        drill.api(Role.OPERATOR).admin(new AdminRequest.Drain("n2"));
+        drill.publishUntil(drill.now());
+        assertThat(drill.tally.post(drill.api(Role.INGEST), counted)).containsOnly("duplicate");
+        drill.playUntilSettled(3);
+        drill.node("n3").kill();
+        drill.playMinute();
+        drill.assertUnchanged();
+    }
+
+    @Test
+    @Lengthy
+    void anEmptiedCopyIsRefusedAndARestartedOneProvesItself() throws IOException {
+        List<Play> counted = drill.playMinute();
+        awaitEveryCopy();
+        drill.restartAll(node -> {
+            if (Set.of("n1", "n2").contains(node.id())) {
+                node.wipe();
+            }
+        });
+        for (int shard : stuckShards()) {
+            assertThatThrownBy(() -> declareLost(shard, "n1")).hasMessageContaining("holds more");
+            declareLost(shard, thirdHolder(shard));
+        }
+        drill.publishUntil(drill.now());
+        assertThat(drill.tally.post(drill.api(Role.INGEST), counted)).containsOnly("duplicate");
+        drill.playUntilSettled(5);
+        drill.assertUnchanged();
+    }
+
+    @Test
+    @Lengthy
+    void aSurvivorThatMissesAReleaseTakesNoEvents() throws IOException {
+        drill.restartAll(drill::saveDisk);
+        drill.awaitSettled();
+        drill.playMinute();
+        drill.awaitCheckpoints();
+        drill.restartAll(node -> {
+            if (Set.of("n1", "n2").contains(node.id())) {
+                Directories.deleteTree(node.directory().data().resolve("raft/1"));
+            } else if (node.id().equals("n3")) {
+                drill.rollBack(node, "raft/1");
+            }
+        });
+        assertThat(stuckShards()).containsExactly(1);
+        declareLost(1, "n3");
+        drill.awaitStatus(
+                "the survivor's own check",
+                status -> status.problems().stream()
+                        .anyMatch(problem -> problem.startsWith("n3, ledger 1") && problem.contains("lacks part")));
+        Api.Response answer = drill.api(Role.INGEST)
+                .post(
+                        "/v1/events",
+                        "application/x-ndjson",
+                        Play.ndjson(drill.plays(500)).getBytes(StandardCharsets.UTF_8));
+        assertThat(answer.status()).isEqualTo(503);
+        assertThat(drill.awaitWithheld("not sealed").shards()).containsExactly("ledger 1");
+        drill.abandonToday();
+        drill.assertUnchanged();
+    }
+
+    /** A release needs only two copies of a shard, and the third hears of it a heartbeat later. */
+    private void awaitEveryCopy() {
+        Deadline.sleep(Duration.ofSeconds(2));
+    }
+
+    /** Moves the clock, and waits until only the shards with two emptied copies are stuck. */
+    private List<Integer> stuckShards() {
+        drill.pushClock(drill.now().plus(ofMinutes(1)));
+        Status status = drill.awaitStatus(
+                "the other shards' seals",
+                now -> now.withheld() != null
+                        && !now.withheld().shards().isEmpty()
+                        && now.withheld().shards().stream()
+                                .allMatch(shard -> waitingAtGate(now, shard).size() == 3));
+        return status.withheld().shards().stream()
+                .map(shard -> Integer.valueOf(shard.replace("ledger ", "")))
+                .toList();
+    }
+
+    private String thirdHolder(int shard) {
+        return Collections.max(waitingAtGate(drill.api(Role.OPERATOR).status(), "ledger " + shard));
+    }
+
+    private static List<String> waitingAtGate(Status status, String shard) {
+        return status.problems().stream()
+                .filter(problem -> problem.contains(shard + ": too few copies are intact"))
+                .map(problem -> problem.substring(0, 2))
+                .toList();
+    }
+
+    private void declareLost(int shard, String survivor) {
+        drill.api(Role.OPERATOR).admin(new AdminRequest.DeclareLost(shard, survivor));
     }
 }

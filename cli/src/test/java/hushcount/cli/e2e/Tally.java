@@ -10,6 +10,7 @@ import hushcount.wire.Verdicts;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,6 +73,18 @@ final class Tally {
                 .map(event -> event.play().key())
                 .distinct()
                 .toList();
+    }
+
+    /** In any one day. */
+    long mostOfOneListenerAndKey() {
+        return Collections.max(byUserAndId.values().stream()
+                .collect(Collectors.groupingBy(
+                        event -> List.of(
+                                event.play().user(),
+                                event.play().key(),
+                                event.minute().truncatedTo(ChronoUnit.DAYS)),
+                        Collectors.counting()))
+                .values());
     }
 
     /** How many events of one key were counted in each minute. */

@@ -122,11 +122,8 @@ class WithholdingIT {
         drill.join("replace", "n2");
         drill.join("replace", "n3");
         drill.abandonToday();
-        assertThat(drill.awaitStatus(
-                                "three nodes",
-                                status -> status.settled() && status.nodes().size() == 3)
-                        .problems())
-                .isEmpty();
+        drill.playUntilSettled(3);
+        drill.awaitStatus("no problem", status -> status.problems().isEmpty());
         survivor.kill();
         drill.playMinute();
         drill.assertUnchanged();
@@ -165,10 +162,7 @@ class WithholdingIT {
     @Test
     @Lengthy
     void countsFromUnderAnotherSecretAreNeverServed() throws IOException {
-        drill.await(
-                "a checkpoint",
-                () -> drill.running().stream()
-                        .allMatch(node -> Files.exists(node.directory().data().resolve("counter/127/2026-03-06.log"))));
+        drill.awaitCheckpoints();
         // With the witnesses gone too, the same cluster is made again, and draws other secrets.
         drill.restartAll(node -> {
             drill.saveDisk(node);

@@ -2,7 +2,6 @@ package hushcount.server.controller;
 
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.LedgerShard;
-import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.Placement;
 import hushcount.server.cluster.Progress;
 import hushcount.server.cluster.Refusal;
@@ -142,7 +141,7 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
         if (!shard.placement().heldBy(survivor) || census.ledger(survivor, id).isEmpty()) {
             throw new Refusal(409, survivor + " is not up with a copy of ledger " + id + ".");
         }
-        if (census.copiesOf(shard).stream().anyMatch(NodeReport.LedgerCopy::leader)) {
+        if (census.isLed(shard)) {
             throw new Refusal(409, "Ledger " + id + " has a leader, so it is not lost.");
         }
         LedgerShard rescued = new LedgerShard(

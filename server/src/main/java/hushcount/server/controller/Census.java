@@ -88,6 +88,13 @@ final class Census {
                 .toList();
     }
 
+    /** A leader that has lost its majority takes a moment to notice. */
+    boolean isLed(LedgerShard shard) {
+        List<String> members = shard.placement().members();
+        return copiesOf(shard).stream().anyMatch(LedgerCopy::leader)
+                && 2 * members.stream().filter(this::up).count() > members.size();
+    }
+
     /** The copies of a counter shard that follow the topology's origin. */
     List<CounterCopy> counterCopies(Topology topology, int shard) {
         return topology.counters().get(shard).holders().stream()

@@ -133,7 +133,7 @@ record Diagnosis(ControllerState state, Census census) {
     /** Names the survivors, which {@code declare-lost} asks for. */
     private Stream<String> leaderless() {
         return state.topology().ledgers().stream()
-                .filter(shard -> census.copiesOf(shard).stream().noneMatch(LedgerCopy::leader))
+                .filter(shard -> !census.isLed(shard))
                 .map(shard -> "ledger " + shard.id() + " has no leader; of its nodes, these are up: "
                         + shard.placement().holders().stream()
                                 .filter(census::up)

@@ -77,6 +77,10 @@ final class Keeper {
         for (LedgerShard shard : view.topology().ledgers()) {
             if (shard.placement().heldBy(self)) {
                 keep(view, shard);
+                // No node opens a child before the controller lists it, and this view is newer than the process.
+                if (shard.splitChild() != 0) {
+                    raft.expectSeeded(shard.splitChild());
+                }
             }
         }
         followedVersion = view.version();

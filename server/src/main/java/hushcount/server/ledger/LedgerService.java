@@ -177,7 +177,7 @@ public final class LedgerService implements AutoCloseable {
             copy.checkRescue(view.progress().nextMinute());
             Proposer.Orders orders = ordersFor(copy);
             if (orders != null) {
-                copy.steward.tend(copy.shard, orders, copy.proposer.isStrained());
+                copy.steward.tend(copy.shard, orders, copy.proposer.isStrained() || !diskHasRoom);
             }
         }
         return UPKEEP_GAP;

@@ -97,6 +97,12 @@ final class Gate {
         floor = new Floor(0, Standing.NOTHING);
     }
 
+    /** For a replica without a past. It must still not elect, or be, a leader that lacks the group's first state. */
+    void awaitOnlySeed() {
+        floor = new Floor(0, SnapshotLabel.SEED.position());
+        reason = "waiting for its first state";
+    }
+
     void advance(RatisRun run, GroupView view) throws IOException {
         if (open) {
             return;

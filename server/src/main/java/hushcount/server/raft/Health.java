@@ -1,6 +1,7 @@
 package hushcount.server.raft;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class Health {
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private volatile boolean ended;
+    private volatile long canvassedNanos = System.nanoTime();
 
     boolean isUp() {
         return !ended;
@@ -20,6 +22,15 @@ final class Health {
     void fail(Throwable cause) {
         failure.compareAndSet(null, cause);
         end();
+    }
+
+    /** Notes that the replica asks for votes, or has no need to. */
+    void canvassed() {
+        canvassedNanos = System.nanoTime();
+    }
+
+    boolean hasCanvassedWithin(Duration time) {
+        return System.nanoTime() - canvassedNanos < time.toNanos();
     }
 
     void check() throws IOException {

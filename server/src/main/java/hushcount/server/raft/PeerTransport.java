@@ -63,6 +63,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        health.canvassed();
         if (!parts.gate().isOpen() || !parts.gate().admitsCandidate(request)) {
             throw new IOException("the restart gate keeps this replica from standing");
         }

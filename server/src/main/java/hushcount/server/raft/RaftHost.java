@@ -24,6 +24,12 @@ public interface RaftHost extends AutoCloseable {
      */
     void seed(long groupId, Path prepared) throws IOException;
 
+    /**
+     * Notes that a group that will begin from a seed has not been opened anywhere yet. This node can then have forgotten no
+     * promise in it, so its first start needs no answers from the others, and a majority is enough to begin.
+     */
+    void expectSeeded(long groupId);
+
     /** Stops the replica, if open, and deletes its files. The machine is not called after this returns. */
     void remove(long groupId) throws IOException;
 

@@ -24,6 +24,7 @@ public final class RatisHost implements RaftHost {
     private final Tuning tuning;
     private final RaftMetrics metrics;
     private final Map<Long, RatisReplica> replicas = new ConcurrentHashMap<>();
+    private final Set<Long> unborn = ConcurrentHashMap.newKeySet();
     private final Semaphore snapshotTurn = new Semaphore(1);
     /** Never shut down, so that late answers still fail their futures; its threads end when idle. */
     private final Executor pool = Executors.newCachedThreadPool(
@@ -61,7 +62,11 @@ public final class RatisHost implements RaftHost {
             var link = new GroupLink(peers, groupId, tuning);
             var files = files(link);
             var snapshotter = new Snapshotter(files, tuning, snapshotTurn, metrics.snapshotsWritten());
-            var parts = new ReplicaParts(link, files, new Gate(link, files), snapshotter, pool);
+            var gate = new Gate(link, files);
+            if (unborn.remove(groupId)) {
+                gate.awaitOnlySeed();
+            }
+            var parts = new ReplicaParts(link, files, gate, snapshotter, pool);
             replica = new RatisReplica(parts, machine, view, copier, metrics);
             replicas.put(groupId, replica);
             replica.supervisor().start();
@@ -81,6 +86,13 @@ public final class RatisHost implements RaftHost {
         SnapshotLabel.SEED.seal(prepared);
         Directories.create(files.directory());
         Directories.move(prepared, files.seed());
+    }
+
+    @Override
+    public synchronized void expectSeeded(long groupId) {
+        if (!replicas.containsKey(groupId)) {
+            unborn.add(groupId);
+        }
     }
 
     @Override

@@ -86,6 +86,12 @@ final class RatisRun {
         if (!isUp()) {
             throw new IOException("Ratis has closed the replica");
         }
+        // When a candidate cannot write its vote, Ratis ends the election's thread and leaves it a candidate for good.
+        if (!division.getInfo().isCandidate() || !parts.gate().isOpen()) {
+            health.canvassed();
+        } else if (!health.hasCanvassedWithin(link.tuning().patience())) {
+            throw new IOException("its election broke off");
+        }
     }
 
     boolean isLeader() {

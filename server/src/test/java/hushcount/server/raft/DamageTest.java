@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -101,6 +103,28 @@ class DamageTest {
             group.await("the failure", () -> group.status("a").role() == ReplicaStatus.Role.STOPPED);
             Directories.deleteTree(obstacle.getParent());
             group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void candidatesThatCouldNotWriteTheirVotesStandAgain() throws Exception {
+        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            String leader = group.leader();
+            List<Path> obstacles = new ArrayList<>();
+            for (String follower : group.others(leader)) {
+                group.awaitOpen(follower);
+                obstacles.add(Files.createDirectories(group.files(follower, "raft-meta")
+                        .getFirst()
+                        .resolveSibling("raft-meta.tmp")
+                        .resolve("obstacle")));
+            }
+            group.stop(leader);
+            group.assertNoLeader();
+            for (Path obstacle : obstacles) {
+                Directories.deleteTree(obstacle.getParent());
+            }
+            group.write(1, SMALL);
         }
     }
 

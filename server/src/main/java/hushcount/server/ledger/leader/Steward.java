@@ -37,7 +37,7 @@ public final class Steward {
         this.stamina = stamina;
     }
 
-    /** A leader is strained if it has long given no prompt verdict. */
+    /** A leader is strained if it has long given no prompt verdict, or has no room for events. */
     public void tend(LedgerShard shard, Proposer.Orders orders, boolean strained) {
         if (strained) {
             stamina.strained();

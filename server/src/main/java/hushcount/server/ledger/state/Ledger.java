@@ -24,7 +24,7 @@ public final class Ledger implements AutoCloseable {
      *
      * @param verdicts for each of its batches
      * @param split the shard that it split off
-     * @param forgotDay whether it deleted a day's listeners, which older images and entries still show
+     * @param forgotDay whether a day has passed the horizon, whose listeners older images and entries still show
      */
     public record Effects(
             List<Verdicts> verdicts,
@@ -93,7 +93,10 @@ public final class Ledger implements AutoCloseable {
     public Effects apply(Entry entry) {
         Standing before = standing;
         standing = before.after(entry);
-        boolean forgotDay = days.forgetBefore(Minutes.day(Minutes.of(standing.horizonMillis())));
+        int firstKept = Minutes.day(Minutes.of(standing.horizonMillis()));
+        // Refused events are in the log too, though they leave nothing in a table.
+        boolean forgotDay = days.forgetBefore(firstKept)
+                || (before.horizonMillis() > 0 && firstKept > Minutes.day(Minutes.of(before.horizonMillis())));
         Split split = null;
         if (standing.openMinute() == before.openMinute()) {
             outflow.passTime(before.timeMillis(), standing.timeMillis());

@@ -1,0 +1,116 @@
+package hushcount.cli.e2e;
+
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.local.LocalNode;
+import hushcount.cli.setup.ClusterDirectory;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Role;
+import hushcount.server.store.Directories;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.SipHash;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Days pass, one of them with a change to daylight saving, and nothing piles up. */
+@Lengthy
+class EnduranceIT {
+    private static final Instant START = Instant.parse("2026-03-06T00:00:00Z");
+    private static final Duration PAST_LATENESS = ofMinutes(61);
+    private static final int DAYS = 5;
+
+    private record Usage(
+            long diskBytes, long files, long openFiles, long mappings, long threads, double offHeapBytes) {}
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path work;
+
+    @Test
+    void listenersLeaveTheDisksOnTimeAndUsageStaysLevel() throws Exception {
+        try (Drill drill = new Drill(work, 3, Drill.EXACT + "retention.days = 1", START)) {
+            LocalNode node = drill.node("n1");
+            Genesis.HashKey key = ClusterDirectory.readConfig(node.directory().config())
+                    .genesis()
+                    .listenerKey();
+            List<Usage> usage = new ArrayList<>();
+            for (int day = 0; day < DAYS; day++) {
+                Instant midnight = START.plus(Duration.ofDays(day + 1));
+                List<Play> once = Play.crowd(20, "day" + day, "SE", drill.now());
+                drill.tally.post(drill.api(Role.INGEST), once);
+                while (drill.now().isBefore(midnight)) {
+                    drill.send(5000);
+                    drill.publishUntil(
+                            Collections.min(List.of(midnight, drill.now().plus(Duration.ofHours(4)))));
+                }
+                assertThat(isOnDisk(drill, key, once)).isTrue();
+                drill.publishUntil(midnight.plus(PAST_LATENESS));
+                drill.await("erasure", () -> !isOnDisk(drill, key, once));
+                drill.await("archives", () -> drill.metric(node, "counter_keys") == 0);
+                drill.awaitCheckpoints();
+                usage.add(usageOf(drill, node));
+            }
+
+            assertThat(drill.readStatus(START)).isEqualTo(410);
+            Usage second = usage.get(1);
+            assertThat(usage.getLast()).satisfies(last -> {
+                assertThat((double) last.diskBytes()).isLessThan(1.2 * second.diskBytes());
+                assertThat((double) last.files()).isLessThan(1.2 * second.files());
+                assertThat((double) last.openFiles()).isLessThan(1.2 * second.openFiles());
+                assertThat((double) last.mappings()).isLessThan(1.2 * second.mappings());
+                assertThat((double) last.threads()).isLessThan(1.2 * second.threads());
+                assertThat(last.offHeapBytes()).isLessThan(1.2 * second.offHeapBytes());
+            });
+
+            List<Play> refused = Play.crowd(20, "late", "SE", START);
+            assertThat(drill.tally.post(drill.api(Role.INGEST), refused)).containsOnly("late");
+            drill.publishUntil(drill.now().plus(Duration.ofDays(1)));
+            drill.await("erasure after a day of refusals only", () -> !isOnDisk(drill, key, refused));
+        }
+    }
+
+    private static boolean isOnDisk(Drill drill, Genesis.HashKey key, List<Play> plays) {
+        List<String> hashes =
+                plays.stream().map(play -> listenerHash(key, play.user())).toList();
+        try {
+            for (Path file : Directories.filesUnder(drill.cluster.directory().resolve("nodes"))) {
+                if (!file.endsWith("lock")
+                        && hashes.stream().anyMatch(Files.readString(file, StandardCharsets.ISO_8859_1)::contains)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException changedMeanwhile) {
+            return isOnDisk(drill, key, plays);
+        }
+    }
+
+    private static String listenerHash(Genesis.HashKey key, String user) {
+        byte[] name = user.getBytes(StandardCharsets.UTF_8);
+        long[] hash = new long[2];
+        SipHash.hash128(key.k0(), key.k1(), name, 0, name.length, hash);
+        return new String(new ByteWriter().writeLong(hash[0]).toByteArray(), StandardCharsets.ISO_8859_1);
+    }
+
+    private static Usage usageOf(Drill drill, LocalNode node) throws IOException {
+        Path process = Path.of("/proc", Long.toString(node.pid()));
+        List<Path> files = Directories.filesUnder(node.directory().data());
+        return new Usage(
+                files.stream().mapToLong(file -> file.toFile().length()).sum(),
+                files.size(),
+                Directories.list(process.resolve("fd")).size(),
+                Files.readAllLines(process.resolve("maps")).size(),
+                Directories.list(process.resolve("task")).size(),
+                drill.metric(node, "counter_off_heap_bytes") + drill.metric(node, "ledger_listener_bytes"));
+    }
+}

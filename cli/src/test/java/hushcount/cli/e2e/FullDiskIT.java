@@ -1,0 +1,135 @@
+package hushcount.cli.e2e;
+
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import hushcount.cli.api.Deadline;
+import hushcount.cli.local.LocalNode;
+import hushcount.server.config.Role;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each node's whole folder is on a small file system, which a filler takes to the last byte. Needs the right to mount. */
+@Lengthy
+class FullDiskIT {
+    private static final Instant START = Instant.parse("2026-03-05T23:56:00Z");
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path work;
+
+    private final List<Path> mounts = new ArrayList<>();
+
+    @AfterEach
+    void unmount() throws Exception {
+        for (Path mount : mounts) {
+            assertThat(shell("umount \"$0\"", mount)).isZero();
+        }
+    }
+
+    @Test
+    void aFullDiskCostsOnlyTimeAndHealsWhenSpaceReturns() throws Exception {
+        assumeTrue(shell("mount -t tmpfs tmpfs \"$0\" && umount \"$0\"", work) == 0, "cannot mount a tmpfs");
+        try (Drill drill = new Drill(work, 3, Drill.EXACT, START)) {
+            drill.running().forEach(LocalNode::kill);
+            for (LocalNode node : drill.cluster.nodes()) {
+                Path root = node.directory().root();
+                assertThat(shell(
+                                "mv \"$0\" \"$0.old\" && mkdir \"$0\" && mount -t tmpfs -o size=256m tmpfs \"$0\"",
+                                root))
+                        .isZero();
+                mounts.add(root);
+                assertThat(shell("cp -a \"$0.old/.\" \"$0\" && rm -r \"$0.old\"", root))
+                        .isZero();
+                node.start();
+            }
+            drill.awaitSettled();
+            try (AutoCloseable _ = drill.load()) {
+                oneIsNearlyFull(drill);
+                oneIsFullOverMidnightAndARestart(drill);
+                allAreFull(drill);
+            }
+            drill.playMinute();
+            drill.restartAll(_ -> {});
+            drill.awaitSettled();
+            drill.assertUnchanged();
+        }
+    }
+
+    private static void oneIsNearlyFull(Drill drill) throws IOException {
+        LocalNode node = drill.node("n1");
+        fill(node, 20 << 20);
+        drill.awaitStatus("the warning", status -> status.problems().contains("n1 has a nearly full disk"));
+        drill.playMinute();
+        empty(node);
+    }
+
+    private static void oneIsFullOverMidnightAndARestart(Drill drill) throws IOException {
+        LocalNode node = drill.node("n2");
+        fill(node, 0);
+        for (int minute = 0; minute < 4; minute++) {
+            drill.playMinute();
+            fill(node, 0);
+        }
+        drill.restart(List.of(node), _ -> {});
+        drill.publishUntil(drill.now().plus(ofMinutes(70)));
+        drill.playMinute();
+        empty(node);
+        drill.awaitStatus(
+                "healing", status -> status.settled() && status.problems().isEmpty());
+    }
+
+    private static void allAreFull(Drill drill) throws IOException {
+        for (LocalNode node : drill.running()) {
+            fill(node, 0);
+        }
+        drill.await(
+                "the guards",
+                () -> drill.running().stream().allMatch(node -> drill.metric(node, "disk_nearly_full") == 1));
+        Deadline.sleep(Duration.ofSeconds(1));
+        drill.assertTakesNoEvents();
+        Instant next = drill.now().plus(ofMinutes(1));
+        Thread.startVirtualThread(() -> drill.api(Role.OPERATOR).post("/v1/admin/clock", Map.of("now", next)));
+        Deadline.sleep(Duration.ofSeconds(5));
+        drill.assertUnchanged();
+        for (LocalNode node : drill.running()) {
+            empty(node);
+        }
+        drill.publishUntil(next);
+        drill.awaitStatus(
+                "healing", status -> status.settled() && status.problems().isEmpty());
+    }
+
+    private static void fill(LocalNode node, long spareBytes) throws IOException {
+        Path filler = node.directory().root().resolve("filler");
+        try (OutputStream out = Files.newOutputStream(filler, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+            while (filler.toFile().getUsableSpace() > spareBytes) {
+                out.write(new byte[1 << 16]);
+            }
+        } catch (IOException full) {
+            assertThat(full).hasMessageContaining("No space");
+        }
+    }
+
+    private static void empty(LocalNode node) throws IOException {
+        Files.delete(node.directory().root().resolve("filler"));
+    }
+
+    private static int shell(String script, Path argument) throws IOException, InterruptedException {
+        return new ProcessBuilder("sh", "-c", script, argument.toString())
+                .start()
+                .waitFor();
+    }
+}

@@ -1,0 +1,95 @@
+package hushcount.cli.e2e;
+
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.cli.local.LocalCluster;
+import hushcount.cli.local.LocalNode;
+import hushcount.server.config.Role;
+import hushcount.server.config.SettingsToml;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** On the real clock, some nodes run under {@code faketime}. */
+@Lengthy
+class WrongClockIT {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path work;
+
+    @Test
+    void clocksThatAreWrongByADayOrBySecondsCloseNothingEarlyAndReopenNothing() throws Exception {
+        assumeTrue(new ProcessBuilder("sh", "-c", "command -v faketime").start().waitFor() == 0, "needs faketime");
+        Tally tally = new Tally();
+        try (LocalCluster cluster = LocalCluster.builder(work)
+                .settings(SettingsToml.parse(Drill.NOISY))
+                .javaOptions(LocalCluster.QUICK_START)
+                .start()) {
+            // Each node's clock also jumps back and forth from one round to the next.
+            for (List<String> offsets : List.of(List.of("+1d", "+0", "-1d"), List.of("-20", "+40", "+0"))) {
+                for (int i = 0; i < offsets.size(); i++) {
+                    restart(cluster, cluster.nodes().get(i), offsets.get(i));
+                }
+                Instant sent = Instant.now();
+                String track = "hit" + offsets.getFirst();
+                for (LocalNode node : cluster.nodes()) {
+                    assertThat(tally.post(cluster.api(node, Role.INGEST), Play.crowd(3000, track, node.id(), sent)))
+                            .containsOnly("counted");
+                }
+                Instant minute = Instant.now().truncatedTo(ChronoUnit.MINUTES);
+                assertThat(tally.perMinute(Map.of("track", track, "region", "n1"))
+                                .keySet())
+                        .allMatch(counted -> !counted.isAfter(minute));
+                cluster.awaitPublished(minute);
+                assertThat(Instant.now()).isAfter(minute.plus(ofMinutes(1)));
+                for (LocalNode node : cluster.nodes()) {
+                    Map<String, String> key = Map.of("track", track, "region", node.id());
+                    JsonNode sum = cluster.api(node, Role.ANALYST)
+                            .query("/v1/counts", Map.of("minute", minute, "keys", List.of(key)))
+                            .require()
+                            .required("sum");
+                    assertThat(sum.required("count").asDouble())
+                            .isCloseTo(
+                                    tally.countsAt(minute).getOrDefault(key, 0L),
+                                    within(7 * sum.required("stddev").asDouble()));
+                }
+            }
+        }
+    }
+
+    private static void restart(LocalCluster cluster, LocalNode node, String offset) throws IOException {
+        node.stop();
+        ProcessBuilder builder = new ProcessBuilder(
+                Stream.concat(Stream.of("faketime", "-m", "--exclude-monotonic", "-f", offset), node.command().stream())
+                        .toList());
+        // Without this, the library makes every timed wait of the JVM return at once.
+        builder.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
+        builder.redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(node.log().toFile()))
+                .start();
+        assertThat(Deadline.after(Cli.PATIENCE).await(() -> isReady(cluster.api(node, Role.OPERATOR))))
+                .as(node::logTail)
+                .isTrue();
+    }
+
+    private static boolean isReady(Api node) {
+        try {
+            return node.get("/readyz").status() == 200;
+        } catch (Failure starting) {
+            return false;
+        }
+    }
+}
