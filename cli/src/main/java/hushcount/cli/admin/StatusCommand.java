@@ -64,7 +64,7 @@ public final class StatusCommand implements Callable<Integer> {
                     ? e
                     : new Failure(
                             e.getMessage()
-                                    + "\nIf most of the controller's nodes are gone for good, see 'hushcount admin declare-controller-lost --help'.");
+                                    + "\nThe nodes' logs say what they wait for. If most of the controller's nodes or their disks are gone for good, see 'hushcount admin declare-controller-lost --help'.");
         }
     }
 

@@ -36,10 +36,9 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -70,7 +69,7 @@ final class Drill implements AutoCloseable {
     private final Map<String, LocalNode> nodes = new LinkedHashMap<>();
     private final NavigableMap<Instant, String> seen = new TreeMap<>();
     private final Random random = new Random(3);
-    private final Lock sendingTurn = new ReentrantLock(true);
+    private final Semaphore sendingTurn = new Semaphore(1, true);
     private volatile Instant now;
 
     Drill(Path work, int size, String settings, Instant start) throws IOException {
@@ -191,11 +190,11 @@ final class Drill implements AutoCloseable {
         FutureTask<Boolean> sender = new FutureTask<>(() -> {
             try (client) {
                 do {
-                    sendingTurn.lock();
+                    sendingTurn.acquire();
                     try {
                         tally.send(client, plays(100));
                     } finally {
-                        sendingTurn.unlock();
+                        sendingTurn.release();
                     }
                     Thread.sleep(50);
                 } while (sending.get());
@@ -234,8 +233,8 @@ final class Drill implements AutoCloseable {
         Instant minute = time.minus(ofMinutes(1));
         await("the release of " + minute, () -> latest().equals(Optional.of(minute)));
         // The load may have events of that minute whose verdicts are still on their way.
-        sendingTurn.lock();
-        sendingTurn.unlock();
+        sendingTurn.acquireUninterruptibly();
+        sendingTurn.release();
         String answer = lookUp(minute).text();
         Map<Map<String, String>, Long> expected = tally.countsAt(minute);
         JsonNode rows = Json.MAPPER.readTree(answer).required("rows");

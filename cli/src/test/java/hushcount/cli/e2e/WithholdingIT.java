@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,6 +125,31 @@ class WithholdingIT {
         drill.abandonToday();
         drill.playUntilSettled(3);
         drill.awaitStatus("no problem", status -> status.problems().isEmpty());
+        survivor.kill();
+        drill.playMinute();
+        drill.assertUnchanged();
+    }
+
+    @Test
+    @Lengthy
+    void withTwoDisksOfThreeEmptiedTheThirdNodeRefillsThem() throws IOException {
+        LocalNode survivor = drill.node("n1");
+        drill.restart(List.of(drill.node("n2"), drill.node("n3")), LocalNode::wipe);
+        drill.run("status").failsWith("declare-controller-lost");
+        drill.await("the reason in the log", () -> drill.node("n2").logTail().contains("too few copies are intact"));
+        assertThat(drill.latest()).isEmpty();
+        drill.assertUnchanged();
+
+        drill.restart(
+                List.of(survivor),
+                _ -> drill.run(
+                                "admin",
+                                "declare-controller-lost",
+                                survivor.directory().root())
+                        .ok());
+        assertHalted(MIDNIGHT.plus(ofMinutes(1)));
+        drill.abandonToday();
+        drill.playUntilSettled(3);
         survivor.kill();
         drill.playMinute();
         drill.assertUnchanged();

@@ -35,6 +35,9 @@ public final class ControllerService implements AutoCloseable {
     private static final int MOST_WAITING_QUESTIONS = 256;
     private static final Duration IDLE_STEP = Duration.ofMillis(100);
 
+    private static final Duration FIRST_WARNING = Duration.ofSeconds(10);
+    private static final Duration BETWEEN_WARNINGS = Duration.ofMinutes(1);
+
     private interface Answering {
         Object answer(Tenure tenure) throws ExecutionException, InterruptedException, TimeoutException;
     }
@@ -56,6 +59,7 @@ public final class ControllerService implements AutoCloseable {
     private @Nullable Tenure tenure;
     private long tenureTerm;
     private long followedRoster;
+    private long warnAtNanos = System.nanoTime() + FIRST_WARNING.toNanos();
 
     public ControllerService(
             Genesis genesis, Peers peers, RaftHost raft, RosterKeeper rosters, ClusterClock clock, Inquest inquest) {
@@ -143,6 +147,7 @@ public final class ControllerService implements AutoCloseable {
 
     private Duration step() throws IOException, InterruptedException {
         followRoster();
+        warnIfStuck();
         Replica local = replica;
         if (local != null && local.isLeader()) {
             try {
@@ -160,6 +165,23 @@ public final class ControllerService implements AutoCloseable {
             question.answer().completeExceptionally(notLeading());
         }
         return IDLE_STEP;
+    }
+
+    /** Without a controller there is no status, so the log has to say why. */
+    private void warnIfStuck() {
+        Replica local = replica;
+        long now = System.nanoTime();
+        if (rosters.confirmed() && (local == null || ready())) {
+            warnAtNanos = now + FIRST_WARNING.toNanos();
+        } else if (now - warnAtNanos > 0) {
+            warnAtNanos = now + BETWEEN_WARNINGS.toNanos();
+            LOG.warn(
+                    "This node cannot join the controller of {}: {}",
+                    rosters.current().controller().members(),
+                    local == null
+                            ? "most of those nodes do not answer"
+                            : local.status().problem());
+        }
     }
 
     private void lead(Replica local) throws ExecutionException, InterruptedException, TimeoutException {

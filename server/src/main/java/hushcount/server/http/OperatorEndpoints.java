@@ -81,7 +81,7 @@ final class OperatorEndpoints {
     private void status(Exchange exchange) {
         Publication seen = releases.view().progress().published();
         String silence = "This node cannot reach a leader of the controller, and without one nothing is published. "
-                + "Bring back a majority of the controller's nodes: "
+                + "Bring back a majority of the controller's nodes, with their disks: "
                 + String.join(
                         ", ", releases.view().topology().roster().controller().members())
                 + (seen == null ? "." : ". The last release seen here is " + Minutes.format(seen.minute()) + ".");

@@ -4,6 +4,8 @@ import static hushcount.server.controller.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.DaySecret;
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.Day;
 import hushcount.server.cluster.LedgerShard;
@@ -12,6 +14,7 @@ import hushcount.server.cluster.Status;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.View.Unreadable;
 import hushcount.server.config.Minutes;
+import hushcount.server.config.NodeAddress;
 import hushcount.server.config.Settings;
 import hushcount.server.controller.Agreement.Claim;
 import java.time.Duration;
@@ -142,6 +145,46 @@ class CalendarTest {
                 .hasMessageContaining("nothing to abandon");
         assertThatThrownBy(() -> cluster.order(new AdminRequest.AbandonDay(FIRST_DAY.plusDays(1)), now, true))
                 .hasMessageContaining("Only today, 2026-03-05");
+    }
+
+    @Test
+    void aDayIsNotAbandonedWhileItsLastReleaseIsOnlyInTheLedgers() {
+        publishMinutes(2);
+        cluster.unsavedMinutes = 1;
+        cluster.report((_, _) -> List.of());
+        assertThatThrownBy(() ->
+                        cluster.order(new AdminRequest.AbandonDay(FIRST_DAY), PaperCluster.START.toEpochMilli(), true))
+                .hasMessageContaining("still saving");
+    }
+
+    @Test
+    void aRestoreReopensNoDayAndReplacesNoRelease() {
+        publishMinutes(2);
+        ControllerState midDay = cluster.state;
+        publishMinutes(58);
+        ClosedDay backup = new ClosedDay(cluster.state.schedule().days().getFirst(), FIRST_MINUTE);
+        assertThat(backup.restoreInto(cluster.state)).isSameAs(cluster.state);
+        assertThatThrownBy(() -> backup.restoreInto(midDay)).hasMessageContaining("once that day is over");
+
+        int day = backup.day().number();
+        List<NodeAddress> nodes = midDay.topology().roster().nodes();
+        assertThatThrownBy(() -> backup.restoreInto(Calendar.abandon(midDay, day, nodes)))
+                .hasMessageContaining("other releases");
+        ControllerState rolledBack = Calendar.abandon(
+                Calendar.noticeRollback(midDay, FIRST_MINUTE + 59, 0).orElseThrow(), day, nodes);
+        Day other = new Day(
+                new DayPlan(day, backup.day().plan().calibration(), new DaySecret("0".repeat(64))),
+                Duration.ZERO,
+                Duration.ZERO,
+                true,
+                backup.day().closing());
+        assertThatThrownBy(() -> new ClosedDay(other, FIRST_MINUTE).restoreInto(rolledBack))
+                .hasMessageContaining("other releases");
+
+        cluster.state = rolledBack;
+        cluster.commit(backup.restoreInto(rolledBack));
+        assertThat(cluster.state.view().standing(FIRST_MINUTE + 59)).isInstanceOf(View.Published.class);
+        assertThat(cluster.state.progress()).isEqualTo(rolledBack.progress());
     }
 
     @Test

@@ -35,6 +35,10 @@ final class PaperCluster {
     final Census census = new Census();
     final Set<String> down = new HashSet<>();
     ControllerState state;
+    /** The counter shards whose copies lack a closed day. */
+    final Set<Integer> lacking = new HashSet<>();
+
+    int unsavedMinutes;
     private long millis;
 
     PaperCluster(int nodes, int zones) {
@@ -149,9 +153,9 @@ final class PaperCluster {
                 next,
                 claims.stream().map(Agreement.Claim::digest).toList(),
                 claims.stream().map(Agreement.Claim::history).toList(),
-                next - 1,
+                next - 1 - unsavedMinutes,
                 true,
-                0,
+                lacking.contains(shard) ? 1 : 0,
                 null);
     }
 

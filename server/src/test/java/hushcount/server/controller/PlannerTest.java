@@ -149,4 +149,32 @@ class PlannerTest {
         }
         assertThat(next).isZero();
     }
+
+    @Test
+    void aShardThatLostADayGetsThreeNewCopiesAndKeepsItsSilentNodesUntilTheyAreDrained() {
+        PaperCluster cluster = new PaperCluster(9, 0);
+        cluster.settle();
+        List<String> lost = cluster.state.topology().counters().getFirst().members();
+        List<Integer> shards = IntStream.range(0, 128)
+                .filter(shard -> lost.containsAll(
+                        cluster.state.topology().counters().get(shard).members()))
+                .boxed()
+                .toList();
+        cluster.lacking.addAll(shards);
+        cluster.down.addAll(lost);
+        cluster.waitUntilGone();
+        cluster.settle();
+        assertThat(shards).map(cluster.state.topology().counters()::get).allSatisfy(placement -> {
+            assertThat(placement.target()).hasSize(3).doesNotContainAnyElementsOf(lost);
+            assertThat(placement.members()).containsExactlyInAnyOrderElementsOf(lost);
+        });
+        assertThat(new Diagnosis(cluster.state, cluster.census).problems().getFirst())
+                .contains("admin restore");
+
+        lost.forEach(node -> cluster.order(new AdminRequest.Drain(node)));
+        cluster.settle();
+        assertThat(cluster.state.topology().counters())
+                .allSatisfy(
+                        placement -> assertThat(placement.holders()).hasSize(3).doesNotContainAnyElementsOf(lost));
+    }
 }
