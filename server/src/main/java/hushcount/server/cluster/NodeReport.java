@@ -11,6 +11,7 @@ public record NodeReport(String node, boolean diskNearlyFull, List<LedgerCopy> l
      * @param ready past the restart gate
      * @param members the group's committed members as this copy knows them; empty while they are changing
      * @param children the shards that were split from this one
+     * @param roomToSplit whether the node has the memory for all its shards to split
      * @param trouble why the copy cannot work, in words for the operator
      */
     public record LedgerCopy(
@@ -20,6 +21,7 @@ public record NodeReport(String node, boolean diskNearlyFull, List<LedgerCopy> l
             List<String> members,
             int sealedMinute,
             List<Integer> children,
+            boolean roomToSplit,
             @Nullable String trouble) {}
 
     /**

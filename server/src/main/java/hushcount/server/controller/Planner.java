@@ -150,7 +150,9 @@ final class Planner {
     }
 
     private LedgerShard splitOrBalance(LedgerShard shard, Mover mover) {
-        if (Placements.weight(shard) * usable.size() > WIDEST_SHARE + Loads.TOLERANCE) {
+        // Without room, whole shards move first, which makes it.
+        if (Placements.weight(shard) * usable.size() > WIDEST_SHARE + Loads.TOLERANCE
+                && census.copiesOf(shard).stream().allMatch(LedgerCopy::roomToSplit)) {
             return new LedgerShard(shard.id(), shard.range(), shard.placement(), shard.parent(), nextLedgerId++, null);
         }
         return shard.with(mover.balance(shard.placement(), Placements.weight(shard)));

@@ -100,7 +100,7 @@ final class Copy implements FeedServer.Source {
         return conflict != null;
     }
 
-    NodeReport.LedgerCopy report(boolean memoryHasRoom) {
+    NodeReport.LedgerCopy report(boolean memoryHasRoom, boolean roomToSplit) {
         ReplicaStatus status = replica.status();
         Standing standing = machine.standing();
         boolean running = status.role() == ReplicaStatus.Role.FOLLOWER || status.role() == ReplicaStatus.Role.LEADER;
@@ -111,6 +111,7 @@ final class Copy implements FeedServer.Source {
                 status.membersSettled() ? status.members() : List.of(),
                 standing == null ? 0 : standing.openMinute() - 1,
                 standing == null ? List.of() : standing.children(),
+                roomToSplit,
                 trouble(status, memoryHasRoom));
     }
 

@@ -5,7 +5,6 @@ import hushcount.server.cluster.Topology;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Genesis;
 import hushcount.server.ledger.leader.Stamina;
-import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.Replica;
 import hushcount.server.store.AtomicFile;
@@ -16,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -46,16 +44,16 @@ final class Keeper {
 
     Keeper(
             Genesis genesis,
-            Peers peers,
+            String self,
+            Stamina stamina,
             Path directory,
             RaftHost raft,
             Map<Integer, Copy> copies,
             LedgerMachine.Surroundings surroundings,
             Runnable wakeLeader) {
         this.genesis = genesis;
-        this.self = peers.self();
-        this.stamina = new Stamina(
-                peers, shard -> Optional.ofNullable(copies.get(shard)).map(copy -> copy.replica));
+        this.self = self;
+        this.stamina = stamina;
         this.directory = directory;
         this.raft = raft;
         this.copies = copies;

@@ -11,6 +11,7 @@ import hushcount.server.ledger.feed.DeltaFeed;
 import hushcount.server.ledger.feed.FeedServer;
 import hushcount.server.ledger.feed.PeerFeed;
 import hushcount.server.ledger.leader.Proposer;
+import hushcount.server.ledger.leader.Stamina;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.ledger.state.DayRules;
@@ -54,13 +55,14 @@ public final class LedgerService implements AutoCloseable {
     private final Worker upkeep = new Worker("ledger-upkeep", this::keepUp);
     private final Worker leader = new Worker("ledger-leader", this::lead);
     private final Keeper keeper;
+    private final Room room;
     private final FeedServer feedServer;
     private final PeerFeed feed;
     private final TimeBarrier barrier;
     private final LedgerMetrics metrics;
     private volatile List<DayRules> openDays = List.of();
     private volatile boolean diskHasRoom = true;
-    private volatile boolean memoryHasRoom = true;
+    private volatile long listenerBytes;
 
     /** Starts at once. The directory must be on the same file system as Raft's, which links to files in it. */
     public LedgerService(
@@ -80,7 +82,15 @@ public final class LedgerService implements AutoCloseable {
         feed = new PeerFeed(peers, cluster);
         barrier = new TimeBarrier(peers, cluster, copies);
         metrics = new LedgerMetrics(registry, copies.values());
-        keeper = new Keeper(genesis, peers, directory, raft, copies, new Surroundings(raft), leader::wake);
+        room = new Room(peers, () -> diskHasRoom, this::memoryHasRoom);
+        // A node that would refuse all events is not fit to lead.
+        Stamina stamina = new Stamina(
+                peers,
+                shard -> Optional.ofNullable(copies.get(shard))
+                        .filter(_ -> diskHasRoom)
+                        .map(copy -> copy.replica));
+        keeper = new Keeper(
+                genesis, peers.self(), stamina, directory, raft, copies, new Surroundings(raft), leader::wake);
         peers.register(Ingest.METHOD, this::ingest);
         cluster.onChange(upkeep::wake);
         upkeep.start();
@@ -108,7 +118,11 @@ public final class LedgerService implements AutoCloseable {
     }
 
     public List<NodeReport.LedgerCopy> report() {
-        return copies.values().stream().map(copy -> copy.report(memoryHasRoom)).toList();
+        // A parent keeps its child's half until it restarts, so splitting every shard takes half as much again.
+        boolean roomToSplit = listenerBytes + listenerBytes / 2 < MOST_LISTENER_BYTES;
+        return copies.values().stream()
+                .map(copy -> copy.report(memoryHasRoom(), roomToSplit))
+                .toList();
     }
 
     /** Completes once every shard of the cluster judges events by that time or a later one. Fails after 30 s. */
@@ -146,19 +160,23 @@ public final class LedgerService implements AutoCloseable {
     private CompletableFuture<Ingest.Outcome> ingest(Ingest.Part part) {
         Copy copy = copies.get(part.shard());
         if (copy != null) {
-            return copy.ingest(part.batch(), diskHasRoom && memoryHasRoom);
+            return copy.ingest(
+                    part.batch(), diskHasRoom && memoryHasRoom() && room.onOtherNodes(copy.shard.placement()));
         }
         View view = cluster.current();
         boolean starting = view == null || keeper.gives(view, part.shard());
         return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());
     }
 
+    private boolean memoryHasRoom() {
+        return listenerBytes < MOST_LISTENER_BYTES;
+    }
+
     private Duration keepUp() throws IOException, InterruptedException {
         diskHasRoom = disk.hasRoom();
-        memoryHasRoom = copies.values().stream()
-                        .mapToLong(copy -> copy.machine.listenerBytes())
-                        .sum()
-                < MOST_LISTENER_BYTES;
+        listenerBytes = copies.values().stream()
+                .mapToLong(copy -> copy.machine.listenerBytes())
+                .sum();
         View view = cluster.current();
         if (view == null) {
             return UPKEEP_GAP;

@@ -34,6 +34,7 @@ final class PaperCluster {
 
     final Census census = new Census();
     final Set<String> down = new HashSet<>();
+    final Set<String> crowded = new HashSet<>();
     ControllerState state;
     /** The counter shards whose copies lack a closed day. */
     final Set<Integer> lacking = new HashSet<>();
@@ -142,6 +143,7 @@ final class PaperCluster {
                 members,
                 state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1),
                 shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),
+                !crowded.contains(node),
                 null);
     }
 

@@ -53,6 +53,21 @@ class PlannerTest {
     }
 
     @Test
+    void shardsOnCrowdedNodesMoveBeforeTheySplit() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        cluster.crowded.addAll(List.of("n1", "n2", "n3"));
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(4, 0)));
+        cluster.settle();
+        assertThat(cluster.state.topology().ledgers())
+                .hasSize(6)
+                .anyMatch(shard -> shard.placement().heldBy("n5"));
+        cluster.crowded.clear();
+        cluster.settle();
+        assertThat(cluster.state.topology().ledgers()).hasSize(12);
+    }
+
+    @Test
     void withNoNodeToSpareAGoneNodeStaysAMember() {
         PaperCluster cluster = new PaperCluster(3, 0);
         cluster.down.add("n3");

@@ -143,6 +143,7 @@ final class SimulatedNode implements Peers, AutoCloseable {
                         replica.log.members,
                         replica.ledger.end().sealedMinute(),
                         replica.ledger.standing().children(),
+                        true,
                         null))
                 .toList();
         List<CounterCopy> counterCopies =

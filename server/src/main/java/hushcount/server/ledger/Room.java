@@ -1,0 +1,76 @@
+package hushcount.server.ledger;
+
+import hushcount.server.cluster.Placement;
+import hushcount.server.peer.Peers;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+
+/** Whether a shard's other nodes have room for more events. Followers take all that a leader logs, so it must ask. */
+final class Room {
+    private static final int METHOD = 33;
+    private static final int VERSION = 1;
+    private static final Duration REFRESH = Duration.ofSeconds(1);
+    private static final Duration VALID = Duration.ofSeconds(5);
+
+    private record Answer(boolean disk, boolean memory, long atNanos) {}
+
+    private final Peers peers;
+    private final Map<String, Answer> answers = new ConcurrentHashMap<>();
+    private final Map<String, Long> askedAtNanos = new ConcurrentHashMap<>();
+
+    /** The two say whether this node has room. */
+    Room(Peers peers, BooleanSupplier disk, BooleanSupplier memory) {
+        this.peers = peers;
+        peers.register(
+                METHOD,
+                _ -> CompletableFuture.completedFuture(new ByteWriter()
+                        .writeByte(VERSION)
+                        .writeBoolean(disk.getAsBoolean())
+                        .writeBoolean(memory.getAsBoolean())
+                        .toByteArray()));
+    }
+
+    /**
+     * For a leader that has room itself; never blocks. No node may be out of memory, since it would be killed. A disk
+     * may fill up, which only stops its replica, if the nodes with room are a majority that can go on sealing.
+     */
+    boolean onOtherNodes(Placement placement) {
+        int withDisk = 1;
+        boolean anyDiskFull = false;
+        for (String node : placement.holders()) {
+            Answer answer =
+                    node.equals(peers.self()) ? null : recentAnswer(node).orElse(null);
+            if (answer != null && !answer.memory()) {
+                return false;
+            }
+            if (answer != null && placement.members().contains(node)) {
+                withDisk += answer.disk() ? 1 : 0;
+                anyDiskFull |= !answer.disk();
+            }
+        }
+        return !anyDiskFull || 2 * withDisk > placement.members().size();
+    }
+
+    private Optional<Answer> recentAnswer(String node) {
+        long now = System.nanoTime();
+        Long asked = askedAtNanos.get(node);
+        if (asked == null || now - asked > REFRESH.toNanos()) {
+            askedAtNanos.put(node, now);
+            var _ = peers.call(Peers.Lane.CONTROL, node, METHOD, new byte[0], REFRESH)
+                    .thenAccept(bytes -> answers.put(node, read(bytes)));
+        }
+        return Optional.ofNullable(answers.get(node)).filter(answer -> now - answer.atNanos() < VALID.toNanos());
+    }
+
+    private static Answer read(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        in.expectVersion(VERSION, "an answer about room");
+        return new Answer(in.readBoolean(), in.readBoolean(), System.nanoTime());
+    }
+}
