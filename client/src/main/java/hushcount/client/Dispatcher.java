@@ -116,8 +116,8 @@ final class Dispatcher {
             Attempt attempt = lane.attempt();
             if (attempt != null) {
                 planProbe(attempt, probes, now);
-            } else if (lane.isReady(now) && lane.failures() > 0) {
-                // A shard in trouble travels alone, so that the others' answers do not wait for it.
+            } else if (lane.isReady(now) && (lane.failures() > 0 || lane.next().isFull())) {
+                // A shard in trouble or with a backlog travels alone, so that the others' answers do not wait for it.
                 send(lane.leader(), List.of(lane), false, now);
             } else if (lane.isReady(now) && !isHeld(lane.leader(), now)) {
                 ready.computeIfAbsent(lane.leader(), _ -> new ArrayList<>()).add(lane);

@@ -70,10 +70,15 @@ public final class EventRules {
             }
         } else {
             int lastWord = offset + length - Long.BYTES;
-            for (int at = offset; at < lastWord; at += Long.BYTES) {
+            // Five overlapping words cover the usual ids. A loop would cost more to enter than they take to read.
+            seen = LittleEndian.getLong(bytes, offset)
+                    | LittleEndian.getLong(bytes, Math.min(offset + Long.BYTES, lastWord))
+                    | LittleEndian.getLong(bytes, Math.min(offset + 2 * Long.BYTES, lastWord))
+                    | LittleEndian.getLong(bytes, Math.min(offset + 3 * Long.BYTES, lastWord))
+                    | LittleEndian.getLong(bytes, lastWord);
+            for (int at = offset + 4 * Long.BYTES; at < lastWord; at += Long.BYTES) {
                 seen |= LittleEndian.getLong(bytes, at);
             }
-            seen |= LittleEndian.getLong(bytes, lastWord);
         }
         return (seen & HIGH_BITS) == 0;
     }

@@ -16,11 +16,15 @@ import java.nio.file.StandardCopyOption;
 
 /** Writes a checksummed file of any size. The file appears whole at a commit; closing without one leaves nothing. */
 public final class ChecksummedOutput extends OutputStream {
+    /** Left to itself, the system would write a large file in one burst, behind which the logs' syncs wait. */
+    private static final int SYNC_BYTES = 8 << 20;
+
     private final Path file;
     private final Path draft;
     private final FileChannel channel;
     private final ByteBuffer block = ByteBuffer.allocate(Blocks.HEADER_BYTES + Blocks.MAX_CONTENT_BYTES);
     private long blockNumber;
+    private int unsyncedBytes;
 
     public ChecksummedOutput(Path file, FileFormat format) throws IOException {
         this.file = file.toAbsolutePath();
@@ -108,5 +112,10 @@ public final class ChecksummedOutput extends OutputStream {
             channel.write(block);
         }
         block.clear().position(Blocks.HEADER_BYTES);
+        unsyncedBytes += length;
+        if (unsyncedBytes >= SYNC_BYTES) {
+            channel.force(false);
+            unsyncedBytes = 0;
+        }
     }
 }

@@ -16,6 +16,8 @@ final class KeyBytes implements AutoCloseable {
     static final int PLACE_BITS = 40;
     private static final long UNSAVED = 1L << (PLACE_BITS - 1);
     private static final long LEAST_BYTES = 256;
+    /** Room that is not used yet takes no memory, while moving does. */
+    private static final int GROWTH = 8;
 
     private MemorySegment log = MemorySegment.NULL;
     private OffHeap waiting = OffHeap.NONE;
@@ -26,7 +28,7 @@ final class KeyBytes implements AutoCloseable {
         long start = waitingBytes;
         long end = start + Varint.size(length) + length;
         if (end > waiting.memory().byteSize()) {
-            waiting = waiting.resize(start, LEAST_BYTES + 2 * end);
+            waiting = waiting.resize(start, LEAST_BYTES + GROWTH * end);
         }
         MemorySegment memory = waiting.memory();
         if (length < 0x80) {
@@ -74,7 +76,7 @@ final class KeyBytes implements AutoCloseable {
         }
         log = longerLog;
         // Fresh memory is dear, so the room is kept for the next minute unless it is far too large.
-        if (waiting.memory().byteSize() > LEAST_BYTES + 4 * waitingBytes) {
+        if (waiting.memory().byteSize() > LEAST_BYTES + 2 * GROWTH * waitingBytes) {
             waiting = waiting.resize(waitingBytes, LEAST_BYTES + 2 * waitingBytes);
         }
         waitingBytes -= bytes;

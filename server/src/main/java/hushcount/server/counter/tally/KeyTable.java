@@ -41,7 +41,7 @@ final class KeyTable implements KeyIndex, AutoCloseable {
     KeyTable(KeyHasher hasher, int shard, int expectedKeys) {
         this.hasher = hasher;
         slotCount = (long) ((expectedKeys + 64) / MOST_LOAD * (1.02 + 0.5 * (shard * GOLDEN_RATIO % 1)));
-        slots = OffHeap.allocate(slotCount * Long.BYTES);
+        slots = emptySlots(slotCount * Long.BYTES);
     }
 
     /** Takes in a log's keys, each with a count of 0, and returns their hashes by ordinal. */
@@ -180,7 +180,7 @@ final class KeyTable implements KeyIndex, AutoCloseable {
     }
 
     private void growSlots() {
-        OffHeap grown = OffHeap.allocate(slots.grownBytes());
+        OffHeap grown = emptySlots(slots.grownBytes());
         long grownCount = grown.memory().byteSize() / Long.BYTES;
         for (long at = 0; at < slotCount; at++) {
             long slot = slots.memory().getAtIndex(JAVA_LONG, at);
@@ -191,6 +191,13 @@ final class KeyTable implements KeyIndex, AutoCloseable {
         slots.close();
         slots = grown;
         slotCount = grownCount;
+    }
+
+    /** A fresh page that is read before it is written faults twice, and the second fault interrupts every core. */
+    private static OffHeap emptySlots(long bytes) {
+        OffHeap empty = OffHeap.allocate(bytes);
+        empty.memory().fill((byte) 0);
+        return empty;
     }
 
     private long waitingBytesBefore(int ordinal) {

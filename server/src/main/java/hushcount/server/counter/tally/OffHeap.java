@@ -23,7 +23,7 @@ record OffHeap(MemorySegment memory, @Nullable HugePages owner) implements AutoC
     /** The size that follows this one: steps are large while memory is cheap, and leave less unused later. */
     long grownBytes() {
         long bytes = memory.byteSize();
-        return bytes <= SMALL_BYTES ? 4 * bytes : (bytes + bytes / 2) & -Long.BYTES;
+        return bytes < HugePages.BYTES / 2 ? 3 * bytes : (bytes + bytes / 2) & -Long.BYTES;
     }
 
     /** Moves the first bytes to new memory, and frees this. */
