@@ -81,6 +81,30 @@ final class ClusterTrial implements AutoCloseable {
         }
     }
 
+    /** Times look-ups through the workload's measured minutes. The workload must start now. */
+    LookUpWatch watchLookUps() {
+        Instant begin = Instant.now();
+        return new LookUpWatch(
+                cluster.nodes().stream()
+                        .map(node -> cluster.api(node, Role.ANALYST))
+                        .toList(),
+                begin.plus(Workload.WARM_UP),
+                begin.plus(workload.end()));
+    }
+
+    /** Kills a node, and times its start until it serves a release, and until all its copies are back. */
+    Figures timeRestart() {
+        LocalNode node = cluster.nodes().getLast();
+        node.kill();
+        long start = System.nanoTime();
+        node.start();
+        cluster.awaitReady();
+        cluster.api(node, Role.ANALYST).read("/v1/top?n=1").require();
+        Figures figures = new Figures().put("serves_s", (System.nanoTime() - start) / 1e9);
+        cluster.awaitSettled();
+        return figures.put("settled_s", (System.nanoTime() - start) / 1e9);
+    }
+
     private void showLogs() {
         cluster.nodes().forEach(node -> System.err.printf("The end of %s's log:%n%s%n", node.id(), node.logTail()));
     }

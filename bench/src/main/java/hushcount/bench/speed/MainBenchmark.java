@@ -23,12 +23,19 @@ public final class MainBenchmark implements Callable<Integer> {
     @Option(names = "--quick", description = "Check the measured minutes only: skip the last one and the exact run.")
     private boolean quick;
 
+    @Option(names = "--probe", description = "Also time look-ups under the load, and a node's restart after it.")
+    private boolean probe;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Workload workload = options.workload(minutes);
         Figures figures;
         try (ClusterTrial trial = ClusterTrial.start(options, workload)) {
+            LookUpWatch lookUps = probe ? trial.watchLookUps() : null;
             figures = trial.measure(ClusterTrial.Route.JAVA_CLIENT);
+            if (lookUps != null) {
+                figures.put("look_ups", lookUps.figures()).put("restart", trial.timeRestart());
+            }
             if (!quick) {
                 System.err.println("Checking exact counts on a cluster without noise, and then the last minute.");
                 figures.put("checked_exactly", ClusterTrial.checkExactly(options, workload))
