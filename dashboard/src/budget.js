@@ -40,8 +40,8 @@ export function showBudget({ privacy, view }, spent) {
       "Each count has random noise added. 95 times in 100, the true count after caps is within the ± beside it. Asking again gives the same number and costs no budget.",
     ),
     part(
-      `A cap of ${formatNumber(caps.per_key)} for each listener and key`,
-      `A listener also has ${formatNumber(caps.points)} points a day, and n events on one key cost up to n². Events past these caps are not counted.${hourly}`,
+      `Caps on each listener`,
+      `At most ${formatNumber(caps.per_key)} of a listener's events count on one key. n of them cost up to n² of the listener's ${formatNumber(caps.points)} points a day.${hourly} Events past the caps are not counted.`,
     ),
     part(
       `Listed from about ${formatNumber(view.min_threshold)}`,

@@ -4,6 +4,7 @@ import { columnsOf, isMidHour } from "./columns.js";
 import { DAY, formatClock, HOUR } from "./time.js";
 import uPlot from "./uPlot.esm.js";
 
+const LEAST_HEIGHT_STDDEVS = 12;
 const KEY_STEPS = new Map([
   ["ArrowLeft", -15],
   ["ArrowRight", 15],
@@ -39,7 +40,7 @@ function createPlot() {
       cursor: { y: false, drag: { x: false }, points: { show: false }, bind: { dblclick: () => null } },
       scales: {
         x: { time: false, range: minuteRange },
-        y: { range: (_, low, high) => [Math.min(0, low), Math.max(10, high * 1.04)] },
+        y: { range: (_, low, high) => [Math.min(0, low), Math.max(leastHeight(), high * 1.04)] },
       },
       axes: [
         {
@@ -93,6 +94,11 @@ function drawWhiskers(chart) {
     chart.ctx.fillRect(left, top, width, chart.valToPos(today.low, "y", true) - top);
   });
   chart.ctx.restore();
+}
+
+/** Noise that filled the chart would look like something happening. */
+function leastHeight() {
+  return Math.max(10, LEAST_HEIGHT_STDDEVS * (points.findLast((point) => point.today)?.today?.stddev ?? 0));
 }
 
 /** @returns {[number, number]} the whole hours that have data, or the whole day if none has */

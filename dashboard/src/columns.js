@@ -4,6 +4,7 @@ import { HOUR } from "./time.js";
 
 /** With more minutes than this, a line through every one would be a blur that hides its band. */
 const MOST_VERTICES = 200;
+const STRIDES = [1, 2, 5, 10];
 const BAR_GAP_MINUTES = 6;
 
 /** @param {number} minute */
@@ -19,11 +20,12 @@ export const isMidHour = (minute) => minute % HOUR === HOUR / 2;
  */
 export function columnsOf(points, hourly) {
   const newest = points.findLastIndex((point) => point.today);
-  const stride = Math.ceil(points.filter((point) => point.today ?? point.yesterday).length / MOST_VERTICES);
+  const filled = points.filter((point) => point.today ?? point.yesterday).length;
+  const stride = STRIDES.find((minutes) => filled / minutes <= MOST_VERTICES) ?? 1;
   /** @type {(pick: Pick, drawn: (minute: number) => boolean) => (number | null | undefined)[]} */
   const through = (pick, drawn) => points.map((point, minute) => (drawn(minute) ? (pick(point) ?? null) : undefined));
   /** @param {Pick} pick */
-  const curve = (pick) => through(pick, (minute) => minute % stride === 0 || minute === newest);
+  const curve = (pick) => through(pick, (minute) => (minute + 1) % stride === 0 || minute === newest);
   /** @param {number} minute */
   const inBar = (minute) => Math.abs((minute % HOUR) - HOUR / 2) <= HOUR / 2 - BAR_GAP_MINUTES;
   /** @param {boolean} clear */

@@ -1,4 +1,6 @@
 export const Z_95 = 1.96;
+/** A percentage of a smaller count would be mostly noise. */
+const FIRM_BASE_STDDEVS = 5;
 
 /** @param {number} value */
 export const formatNumber = (value) => Math.round(value).toLocaleString("en").replace("-", "−");
@@ -26,20 +28,20 @@ export function figureOf(row, column) {
 }
 
 /**
- * Claims no more than the noise allows: a percentage needs a base that stands clear of zero, and a difference that
- * stands clear of both days' noise, which is independent.
+ * Claims no more than the noise allows. A difference must stand clear of both days' noise, which is independent.
  * @param {Figure} today
  * @param {Figure} before
  * @returns {{text: string, trend: "up" | "down" | "flat"}}
  */
 export function compare(today, before) {
-  const difference = today.value - before.value;
+  const difference = Math.max(0, today.value) - Math.max(0, before.value);
   if (Math.abs(difference) <= Z_95 * Math.hypot(today.stddev, before.stddev)) {
     return { text: "No clear change", trend: "flat" };
   }
-  if (!standsClear(before)) {
-    return standsClear(today) ? { text: "New", trend: "up" } : { text: "No clear change", trend: "flat" };
-  }
-  const percent = `${formatNumber(100 * Math.min(Math.abs(difference) / before.value, difference > 0 ? Infinity : 1))}%`;
-  return difference > 0 ? { text: `▲ ${percent}`, trend: "up" } : { text: `▼ ${percent}`, trend: "down" };
+  if (!standsClear(before)) return { text: "New", trend: "up" };
+  const percent =
+    before.value > FIRM_BASE_STDDEVS * before.stddev && `${formatNumber((100 * Math.abs(difference)) / before.value)}%`;
+  return difference > 0
+    ? { text: `▲ ${percent || "Up"}`, trend: "up" }
+    : { text: `▼ ${percent || "Down"}`, trend: "down" };
 }

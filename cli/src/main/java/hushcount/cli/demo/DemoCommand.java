@@ -29,9 +29,11 @@ public final class DemoCommand implements Callable<Integer> {
     private static final int NODES = 3;
     private static final Duration MINUTE = Duration.ofMinutes(1);
     private static final Duration MINUTE_TAKES = Duration.ofSeconds(1);
-    /** The most that events may be ahead of the clock, and so the longest step that keeps each in its own minute. */
+    /** The most that events may be ahead of the clock, and so the longest step that it can take at once. */
     private static final Duration LEAP = Duration.ofMinutes(30);
-    /** Yesterday, and enough of today for the new album to show. */
+    /** Minutes without events cost the nodes far less to publish, and a day's chart shows no finer steps. */
+private static final Duration RACING_GRAIN = Duration.ofMinutes(10);
+/** Yesterday, and enough of today for the new album to show. */
     private static final Duration HISTORY =
             Duration.ofDays(1).plus(Titles.ALBUM_OUT).plusHours(4);
 
@@ -90,7 +92,7 @@ public final class DemoCommand implements Callable<Integer> {
             boolean racing = end.isBefore(start.plus(HISTORY));
             end = end.plus(racing ? LEAP : MINUTE);
             Deadline nextMinute = Deadline.after(racing ? Duration.ZERO : MINUTE_TAKES);
-            listeners.playUntil(end);
+            listeners.playUntil(end, racing ? RACING_GRAIN : MINUTE);
             try {
                 cluster.setClock(end);
                 nextMinute.await(() -> false);

@@ -43,9 +43,14 @@ final class Listeners {
         return sent;
     }
 
-    /** Returns once every event before this time has its verdict. */
-    void playUntil(Instant end) throws InterruptedException {
-        long due = traffic.pace().dueBefore(Duration.between(start, end).toNanos());
+    /**
+     * Returns once every event before this time has its verdict.
+     *
+     * @param grain each event's time is moved to the middle of its stretch of this length
+     */
+    void playUntil(Instant end, Duration grain) throws InterruptedException {
+        long grainMillis = grain.toMillis();
+long due = traffic.pace().dueBefore(Duration.between(start, end).toNanos());
         List<CompletableFuture<?>> verdicts = new ArrayList<>();
         while (sent < due) {
             EventBuffer batch = client.newBuffer(BATCH_EVENTS);
@@ -56,7 +61,7 @@ final class Listeners {
                         .set(batch.column("track"), Titles.of(event, traffic.model()))
                         .set(batch.column("region"), Regions.code(event.region()))
                         .set(batch.column("type"), event.type().text())
-                        .add(event.timeMillis());
+                        .add(event.timeMillis() / grainMillis * grainMillis + grainMillis / 2);
             }
             verdicts.add(client.send(batch));
         }
