@@ -72,7 +72,7 @@ test("follows releases without losing the focus, and shows the published numbers
   await shows(page, "#freshness", /Live.*23:30 UTC/);
   await page.locator("#ranking a").first().focus();
 
-  await cluster.play(11_000, { track: "New Song", region: "DE", time: "2026-03-06T23:30:00Z" });
+  await cluster.play(15_000, { track: "New Song", region: "DE", time: "2026-03-06T23:30:00Z" });
   await cluster.advanceTo("2026-03-06T23:59:00Z");
   await shows(page, "#freshness", /Live.*23:59 UTC/);
   await shows(page, "#ranking li:nth-child(2) :focus", "Old Song");

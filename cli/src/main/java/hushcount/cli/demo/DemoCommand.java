@@ -32,8 +32,8 @@ public final class DemoCommand implements Callable<Integer> {
     /** The most that events may be ahead of the clock, and so the longest step that it can take at once. */
     private static final Duration LEAP = Duration.ofMinutes(30);
     /** Minutes without events cost the nodes far less to publish, and a day's chart shows no finer steps. */
-private static final Duration RACING_GRAIN = Duration.ofMinutes(10);
-/** Yesterday, and enough of today for the new album to show. */
+    private static final Duration RACING_GRAIN = Duration.ofMinutes(10);
+    /** Yesterday, and enough of today for the new album to show. */
     private static final Duration HISTORY =
             Duration.ofDays(1).plus(Titles.ALBUM_OUT).plusHours(4);
 

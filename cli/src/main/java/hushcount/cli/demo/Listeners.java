@@ -50,7 +50,7 @@ final class Listeners {
      */
     void playUntil(Instant end, Duration grain) throws InterruptedException {
         long grainMillis = grain.toMillis();
-long due = traffic.pace().dueBefore(Duration.between(start, end).toNanos());
+        long due = traffic.pace().dueBefore(Duration.between(start, end).toNanos());
         List<CompletableFuture<?>> verdicts = new ArrayList<>();
         while (sent < due) {
             EventBuffer batch = client.newBuffer(BATCH_EVENTS);
