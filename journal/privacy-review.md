@@ -1,0 +1,88 @@
+# A review of the privacy proof and its code
+
+This is a model's review of another model's mechanism. The aim was to break [the proof](../docs/privacy.md). The
+mathematics held. What broke was around it: one assumption, the tallies' handling of resent events, and look-up time with
+cold files. Current figures are in [privacy-audit.md](../docs/privacy-audit.md).
+
+## What held
+
+I derived steps 1 to 8 again by hand. I then checked the code's output with a throw-away numpy program that shares no code
+with it, and builds the 2,048 × 2,048 matrix from its definition.
+
+| Claim | Check | Worst case found |
+|---|---|---|
+| Keys, rollups, tallies and the sampler's reserve fit 90% of delta | 3,000 random settings: epsilon 0.01 to 20, delta 1e-13 to 0.1, up to a million points | 89.998% |
+| Listing fits 9% of delta at the integer thresholds | The same settings | 8.9995% |
+| A spaced charge covers the norm, in any order of minutes | 8,000 random walks, forwards and backwards | Norm² / charge = 1, to rounding |
+| The inverse covariance's entries are at most 4/σ² | The dense matrix | 1.88 |
+
+- **The reserve.** I suspected its headroom of 1.5, since the sampler's cost is not linear in the scale. No setting broke it.
+- **Spaced repeats.** The discount needs the new minute to be no earlier than the key's latest, and otherwise the full
+  price is charged. Inputs that react to releases do no harm, since the charges bound the norm on every run.
+- **Tallies.** They count capped events, but a listener's 32 hold whatever is sent.
+- **`lookups = "listed"`.** Changes, risers and estimates all leave out minutes from before a key was listed.
+- **Answers.** Order, ties, paging, search and rankings read key bytes and published values only. Errors name no key.
+  Status, metrics, verdicts and backups need the operator's role.
+
+## Findings
+
+| | Finding | What was done |
+|---|---|---|
+| 1 | With cold files, a look-up's duration told a played key from an unplayed one almost every time. | Closed for closed days, narrowed for the open one. See below. |
+| 2 | A capped event's tally was dropped, with a final verdict, when other listeners had filled the room for future rows. So one listener could change what others add. | The event is now sent again, as a counted one is. |
+| 3 | A capped event was tallied each time it was sent. Sending a file twice inflated estimates, and others' tallies depended on lost answers. | The ledger remembers up to 32 such ids a listener. `LedgerTest` covers 2 and 3. |
+| 4 | A1 said that a verdict depends only on its own listener. That is false at four shared limits. | The proof now lists them. At a full table or disk, one listener does decide which others get in. That stays open. |
+| 5 | Duplicates are refused across midnight. Dropping only one day's events would let their copies count the next day. | The claim now drops those too. |
+| 6 | Hash collisions were not in the proof, and the open day now knows keys by 103 bits of hash. | Assumption A6. |
+| 7 | Step 5 showed one direction. Reusing its bound for the other would cost a factor of e^ε on listing's delta. | It now bounds a bad run in world 0 as well. No number changed. |
+| 8 | `replay` takes its range of days from the events, so one listener can add a day of files. | Stated as a limit. Writing only days with a listed key would close it, but a small file would then give no output. |
+| 9 | Intervals of rows picked by listing cover a little under 95%. | Measured and stated. |
+
+## Look-up time
+
+My first benchmark timed random played and unplayed keys over HTTP: warm, cold, overloaded and under ingest. It found
+nothing. It was the wrong attack. An analyst asks about one key, knows when it might have been played, and can prepare the
+cache. So I timed one large shard with no deadline, as a missed deadline would expose it. Cold reads took 17 to 20 ms here,
+so they do miss it.
+
+The table gives the chance that the played key is the slower. 0.5 tells nothing, and the margin is about 0.07.
+
+| Version | Asked again later | A key just played | A neighbour was asked for first |
+|---|---|---|---|
+| As found: the stand-in is hash mod the number of keys | 0.28 | 0.03 (0.04 against 6.1 ms) | 0.05 (0.04 against 4.1 ms) |
+| A stand-in fixed for each run, also for keys newer than the run | 0.51 | 0.00 | 0.11 |
+| A closed day, with keys in the order of their hashes | Not run | 0.51 | 0.50 |
+| The open day, reading no saved key | Not run | 0.50 | 0.43 |
+
+I expected the second row to fix new keys. It did not: the slow read was the stand-in key's own bytes. Once counters knew
+keys by a second hash, that read could go. The last row flatters the open day, whose runs are still in the order of first
+play. They were about the size of the disk's read-ahead.
+
+Renumbering cost nothing that I could measure, in one pair of runs with 4 million keys on a shared machine. The archive was
+177 MiB before and after, and took 3.6 and 3.4 s. Looking up 100,000 keys took 0.58 and 0.52 s in the open day, and 0.35 and
+0.38 s in the archive. A warm look-up of one key went from about 10 to about 15 µs, in separate runs.
+
+I considered these and built none of them:
+
+| Option | Why not |
+|---|---|
+| Double the deadline after a miss | It still shows the miss, which is all that a cold read needs, and makes slow answers up to twice as slow. |
+| Raise the deadline for everyone after a miss | It bounds how many misses an analyst sees, but one pause would slow every look-up on the node for a while. |
+| Read a stand-in as well as the real key | A played key is then the slower when cold. Adding a second stand-in for unplayed keys brings the neighbour attack back. |
+| Keep the open day's runs in hash order | It is the real fix, but counting relies on ordinals that only grow. |
+
+## The audit's design
+
+A bound on epsilon that assumes nothing is weak at a delta of 1e-9. With 36,000 trials it gave 0.55 against a claim of 2, and
+0.51 with 30% less noise. So the audit also runs at a delta of 0.05, where the same bound reaches 1.82 and every planted
+bug passes 2. At the defaults it adds two sharper figures. One bounds the Gaussian shift from the same trials. The other
+computes it exactly from two runs under one secret, and is the only one that sees 121 points in place of 120.
+
+Many trials share one day, each with its own keys, since noise is independent across keys. That makes a trial cost well
+under a millisecond. The audit drives the counter's state machine directly, because the whole counter refuses to start under
+another secret, and fresh noise could not be planted in it.
+
+## Not checked
+
+I did not check the quantile function's error (A4) again. I read little of the controller's witness and rescue code, on
+which A5 rests. The time at which a release appears was not measured.
