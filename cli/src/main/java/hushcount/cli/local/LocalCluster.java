@@ -249,17 +249,24 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void awaitReady() {
-        nodes.forEach(this::awaitReady);
+        nodes.forEach(node -> awaitReady(node, nodes));
     }
 
     /** Fails at once if the node's process has ended. */
     public void awaitReady(LocalNode node) {
+        awaitReady(node, List.of(node));
+    }
+
+    private void awaitReady(LocalNode node, List<LocalNode> needed) {
         Api api = api(node, Role.ANALYST);
         boolean ready = Deadline.after(patience)
-                .await(() -> !node.isAlive() || holds(() -> api.get("/readyz").status() == 200));
-        if (!ready || !node.isAlive()) {
+                .await(() -> !needed.stream().allMatch(LocalNode::isAlive)
+                        || holds(() -> api.get("/readyz").status() == 200));
+        LocalNode suspect =
+                needed.stream().filter(other -> !other.isAlive()).findFirst().orElse(node);
+        if (!ready || !suspect.isAlive()) {
             throw new Failure("node %s %s. The end of %s:%n%s"
-                    .formatted(node.id(), ready ? "exited" : "did not get ready", node.log(), node.logTail()));
+                    .formatted(suspect.id(), ready ? "exited" : "did not get ready", suspect.log(), suspect.logTail()));
         }
     }
 
