@@ -52,7 +52,8 @@ class PeerNetworkTest {
 
     private PeerNetwork listen() throws IOException {
         while (true) {
-            address = new InetSocketAddress(InetAddress.ofLiteral(HOST), ThreadLocalRandom.current().nextInt(20_000, 32_768));
+            address = new InetSocketAddress(
+                    InetAddress.ofLiteral(HOST), ThreadLocalRandom.current().nextInt(20_000, 32_768));
             try {
                 return new PeerNetwork("n1", address, TlsFiles.load(dir.resolve("n1")));
             } catch (BindException taken) {
