@@ -34,6 +34,7 @@ public final class ControllerService implements AutoCloseable {
     private static final long GROUP = 0;
     private static final int MOST_WAITING_QUESTIONS = 256;
     private static final Duration IDLE_STEP = Duration.ofMillis(100);
+    private static final Duration FOR_FRESH_VIEW = Duration.ofSeconds(3);
 
     private static final Duration FIRST_WARNING = Duration.ofSeconds(10);
     private static final Duration BETWEEN_WARNINGS = Duration.ofMinutes(1);
@@ -115,9 +116,10 @@ public final class ControllerService implements AutoCloseable {
                 .thenCompose(_ -> {
                     ControllerState state = machine.state();
                     // A node that is ahead must wait until its heartbeat has halted the cluster.
-                    return board.reach(Math.max(known, state == null ? 1 : state.version()));
+                    return board.reach(Math.max(known, state == null ? 1 : state.version()))
+                            .orTimeout(FOR_FRESH_VIEW.toMillis(), TimeUnit.MILLISECONDS);
                 })
-                .orTimeout(3, TimeUnit.SECONDS)
+                .orTimeout(FOR_FRESH_VIEW.toMillis(), TimeUnit.MILLISECONDS)
                 .thenApply(_ -> board.patchFrom(known)));
     }
 

@@ -5,8 +5,10 @@ import hushcount.server.config.Json;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Where the leader posts views for the nodes. A view is posted only once witnesses hold its published minute. */
@@ -14,38 +16,41 @@ final class ViewBoard {
     private static final int KEPT_VIEWS = 64;
 
     /** The newest view, with its patches as they are asked for: most nodes ask for the same one. */
-    private record Post(View view, Map<Long, byte[]> patches, CompletableFuture<Void> superseded) {}
+    private record Post(View view, Map<Long, byte[]> patches) {}
+
+    private record Waiter(long version, CompletableFuture<Void> posted) {}
 
     private final NavigableMap<Long, View> recent = new TreeMap<>();
-    private final CompletableFuture<Void> firstPost = new CompletableFuture<>();
+    /** No view may come for a day, so one that times out must leave nothing behind. */
+    private final Set<Waiter> waiting = ConcurrentHashMap.newKeySet();
+
     private @Nullable Post newest;
 
     void post(View view) {
-        CompletableFuture<Void> waiting;
         synchronized (this) {
             if (newest != null && newest.view().version() >= view.version()) {
                 return;
             }
-            waiting = newest == null ? firstPost : newest.superseded();
-            newest = new Post(view, new HashMap<>(), new CompletableFuture<>());
+            newest = new Post(view, new HashMap<>());
             recent.put(view.version(), view);
             if (recent.size() > KEPT_VIEWS) {
                 recent.pollFirstEntry();
             }
         }
-        waiting.complete(null);
+        waiting.stream()
+                .filter(waiter -> waiter.version() <= view.version())
+                .forEach(waiter -> waiter.posted().complete(null));
     }
 
-    /** Completes once a view of this version or a later one is posted. */
-    CompletableFuture<Void> reach(long version) {
-        CompletableFuture<Void> next;
-        synchronized (this) {
-            if (newest != null && newest.view().version() >= version) {
-                return CompletableFuture.completedFuture(null);
-            }
-            next = newest == null ? firstPost : newest.superseded();
+    /** Completes once a view of this version or a later one is posted. The caller sets a time-out on it. */
+    synchronized CompletableFuture<Void> reach(long version) {
+        if (newest != null && newest.view().version() >= version) {
+            return CompletableFuture.completedFuture(null);
         }
-        return next.thenCompose(_ -> reach(version));
+        Waiter waiter = new Waiter(version, new CompletableFuture<>());
+        waiting.add(waiter);
+        var _ = waiter.posted().whenComplete((_, _) -> waiting.remove(waiter));
+        return waiter.posted();
     }
 
     /** A patch from the asker's view to the newest, or nothing if there is no newer one. */

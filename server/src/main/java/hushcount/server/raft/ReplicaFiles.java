@@ -58,6 +58,16 @@ final class ReplicaFiles {
         return known.equals(SnapshotLabel.NONE) ? Optional.empty() : Optional.of(snapshotAt(known));
     }
 
+    /** Reads the whole snapshot, which must exist. */
+    boolean snapshotIsSound() throws IOException {
+        try {
+            Manifest.verify(snapshotAt(label));
+            return true;
+        } catch (DamagedFileException e) {
+            return false;
+        }
+    }
+
     Path seed() {
         return directory.resolve("seed");
     }

@@ -85,6 +85,11 @@ final class Snapshotter {
 
     private void write(MachineDriver driver) throws IOException {
         requested = false;
+        // A snapshot with the same name would have to be deleted first, and a crash then would leave none.
+        if (driver.appliedIndex() == files.snapshotLabel().position().getIndex() && files.snapshotIsSound()) {
+            purgeOwed = true;
+            return;
+        }
         try {
             Directories.deleteTree(files.draft());
             var capture = driver.capture(Files.createDirectory(files.draft()));

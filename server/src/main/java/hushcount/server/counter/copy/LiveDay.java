@@ -91,7 +91,7 @@ final class LiveDay implements AutoCloseable {
     /** Saves the closed minutes that are published, unless they differ from the release. One thread at a time. */
     void save(View view) throws IOException {
         int through = releasedMinute(view);
-        if (through > get(DayTally::savedMinute) && compare(view) != Match.DIFFERENT) {
+        while (through > get(DayTally::savedMinute) && compare(view) != Match.DIFFERENT) {
             Checkpoint checkpoint = get(_ -> tally.checkpoint(through));
             DayContents contents = log.append(checkpoint);
             change(_ -> tally.saved(contents));

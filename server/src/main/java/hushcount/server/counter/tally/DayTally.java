@@ -23,6 +23,9 @@ import java.util.Optional;
  * count from the epoch here. One thread at a time may use it, and after an exception it must take no more rows.
  */
 public final class DayTally implements AutoCloseable {
+    /** A checkpoint's keys pass through the heap, and hours of them may be waiting after a release was withheld. */
+    private static final int CHECKPOINT_KEY_BYTES = 16 << 20;
+
     private final Identity identity;
     private final Plan plan;
     private final KeyHasher hasher;
@@ -158,9 +161,13 @@ public final class DayTally implements AutoCloseable {
         return new History(plan, keys, sections);
     }
 
-    /** What the log lacks, through a minute that is closed and not saved. */
-    public Checkpoint checkpoint(int through) {
+    /** What the log lacks, through a minute that is closed and not saved, or through an earlier one if keys are many. */
+    public Checkpoint checkpoint(int wanted) {
         int from = savedMinute() + 1;
+        int through = wanted;
+        while (through > from && keys.waitingBytesBefore(unsavedAt(through).keyCount()) > CHECKPOINT_KEY_BYTES) {
+            through--;
+        }
         Unsaved last = unsavedAt(through);
         List<Section> sections = unsaved.subList(0, through + 1 - from).stream()
                 .flatMap(minute -> minute.sections().stream())

@@ -200,7 +200,8 @@ final class KeyTable implements KeyIndex, AutoCloseable {
         return empty;
     }
 
-    private long waitingBytesBefore(int ordinal) {
+    /** The size of the keys below an ordinal that the log lacks. */
+    long waitingBytesBefore(int ordinal) {
         return ordinal == size ? keys.waitingBytes() : KeyBytes.offset(entries.get(ordinal) >>> COUNT_BITS);
     }
 

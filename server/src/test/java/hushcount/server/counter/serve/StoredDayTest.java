@@ -2,6 +2,7 @@ package hushcount.server.counter.serve;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Origin;
 import hushcount.server.config.Genesis.HashKey;
@@ -132,6 +133,29 @@ class StoredDayTest {
     }
 
     @Test
+    void aBacklogOfManyKeysIsSavedInSeveralCheckpoints() throws IOException {
+        try (DayTally tally = empty();
+                DayLog log = new DayLog(root.resolve("day"))) {
+            for (int minute = 0; minute < 3; minute++) {
+                ByteWriter rows = new ByteWriter();
+                for (int i = 0; i < 7000; i++) {
+                    byte[] key = KeyCodec.encode(0, List.of("t".repeat(1000), minute + "/" + i));
+                    Slice.writeRow(rows, key, 0, key.length, 1);
+                }
+                tally.wanted().forEach(ledger -> send(tally, ledger, rows));
+                tally.closeMinute();
+            }
+            for (int reached = MIDNIGHT + 1; reached <= MIDNIGHT + 2; reached++) {
+                tally.saved(log.append(tally.checkpoint(MIDNIGHT + 2)));
+                assertThat(tally.savedMinute()).isEqualTo(reached);
+            }
+            try (DayTally restored = DayTally.restore(log.contents(), PLAN, HASHER)) {
+                assertThat(restored.keyCount()).isEqualTo(21_000);
+            }
+        }
+    }
+
+    @Test
     void anEmptyOrTornFirstCheckpointIsNoCheckpoint() throws IOException {
         Path path = root.resolve("day");
         for (byte[] left : List.of(new byte[0], new byte[5000])) {
@@ -238,6 +262,10 @@ class StoredDayTest {
     private static void send(DayTally tally, Cursor from, List<int[]> rows) {
         ByteWriter bytes = new ByteWriter();
         rows.forEach(row -> Slice.writeRow(bytes, KEYS.get(row[0]), 0, KEYS.get(row[0]).length, row[1]));
+        send(tally, from, bytes);
+    }
+
+    private static void send(DayTally tally, Cursor from, ByteWriter bytes) {
         Cursor next = new Cursor(from.shard(), from.seq() + 1, from.head() + 1, from.openMinute());
         tally.accept(from, new Deltas(List.of(new Slice(0, bytes.array(), 0, bytes.size())), next, null));
     }
