@@ -22,6 +22,8 @@
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <!-- -Werror stops at the first file; -Dwarnings=-Xdiags:compact lists the warnings of all. -->
     <warnings>-Werror</warnings>
+    <!-- A test JVM for every six cores, and one on a small machine. -->
+    <test.forks>0.17C</test.forks>
     <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
   </properties>
 
@@ -101,6 +103,7 @@
           <version>3.6.1</version>
           <configuration>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <forkCount>${test.forks}</forkCount>
           </configuration>
         </plugin>
         <plugin>
@@ -108,6 +111,7 @@
           <version>3.6.1</version>
           <configuration>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <forkCount>${test.forks}</forkCount>
             <systemPropertyVariables>
               <hushcount.root>${maven.multiModuleProjectDirectory}</hushcount.root>
             </systemPropertyVariables>

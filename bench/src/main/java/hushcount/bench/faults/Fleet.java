@@ -75,7 +75,7 @@ final class Fleet implements AutoCloseable {
     void add() {
         String id = "n" + (everyNode.size() + 1);
         int next = everyNode.getLast().address().port() + 10;
-        int port = FreePorts.areFree(next, 1) ? next : FreePorts.find(1);
+        int port = FreePorts.claim(next, 1) ? next : FreePorts.find(1);
         int code = new CommandLine(AdminCommand.class)
                 .setOut(new PrintWriter(Writer.nullWriter()))
                 .execute("add-node", "127.0.0.1:" + port, "--id=" + id, "--dir=" + cluster.directory());
