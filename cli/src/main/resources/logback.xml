@@ -9,6 +9,9 @@
   </appender>
   <logger name="hushcount" level="${hushcount.log.level:-WARN}"/>
   <logger name="org.apache.ratis" level="${hushcount.log.raft:-ERROR}"/>
+  <!-- Only the connection's troubles are news. The rest ends in a failure, which the command reports. -->
+  <logger name="org.apache.kafka" level="${hushcount.log.kafka:-OFF}"/>
+  <logger name="org.apache.kafka.clients.NetworkClient" level="${hushcount.log.kafka:-WARN}"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -6,8 +6,10 @@ import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.Status;
 import hushcount.server.config.Json;
 import hushcount.wire.TrustedCertificates;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.ConnectException;
 import java.net.URI;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -123,16 +126,33 @@ public final class Api {
 
     /** Streams the body of a successful {@link #read}. A broken transfer is a {@link Failure}. */
     public void copy(String path, OutputStream out) throws IOException {
-        HttpResponse<InputStream> response = patiently(path, HttpRequest.newBuilder(), READ_PATIENCE);
-        if (response.statusCode() != 200) {
-            throw whole(response).refusal();
-        }
+        HttpResponse<InputStream> response = openBody(path);
         try (InputStream _ = response.body()) {
             byte[] buffer = new byte[COPY_BYTES];
             for (int length = fill(buffer, response); length > 0; length = fill(buffer, response)) {
                 out.write(buffer, 0, length);
             }
         }
+    }
+
+    /** The same, line by line. */
+    public void lines(String path, Consumer<String> reader) {
+        HttpResponse<InputStream> response = openBody(path);
+        try (BufferedReader body = new BufferedReader(new InputStreamReader(response.body(), UTF_8))) {
+            for (String line = body.readLine(); line != null; line = body.readLine()) {
+                reader.accept(line);
+            }
+        } catch (IOException e) {
+            throw brokeOff(response, e);
+        }
+    }
+
+    private HttpResponse<InputStream> openBody(String path) {
+        HttpResponse<InputStream> response = patiently(path, HttpRequest.newBuilder(), READ_PATIENCE);
+        if (response.statusCode() != 200) {
+            throw whole(response).refusal();
+        }
+        return response;
     }
 
     private static int fill(byte[] buffer, HttpResponse<InputStream> response) {

@@ -3,6 +3,7 @@ package hushcount.cli.read;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Table;
 import hushcount.server.config.Json;
+import java.util.List;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
@@ -19,11 +20,24 @@ final class Display {
     Format format = Format.TABLE;
 
     void print(Api api, String path, Question question) {
+        show(api.read(formatted(question).at(path)));
+    }
+
+    /** Asks with a body. */
+    void print(Api api, String path, JsonNode request) {
+        show(api.query(formatted(Question.about(List.of())).at(path), request));
+    }
+
+    private Question formatted(Question question) {
+        return format == Format.TABLE ? question : question.with("format", format);
+    }
+
+    private void show(Api.Response response) {
         if (format != Format.TABLE) {
-            System.out.print(api.read(question.with("format", format).at(path)).text());
+            System.out.print(response.text());
             return;
         }
-        JsonNode answer = api.read(question.at(path)).require();
+        JsonNode answer = response.require();
         boolean many = answer.path("rows").isArray();
         JsonNode rows =
                 many ? answer.get("rows") : Json.MAPPER.createArrayNode().add(answer);
@@ -34,5 +48,13 @@ final class Display {
                 rows.isEmpty()
                         ? "No listed key fits. 'hushcount get' also reads keys that are not listed."
                         : Table.of(rows));
+        if (answer.has("sum") && rows.size() > 1) {
+            System.out.println(
+                    "\nSum\n" + Table.of(Json.MAPPER.createArrayNode().add(answer.get("sum"))));
+        }
+        if (rows.path(0).has("estimate")) {
+            System.err.println(
+                    "count is after the caps, and low to high is its 95% interval. estimate aims at all events.");
+        }
     }
 }

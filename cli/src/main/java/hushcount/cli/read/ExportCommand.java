@@ -3,6 +3,8 @@ package hushcount.cli.read;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
+import hushcount.cli.kafka.Kafka;
+import hushcount.cli.kafka.KafkaOptions;
 import hushcount.server.config.Role;
 import hushcount.server.read.format.RowFormat;
 import java.io.FileDescriptor;
@@ -15,22 +17,26 @@ import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "export",
-        header = "Write whole releases as NDJSON, CSV or Parquet.",
+        header = "Write whole releases as NDJSON, CSV or Parquet, or to Kafka.",
         description = "A release holds every listed key's row. A file appears only once it is complete. Needs an"
                 + " analyst token.",
         footer = {
             "",
             "Examples:",
             "  hushcount export region=US --out latest.csv",
-            "  hushcount export --from 2026-03-06T00:00:00Z --follow --format parquet --out releases"
+            "  hushcount export --from 2026-03-06T00:00:00Z --follow --format parquet --out releases",
+            "  hushcount export --kafka kafka1:9092 --topic releases --follow"
         },
         sortOptions = false)
 public final class ExportCommand implements Callable<Integer> {
@@ -66,6 +72,10 @@ public final class ExportCommand implements Callable<Integer> {
     @Nullable
     RowFormat format;
 
+    @ArgGroup(exclusive = false, heading = "%nTo publish releases to Kafka, in place of --out:%n")
+    @Nullable
+    KafkaOptions kafka;
+
     @Mixin
     KeyChoice keys = new KeyChoice();
 
@@ -76,7 +86,9 @@ public final class ExportCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Api api = connection.api(Role.ANALYST);
         Download download = new Download(api, keys.question(), format());
-        if (from != null || follow) {
+        if (kafka != null) {
+            publish(api, kafka);
+        } else if (from != null || follow) {
             exportRange(api, download);
         } else if (to != null) {
             throw new Failure("--to needs --from");
@@ -94,21 +106,44 @@ public final class ExportCommand implements Callable<Integer> {
             throw new Failure("a range needs the folder --out, and takes no --minute");
         }
         Path folder = Files.createDirectories(out);
-        Instant first = from == null ? ReleaseWalk.latest(api) : from.truncatedTo(ChronoUnit.MINUTES);
-        ReleaseWalk walk = new ReleaseWalk(api, first, release -> System.out.println(download.saveIn(folder, release)));
-        if (follow) {
-            walk.follow(Objects.requireNonNullElse(to, Instant.MAX));
-        } else {
-            Instant latest = ReleaseWalk.latest(api);
-            if (to != null && to.truncatedTo(ChronoUnit.MINUTES).isAfter(latest)) {
-                throw new Failure(
-                        "the latest release is " + latest + ", before --to. Add --follow to wait for the rest.");
-            }
-            walk.through(Objects.requireNonNullElse(to, latest));
-        }
+        ReleaseWalk walk =
+                new ReleaseWalk(api, first(api), release -> System.out.println(download.saveIn(folder, release)));
+        run(api, walk);
         if (walk.written() == 0) {
             throw new Failure("no minute of that range is published");
         }
+    }
+
+    private void publish(Api api, KafkaOptions options) throws IOException {
+        if (minute != null || out != null || format != null) {
+            throw new Failure("--kafka takes no --minute, --out or --format");
+        }
+        try (TopicSink sink = new TopicSink(api, keys.question(), options.load(), options.topic())) {
+            Optional<Instant> next = sink.lastRelease()
+                    .map(last -> last.plusSeconds(60))
+                    .filter(minute -> from == null || minute.isAfter(from));
+            next.ifPresent(
+                    minute -> System.err.println("Going on from " + minute + ", after the topic's last release."));
+            run(api, new ReleaseWalk(api, next.orElseGet(() -> first(api)), sink));
+        } catch (KafkaException e) {
+            throw Kafka.failure(e);
+        }
+    }
+
+    private Instant first(Api api) {
+        return from == null ? ReleaseWalk.latest(api) : from.truncatedTo(ChronoUnit.MINUTES);
+    }
+
+    private void run(Api api, ReleaseWalk walk) throws IOException {
+        if (follow) {
+            walk.follow(Objects.requireNonNullElse(to, Instant.MAX));
+            return;
+        }
+        Instant latest = ReleaseWalk.latest(api);
+        if (to != null && to.truncatedTo(ChronoUnit.MINUTES).isAfter(latest)) {
+            throw new Failure("the latest release is " + latest + ", before --to. Add --follow to wait for the rest.");
+        }
+        walk.through(Objects.requireNonNullElse(to, latest));
     }
 
     private RowFormat format() {

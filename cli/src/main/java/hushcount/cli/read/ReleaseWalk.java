@@ -18,6 +18,9 @@ public final class ReleaseWalk {
     /** Where releases go. After a failure it may be given the same minute again. */
     public interface Sink {
         void write(Instant minute) throws IOException;
+
+        /** The rest of an abandoned day has no releases. */
+        default void passUnpublished(Instant minute) {}
     }
 
     private final Api api;
@@ -51,10 +54,11 @@ public final class ReleaseWalk {
                 api.read(path).text().lines().filter(text -> !text.isBlank()).toList()) {
             JsonNode marker = Json.MAPPER.readTree(line);
             Instant minute = Instant.parse(marker.required("release").asString());
-            // The rest of an abandoned day has no releases.
             if (marker.required("published").asBoolean()) {
                 sink.write(minute);
                 written++;
+            } else {
+                sink.passUnpublished(minute);
             }
             next = minute.plusSeconds(60);
         }

@@ -39,7 +39,7 @@ public record FileSource(Path file) {
         EventLayout layout = options.layout(fields, readIds);
         Row row = new Row(fields.size());
         String name = isStandardInput() ? "stdin" : file.toString();
-        try (InputStream raw = isStandardInput() ? System.in : new FileInputStream(file.toFile());
+        try (InputStream raw = openRaw();
                 InputStream in = inflated(flushingWhenIdle(raw, destination))) {
             EventReader reader = EventReader.open(in, options.format, layout);
             for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
@@ -54,6 +54,16 @@ public record FileSource(Path file) {
         } catch (IOException e) {
             throw new Failure(name, e);
         }
+    }
+
+    /** The content, inflated if need be. */
+    public InputStream open() throws IOException {
+        requireReadable();
+        return inflated(openRaw());
+    }
+
+    private InputStream openRaw() throws IOException {
+        return isStandardInput() ? System.in : new FileInputStream(file.toFile());
     }
 
     /** Events from a slow pipe must not wait for their batch to fill. */

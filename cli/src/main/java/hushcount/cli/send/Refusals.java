@@ -13,6 +13,9 @@ public interface Refusals extends Closeable {
 
     void add(Refused refused) throws IOException;
 
-    /** Returns once all that was added is stored. */
+    /** Passes on what was added. */
     void flush() throws IOException;
+
+    /** Returns once all that was flushed would survive a crash of this machine. Any thread may call it. */
+    default void store() throws IOException {}
 }

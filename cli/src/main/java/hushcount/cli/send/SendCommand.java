@@ -2,6 +2,7 @@ package hushcount.cli.send;
 
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
+import hushcount.cli.kafka.Kafka;
 import hushcount.client.HushcountClient;
 import hushcount.server.config.Json;
 import hushcount.wire.Verdict;
@@ -10,8 +11,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,12 +31,17 @@ import picocli.CommandLine.Parameters;
             "1:Some of the input was not read or got no verdict.",
             "3:Every event has a verdict, but some are invalid."
         },
-        footer = {"", "Example:", "  hushcount send --dir local --refused refused.ndjson plays.csv.gz"},
+        footer = {
+            "",
+            "Examples:",
+            "  hushcount send --dir local --refused refused.ndjson plays.csv.gz",
+            "  hushcount send --kafka kafka1:9092 --topic plays --field user=listener.id --dry-run"
+        },
         sortOptions = false)
 public final class SendCommand implements Callable<Integer> {
     public static final int SOME_INVALID = 3;
 
-    @Parameters(paramLabel = "FILE", arity = "1..*", description = "The files, or - for standard input.")
+    @Parameters(paramLabel = "FILE", arity = "0..*", description = "The files, or - for standard input.")
     List<Path> files = List.of();
 
     @Mixin
@@ -56,37 +63,79 @@ public final class SendCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print the totals as JSON.")
     boolean json;
 
+    @ArgGroup(exclusive = false, heading = "%nTo read events in JSON from Kafka, in place of files:%n")
+    @Nullable
+    TopicOptions topic;
+
     @Mixin
     Connection connection = new Connection();
 
     private final Totals totals = new Totals();
-    private final AtomicBoolean printed = new AtomicBoolean();
+    private boolean printed;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (files.isEmpty() == (topic == null)) {
+            throw new Failure("give either files (- is standard input), or --kafka and --topic");
+        }
+        try {
+            return topic == null ? sendFiles() : sendTopic(topic);
+        } catch (KafkaException e) {
+            throw Kafka.failure(e);
+        }
+    }
+
+    private int sendFiles() throws IOException, InterruptedException {
         List<FileSource> sources = files.stream().map(FileSource::new).toList();
         sources.forEach(FileSource::requireReadable);
         try (HushcountClient client = connection.client().deadline(deadline).connect();
                 Refusals refusals = refused.open(sources)) {
             List<String> fields = client.fields();
-            long invalid = dryRun
-                    ? rehearse(sources, fields, new DryRun(fields, refusals))
-                    : upload(sources, fields, new Uploader(client, fields, totals, refusals));
-            return invalid > 0 ? SOME_INVALID : 0;
+            Source all =
+                    destination -> sources.forEach(source -> source.sendTo(destination, layoutOptions, fields, true));
+            return send(all, client, fields, refusals);
         }
     }
 
-    private long rehearse(List<FileSource> sources, List<String> fields, DryRun rehearsal) throws IOException {
-        read(sources, fields, rehearsal);
+    private int sendTopic(TopicOptions options) throws IOException, InterruptedException {
+        if (deadline != null || layoutOptions.format != null) {
+            throw new Failure("--kafka takes no --give-up-after or --input-format: it reads JSON, and skips no event");
+        }
+        if (options.refusedTopic != null && (refused.file != null || options.refusedTopic.equals(options.topic()))) {
+            throw new Failure("--refused-topic must differ from --topic, and takes the place of --refused");
+        }
+        Kafka kafka = options.load();
+        try (HushcountClient client = connection.client().connect();
+                Refusals refusals = options.refusedTopic == null || dryRun
+                        ? refused.open(List.of())
+                        : new RefusalTopic(kafka, options.refusedTopic)) {
+            List<String> fields = client.fields();
+            return send(
+                    new TopicSource(kafka, options, layoutOptions, fields, refusals, dryRun), client, fields, refusals);
+        }
+    }
+
+    private int send(Source source, HushcountClient client, List<String> fields, Refusals refusals) throws IOException {
+        long invalid = dryRun
+                ? rehearse(source, new DryRun(fields, refusals))
+                : upload(source, new Uploader(client, fields, totals, refusals));
+        return invalid > 0 ? SOME_INVALID : 0;
+    }
+
+    private static long rehearse(Source source, DryRun rehearsal) throws IOException {
+        read(source, rehearsal);
         System.err.println(rehearsal.summary());
         return rehearsal.invalid();
     }
 
-    private long upload(List<FileSource> sources, List<String> fields, Uploader uploader) throws IOException {
+    private long upload(Source source, Uploader uploader) throws IOException {
         // An endless input ends with Ctrl-C, and deserves its totals too.
-        Runtime.getRuntime().addShutdownHook(new Thread(this::printTotals));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            source.stop();
+            printTotals();
+        }));
         try (Progress _ = Progress.of(totals)) {
-            read(sources, fields, uploader);
+            read(source, uploader);
         } finally {
             printTotals();
         }
@@ -97,16 +146,17 @@ public final class SendCommand implements Callable<Integer> {
     }
 
     /** What came before an unreadable part is still seen through. */
-    private void read(List<FileSource> sources, List<String> fields, Destination destination) throws IOException {
+    private static void read(Source source, Destination destination) throws IOException {
         try {
-            sources.forEach(source -> source.sendTo(destination, layoutOptions, fields, true));
+            source.sendTo(destination);
         } finally {
             destination.flush().join();
         }
     }
 
-    private void printTotals() {
-        if (!printed.getAndSet(true)) {
+    private synchronized void printTotals() {
+        if (!printed) {
+            printed = true;
             System.out.println(json ? Json.MAPPER.writeValueAsString(totals.byStatus()) : totals.table());
         }
     }

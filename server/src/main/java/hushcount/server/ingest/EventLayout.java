@@ -32,6 +32,17 @@ public final class EventLayout {
         timeSource = source(TIME, renamed);
     }
 
+    private EventLayout(List<String> fields, Map<String, String> renamed) {
+        timeFormat = TimeFormat.RFC_3339;
+        idSource = userSource = timeSource = UNREAD;
+        fieldSources = fields.stream().mapToInt(field -> source(field, renamed)).toArray();
+    }
+
+    /** For records that are not events, such as a list of keys. Only {@link ParsedEvent#field} is read. */
+    public static EventLayout ofFieldsOnly(List<String> fields, Map<String, String> renamed) {
+        return new EventLayout(fields, renamed);
+    }
+
     /** The layout that the HTTP interface takes: fields under their own names, and RFC 3339 times. */
     public static EventLayout standard(List<String> fields) {
         return new EventLayout(fields, Map.of(), TimeFormat.RFC_3339, true);

@@ -137,7 +137,7 @@ public final class ParsedEvent {
                 refuse(source, "is longer than 1,024 bytes");
             }
         }
-        if (problem == null) {
+        if (problem == null && layout.timeSource != EventLayout.UNREAD) {
             Value time = values[layout.timeSource];
             try {
                 timeMillis = EventRules.nearestTime(layout.timeFormat().parseMillis(time.bytes, time.length));

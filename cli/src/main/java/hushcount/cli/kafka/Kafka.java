@@ -1,0 +1,97 @@
+package hushcount.cli.kafka;
+
+import hushcount.cli.api.Failure;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes Kafka's clients. The user's properties override our defaults, but not what the guarantees rest on. */
+public final class Kafka {
+    private static final Duration FIRST_CONTACT = Duration.ofSeconds(15);
+
+    private final String brokers;
+    private final Map<String, Object> given;
+
+    Kafka(String brokers, Map<String, Object> given) {
+        this.brokers = brokers;
+        this.given = given;
+    }
+
+    public String property(String name, String otherwise) {
+        return given.getOrDefault(name, otherwise).toString();
+    }
+
+    /** With no group, it can only be assigned partitions. */
+    public Consumer<byte[], byte[]> consumer(@Nullable String group) {
+        Map<String, Object> properties = merge(
+                Map.of("auto.offset.reset", "earliest", "max.poll.records", "4096"),
+                Map.of(
+                        "enable.auto.commit", "false",
+                        "isolation.level", "read_committed",
+                        "allow.auto.create.topics", "false"));
+        properties.compute("group.id", (_, _) -> group);
+        return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    /** With an id, it writes in transactions. */
+    public Producer<byte[], byte[]> producer(@Nullable String transactionalId) {
+        Map<String, Object> properties = merge(
+                Map.of("batch.size", "262144", "linger.ms", "20", "transaction.timeout.ms", "600000"),
+                Map.of("enable.idempotence", "true", "acks", "all"));
+        properties.compute("transactional.id", (_, _) -> transactionalId);
+        return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    /** Also the first contact. A producer would create a mistyped topic, so this takes a consumer. */
+    public List<TopicPartition> partitions(Consumer<?, ?> consumer, String topic) {
+        try {
+            List<TopicPartition> partitions = consumer.partitionsFor(topic, FIRST_CONTACT).stream()
+                    .map(info -> new TopicPartition(topic, info.partition()))
+                    .toList();
+            if (partitions.isEmpty()) {
+                throw new Failure("Kafka has no topic '" + topic + "'");
+            }
+            return partitions;
+        } catch (TimeoutException e) {
+            throw new Failure("no answer from Kafka at " + brokers + ". If it needs TLS or SASL, give --kafka-config.");
+        }
+    }
+
+    /** Kafka's outer message is often just "Failed to construct kafka consumer". */
+    public static Failure failure(KafkaException problem) {
+        return new Failure(Stream.<Throwable>iterate(problem, Objects::nonNull, Throwable::getCause)
+                .map(Failure::describe)
+                .distinct()
+                .collect(Collectors.joining(": ", "Kafka: ", "")));
+    }
+
+    private Map<String, Object> merge(Map<String, String> defaults, Map<String, String> fixed) {
+        // Each failed connection is logged.
+        Map<String, Object> properties =
+                new HashMap<>(Map.of("reconnect.backoff.ms", "500", "reconnect.backoff.max.ms", "5000"));
+        properties.putAll(defaults);
+        properties.putAll(given);
+        fixed.forEach((name, value) -> {
+            if (!property(name, value).strip().equalsIgnoreCase(value)) {
+                throw new Failure("--kafka-config: " + name + " must be " + value + ", or be left out");
+            }
+        });
+        properties.putAll(fixed);
+        properties.put("bootstrap.servers", brokers);
+        return properties;
+    }
+}

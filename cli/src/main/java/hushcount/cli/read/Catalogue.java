@@ -1,0 +1,149 @@
+package hushcount.cli.read;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Failure;
+import hushcount.cli.api.Times;
+import hushcount.cli.send.FileSource;
+import hushcount.cli.send.Totals;
+import hushcount.server.config.Json;
+import hushcount.server.ingest.BadInputException;
+import hushcount.server.ingest.EventLayout;
+import hushcount.server.ingest.EventReader;
+import hushcount.server.ingest.ParsedEvent;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A file of keys, and how their counts are summed. */
+final class Catalogue {
+    private static final int MOST_KEYS = 250_000;
+
+    @Option(
+            names = "--catalogue",
+            paramLabel = "FILE",
+            required = true,
+            description = "CSV with a header, NDJSON or JSON: a record for each key, up to 250,000.")
+    Path file = Path.of("");
+
+    @Option(
+            names = "--key",
+            paramLabel = "FIELDS",
+            split = ",",
+            hideParamSyntax = true,
+            description = "A rollup in place of the main key, such as track.")
+    @Nullable
+    List<String> key;
+
+    @Option(
+            names = "--field",
+            paramLabel = "FIELD=NAME",
+            description = "The file's name for a field, such as track=isrc.")
+    Map<String, String> renamed = new LinkedHashMap<>();
+
+    @Option(
+            names = "--group-by",
+            paramLabel = "COLUMNS",
+            split = ",",
+            hideParamSyntax = true,
+            description = "A sum for each value of these columns of the file, such as album.")
+    List<String> groupBy = new ArrayList<>();
+
+    @Option(names = "--sum", description = "Only the sum over all of the keys.")
+    boolean sumOnly;
+
+    /** The body of the look-up. The shared fields are added to each of the file's keys. */
+    JsonNode request(Api api, Map<String, String> shared, @Nullable String minute, @Nullable String since)
+            throws IOException {
+        if (sumOnly && !groupBy.isEmpty()) {
+            throw new Failure("choose --sum or --group-by");
+        }
+        ObjectNode request = Json.MAPPER.createObjectNode();
+        Instant release = minute == null || minute.equals("latest") ? ReleaseWalk.latest(api) : Times.instant(minute);
+        request.put("minute", release.toString());
+        if (since != null) {
+            request.put("since", since);
+        }
+        if (sumOnly || !groupBy.isEmpty()) {
+            groupBy.forEach(request.putArray("group_by")::add);
+        }
+        JsonNode day = api.read("/v1/privacy?day=" + LocalDate.ofInstant(release, ZoneOffset.UTC))
+                .require();
+        List<String> columns = Stream.concat((key != null ? key : fields(day)).stream(), groupBy.stream())
+                .distinct()
+                .filter(column -> !shared.containsKey(column))
+                .toList();
+        if (columns.isEmpty() || !columns.containsAll(renamed.keySet())) {
+            throw new Failure(
+                    columns.isEmpty()
+                            ? "the fields given leave nothing to read from " + file
+                            : "--field may only name " + String.join(", ", columns));
+        }
+        ArrayNode keys = request.putArray("keys");
+        for (List<String> values : read(columns, day)) {
+            ObjectNode each = keys.addObject();
+            shared.forEach(each::put);
+            for (int column = 0; column < columns.size(); column++) {
+                each.put(columns.get(column), values.get(column));
+            }
+        }
+        return request;
+    }
+
+    private static List<String> fields(JsonNode keyed) {
+        return keyed.required("key").valueStream().map(JsonNode::asString).toList();
+    }
+
+    /** A bad record fails the whole, since a sum without it would be wrong. */
+    private Set<List<String>> read(List<String> columns, JsonNode day) throws IOException {
+        Set<List<String>> records = new LinkedHashSet<>();
+        long repeats = 0;
+        try (InputStream in = new FileSource(file).open()) {
+            EventReader reader = EventReader.open(in, null, EventLayout.ofFieldsOnly(columns, renamed));
+            for (ParsedEvent record = reader.next(); record != null; record = reader.next()) {
+                if (record.problem() != null) {
+                    throw new Failure(file + ": " + record.problem() + (records.isEmpty() ? advice(day) : ""));
+                }
+                List<String> values = new ArrayList<>(columns.size());
+                for (int column = 0; column < columns.size(); column++) {
+                    values.add(record.field(column).toString());
+                }
+                repeats += records.add(values) ? 0 : 1;
+                if (records.size() > MOST_KEYS) {
+                    throw new Failure(file + " has more than 250,000 keys, the most in one look-up");
+                }
+            }
+        } catch (BadInputException e) {
+            throw new Failure(file + ": " + e.getMessage() + advice(day));
+        }
+        if (records.isEmpty()) {
+            throw new Failure(file + " has no keys");
+        }
+        if (repeats > 0) {
+            System.err.println("Each key is read once. Repeats in " + file + ": " + Totals.grouped(repeats) + ".");
+        }
+        return records;
+    }
+
+    private static String advice(JsonNode day) {
+        return day.path("rollups")
+                .valueStream()
+                .map(rollup -> " Or read a rollup: --key " + String.join(",", fields(rollup)) + ".")
+                .collect(Collectors.joining("", ". Give a field as FIELD=VALUE, or name its column with --field.", ""));
+    }
+}

@@ -1,0 +1,160 @@
+package hushcount.cli.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Failure;
+import hushcount.cli.kafka.Kafka;
+import hushcount.server.config.Json;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Publishes each release in one transaction: its rows, and then a marker on every partition. The topic's last marker is
+ * the only state, so a new run goes on exactly where a killed one stopped, and fences one that still lives.
+ */
+final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
+    /** A row's key is a JSON object, and so never this. */
+    private static final byte[] MARKER_KEY = "release".getBytes(UTF_8);
+
+    private static final Duration POLL = Duration.ofMillis(200);
+
+    private final Api api;
+    private final Question question;
+    private final String topic;
+    private final Producer<byte[], byte[]> producer;
+    private final Optional<Instant> lastRelease;
+
+    TopicSink(Api api, Question question, Kafka kafka, String topic) {
+        this.api = api;
+        this.question = question.with("rows", true);
+        this.topic = topic;
+        try (Consumer<byte[], byte[]> consumer = kafka.consumer(null)) {
+            kafka.partitions(consumer, topic);
+            producer = kafka.producer(kafka.property("transactional.id", "hushcount-export-" + topic));
+            // This settles the transaction that a killed run left open, so it must come before the search.
+            producer.initTransactions();
+            lastRelease = findLastMarker(consumer, new TopicPartition(topic, 0));
+        }
+    }
+
+    /** The newest release that the topic held at the start. */
+    Optional<Instant> lastRelease() {
+        return lastRelease;
+    }
+
+    /** Aborted rows may follow the marker, so it reads ever longer tails. */
+    private static Optional<Instant> findLastMarker(Consumer<byte[], byte[]> consumer, TopicPartition partition) {
+        consumer.assign(List.of(partition));
+        consumer.seekToBeginning(List.of(partition));
+        long first = consumer.position(partition);
+        consumer.seekToEnd(List.of(partition));
+        Optional<Instant> found = Optional.empty();
+        for (long end = consumer.position(partition), span = 16;
+                end > first && found.isEmpty();
+                end -= span, span *= 8) {
+            consumer.seek(partition, Math.max(first, end - span));
+            while (consumer.position(partition) < end) {
+                for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
+                    if (!Arrays.equals(record.key(), MARKER_KEY)) {
+                        continue;
+                    }
+                    found = Optional.of(Instant.parse(Json.MAPPER
+                            .readTree(record.value())
+                            .required("release")
+                            .asString()));
+                }
+            }
+        }
+        return found;
+    }
+
+    @Override
+    public void write(Instant minute) {
+        Release release = new Release();
+        producer.beginTransaction();
+        try {
+            api.lines(question.with("from", minute).with("to", minute).at("/v1/releases/stream"), release::take);
+            if (!release.marked) {
+                throw new Failure("the release " + minute + " ended without its marker");
+            }
+        } catch (Failure e) {
+            producer.abortTransaction();
+            throw e;
+        }
+        producer.commitTransaction();
+        System.out.println(minute);
+    }
+
+    /** Its marker says so, and a reader sees no gap. */
+    @Override
+    public void passUnpublished(Instant minute) {
+        write(minute);
+    }
+
+    @Override
+    public void close() {
+        producer.close(Duration.ZERO);
+    }
+
+    private final class Release {
+        private final Map<Integer, Long> rows = new ConcurrentHashMap<>();
+        private volatile @Nullable Exception failure;
+        private boolean marked;
+
+        void take(String line) {
+            if (line.isBlank()) {
+                return;
+            }
+            ObjectNode json = (ObjectNode) Json.MAPPER.readTree(line);
+            if (json.has("count")) {
+                sendRow(json, line);
+            } else {
+                sendMarkers(json);
+            }
+        }
+
+        /** A row's fields stand between its minute and its count. */
+        private void sendRow(ObjectNode row, String line) {
+            row.retain(row.propertyNames().stream()
+                    .takeWhile(name -> !name.equals("count"))
+                    .filter(name -> !name.equals("minute"))
+                    .toList());
+            var _ = producer.send(
+                    new ProducerRecord<>(topic, Json.write(row), line.getBytes(UTF_8)), (place, problem) -> {
+                        if (problem == null) {
+                            rows.merge(place.partition(), 1L, Long::sum);
+                        } else {
+                            failure = problem;
+                        }
+                    });
+        }
+
+        private void sendMarkers(ObjectNode marker) {
+            // Even a reader of uncommitted records must never see a marker before all of the rows are stored.
+            producer.flush();
+            Exception problem = failure;
+            if (problem != null) {
+                throw new KafkaException("a row was not stored", problem);
+            }
+            for (int partition = 0; partition < producer.partitionsFor(topic).size(); partition++) {
+                marker.put("partition_rows", rows.getOrDefault(partition, 0L));
+                var _ = producer.send(new ProducerRecord<>(topic, partition, MARKER_KEY, Json.write(marker)));
+            }
+            marked = true;
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package hushcount.cli.e2e;
+
+import hushcount.cli.local.FreePorts;
+import hushcount.cli.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A real Kafka broker on loopback, as a process of its own. Its clients must log in by SASL. */
+final class Broker implements AutoCloseable {
+    private static final String LOGIN = "org.apache.kafka.common.security.plain.PlainLoginModule required";
+
+    final String address;
+    private final Process process;
+
+    /** Returns at once. Kafka's clients wait for it. */
+    Broker(Path home) throws IOException {
+        int port = FreePorts.find(1);
+        address = "127.0.0.1:" + port;
+        Path settings = Files.writeString(home.resolve("server.properties"), """
+                process.roles=broker,controller
+                node.id=1
+                listeners=CLIENT://%1$s,CONTROLLER://%2$s,INNER://%3$s
+                listener.security.protocol.map=CLIENT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT,INNER:PLAINTEXT
+                inter.broker.listener.name=INNER
+                controller.listener.names=CONTROLLER
+                controller.quorum.voters=1@%2$s
+                sasl.enabled.mechanisms=PLAIN
+                listener.name.client.plain.sasl.jaas.config=%4$s user_test="secret";
+                log.dirs=%5$s
+                group.initial.rebalance.delay.ms=0
+                offsets.topic.num.partitions=1
+                offsets.topic.replication.factor=1
+                transaction.state.log.num.partitions=1
+                transaction.state.log.replication.factor=1
+                transaction.state.log.min.isr=1
+                log.cleaner.dedupe.buffer.size=2097152
+                """.formatted(
+                        address, "127.0.0.1:" + (port + 1), "127.0.0.1:" + (port + 2), LOGIN, home.resolve("kafka")));
+        process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx512m",
+                        "-XX:+UseSerialGC",
+                        LocalCluster.QUICK_START,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Broker.class.getName(),
+                        settings.toString())
+                .redirectErrorStream(true)
+                .redirectOutput(home.resolve("kafka.log").toFile())
+                .start();
+    }
+
+    public static void main(String[] arguments) {
+        String[] format = {"format", "-t", "hushcount-test-0000000", "-c", arguments[0]};
+        if (kafka.tools.StorageTool.execute(format, System.out) == 0) {
+            kafka.Kafka.main(arguments);
+        }
+    }
+
+    static Map<String, String> login(String password) {
+        return Map.of(
+                "security.protocol", "SASL_PLAINTEXT",
+                "sasl.mechanism", "PLAIN",
+                "sasl.jaas.config", LOGIN + " username=\"test\" password=\"" + password + "\";");
+    }
+
+    Map<String, Object> client(Map<String, ?> more) {
+        Map<String, Object> properties = new HashMap<>(more);
+        properties.putAll(login("secret"));
+        properties.put("bootstrap.servers", address);
+        return properties;
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+}

@@ -1,0 +1,247 @@
+package hushcount.cli.e2e;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.api.Deadline;
+import hushcount.cli.local.LocalCluster;
+import hushcount.cli.local.LocalNode;
+import hushcount.server.config.Json;
+import hushcount.server.config.SettingsToml;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Both connectors against a real broker, each killed midway. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class KafkaIT {
+    private static final Instant START = Instant.parse("2026-03-06T05:00:00Z");
+    private static final int PARTITIONS = 3;
+    private static final int TRACKS = 100;
+    private static final int PLAYS_IN_A_HALF = 10_000;
+    private static final int RELEASES = 30;
+    private static final String SEND = "send --topic plays --ids-from-offsets --refused-topic refused --time-unit s"
+            + " --field user=who.id --field region=who.country --field time=ts";
+
+    private Broker broker;
+    private LocalCluster cluster;
+    private Admin admin;
+    private Path work;
+
+    @BeforeAll
+    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
+        work = dir;
+        broker = new Broker(dir);
+        cluster = LocalCluster.builder(dir.resolve("cluster"))
+                .nodes(1)
+                .settings(SettingsToml.parse("privacy.epsilon = 1e7\ncaps.points = 100"))
+                .testClock(START)
+                .javaOptions(LocalCluster.QUICK_START)
+                .start();
+        admin = Admin.create(broker.client(Map.of()));
+        join(admin.createTopics(Stream.of("plays", "refused", "releases")
+                        .map(name -> new NewTopic(name, PARTITIONS, (short) 1))
+                        .toList())
+                .all());
+        // A member with a name takes its killed self's partitions at once.
+        writeProperties("usual", "secret", "group.instance.id=one");
+        writeProperties("slow", "secret", "batch.size=0", "linger.ms=0", "max.in.flight.requests.per.connection=1");
+        writeProperties("wrong", "guess");
+    }
+
+    private void writeProperties(String name, String password, String... more) throws IOException {
+        Stream<String> login = Broker.login(password).entrySet().stream().map(Object::toString);
+        Files.write(work.resolve(name), Stream.concat(login, Stream.of(more)).toList());
+    }
+
+    @AfterAll
+    void stop() {
+        try (Broker _ = broker;
+                LocalCluster _ = cluster) {
+            admin.close(Duration.ZERO);
+        }
+    }
+
+    @Test
+    @Order(1)
+    void sendCommitsOnlyWhatHasVerdictsAndCountsEachRecordOnce() {
+        produce(0);
+        String rehearsed = start(SEND + " --dry-run").finish().exits(3);
+        assertThat(rehearsed.lines())
+                .hasSize(PLAYS_IN_A_HALF)
+                .first()
+                .asString()
+                .contains("\"event_id\":\"plays/");
+        start("send --topic plays", "usual").finish().failsWith("\"event_id\" is missing", "no offset was committed");
+        assertThat(committed()).isZero();
+
+        LocalNode node = cluster.nodes().getFirst();
+        try (Cli.Run first = start(SEND)) {
+            first.await(() -> committed() == PLAYS_IN_A_HALF + 2);
+            node.pause();
+            produce(PLAYS_IN_A_HALF);
+            // Long enough to read the new records and to commit twice.
+            Deadline.sleep(ofMillis(2500));
+            assertThat(committed()).isEqualTo(PLAYS_IN_A_HALF + 2);
+            first.process().destroyForcibly().onExit().join();
+        } finally {
+            // It now counts what the killed connector had sent.
+            node.resume();
+        }
+
+        JsonNode totals = Json.MAPPER.readTree(
+                start(SEND + " --until-end --json").finish().exits(3));
+
+        assertThat(totals.get("counted").asInt() + totals.get("duplicate").asInt())
+                .isEqualTo(PLAYS_IN_A_HALF);
+        assertThat(totals.get("duplicate").asInt()).isPositive();
+        assertThat(committed()).isEqualTo(2 * (PLAYS_IN_A_HALF + 2));
+        assertThat(read("refused", "read_committed", records -> records.size() >= 4))
+                .extracting(record -> record.key() + " "
+                        + Json.MAPPER.readTree(record.value()).get("record"))
+                .hasSize(4)
+                .contains("plays/0/0 \"{broken\"", "plays/1/0 \"\"");
+    }
+
+    @Test
+    @Order(2)
+    void exportPublishesEachReleaseOnceAndInOrderAcrossAKill() {
+        Instant last = START.plus(ofMinutes(RELEASES - 1));
+        cluster.setClock(START.plus(ofMinutes(RELEASES / 2)));
+        String export = "export --topic releases --follow --from " + START + " --to " + last;
+        // One row to a request makes a release slow enough for the kill to land inside its transaction.
+        try (Cli.Run first = start(export, "slow")) {
+            read("releases", "read_uncommitted", records -> records.size() > 2 * (TRACKS + PARTITIONS) + 10);
+            first.process().destroyForcibly().onExit().join();
+        }
+        cluster.setClock(last.plus(ofMinutes(1)));
+
+        Cli.Run second = start(export).finish();
+
+        assertThat(second.ok()).endsWith(last + "\n");
+        assertThat(second.err()).contains("Going on from");
+        int expected = RELEASES * (TRACKS + PARTITIONS);
+        List<ConsumerRecord<String, String>> all =
+                read("releases", "read_committed", records -> records.size() >= expected);
+        assertThat(all).hasSize(expected);
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+            int only = partition;
+            checkPartition(
+                    all.stream().filter(record -> record.partition() == only).toList());
+        }
+    }
+
+    private static void checkPartition(List<ConsumerRecord<String, String>> records) {
+        Instant minute = START;
+        int rows = 0;
+        for (ConsumerRecord<String, String> record : records) {
+            JsonNode value = Json.MAPPER.readTree(record.value());
+            if (record.key().equals("release")) {
+                assertThat(value).isEqualTo(Json.MAPPER.readTree("""
+                        {"release": "%s", "published": true, "rows": %s, "partition_rows": %s}""".formatted(minute, TRACKS, rows)));
+                minute = minute.plus(ofMinutes(1));
+                rows = 0;
+            } else {
+                assertThat(record.key()).isEqualTo("{\"track\":" + value.get("track") + ",\"region\":\"NO\"}");
+                assertThat(value.get("minute").asString()).isEqualTo(minute.toString());
+                assertThat(value.get("count").asInt()).isEqualTo(2 * PLAYS_IN_A_HALF / TRACKS);
+                rows++;
+            }
+        }
+        assertThat(minute).isEqualTo(START.plus(ofMinutes(RELEASES)));
+    }
+
+    @Test
+    @Order(3)
+    void aWrongPasswordOrTopicIsNamed() {
+        start("send --topic plays", "wrong").finish().failsWith("Authentication failed");
+        start("export --topic releses").finish().failsWith("no topic 'releses'");
+    }
+
+    private Cli.Run start(String command) {
+        return start(command, "usual");
+    }
+
+    private Cli.Run start(String command, String properties) {
+        return Cli.in(work)
+                .with("HUSHCOUNT_JAVA_OPTS", LocalCluster.QUICK_START)
+                .start((Object[])
+                        (command + " --dir cluster --kafka " + broker.address + " --kafka-config " + properties)
+                                .split(" "));
+    }
+
+    /** Also a malformed record and one with no value. */
+    private void produce(int firstListener) {
+        try (KafkaProducer<String, String> producer = new KafkaProducer<>(
+                broker.client(Map.of("compression.type", "zstd")), new StringSerializer(), new StringSerializer())) {
+            var _ = producer.send(new ProducerRecord<>("plays", 0, null, "{broken"));
+            var _ = producer.send(new ProducerRecord<>("plays", 1, "gone", null));
+            for (int listener = firstListener; listener < firstListener + PLAYS_IN_A_HALF; listener++) {
+                var _ = producer.send(new ProducerRecord<>(
+                        "plays", "u" + listener, """
+                        {"who": {"id": %s, "country": "NO"}, "track": "t%s", "ts": %s}""".formatted(listener, listener % TRACKS, START.getEpochSecond())));
+            }
+        }
+    }
+
+    private long committed() {
+        return join(admin.listConsumerGroupOffsets("hushcount").partitionsToOffsetAndMetadata()).values().stream()
+                .mapToLong(OffsetAndMetadata::offset)
+                .sum();
+    }
+
+    private List<ConsumerRecord<String, String>> read(
+            String topic, String isolation, Predicate<List<ConsumerRecord<String, String>>> enough) {
+        Map<String, Object> properties =
+                broker.client(Map.of("isolation.level", isolation, "auto.offset.reset", "earliest"));
+        try (KafkaConsumer<String, String> consumer =
+                new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(IntStream.range(0, PARTITIONS)
+                    .mapToObj(each -> new TopicPartition(topic, each))
+                    .toList());
+            List<ConsumerRecord<String, String>> records = new ArrayList<>();
+            for (Deadline deadline = Deadline.after(Cli.PATIENCE); !enough.test(records); ) {
+                assertThat(deadline.passed())
+                        .as("%s has only %s records", topic, records.size())
+                        .isFalse();
+                consumer.poll(ofMillis(50)).forEach(records::add);
+            }
+            return records;
+        }
+    }
+
+    private static <T> T join(KafkaFuture<T> answer) {
+        return answer.toCompletionStage().toCompletableFuture().join();
+    }
+}
