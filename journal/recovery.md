@@ -43,6 +43,8 @@ Found by running:
   back. The earlier test had failed only log writes. A candidate that asks for no votes is now restarted.
 - **`status` hid some lost shards for a moment.** Two of four were listed, so an operator who followed it rescued half.
   The likely cause is a leader that had not yet noticed its lost majority; such a shard now counts as leaderless.
+- **`status` said that all was well with two nodes of three dead**, for the second until their leader noticed. It now
+  confirms its majority first.
 
 Found by reading, while writing the tests:
 
@@ -59,6 +61,8 @@ Found by reading, while writing the tests:
 - **One nearly full disk refused a third of all events** for as long as it led its shards. It now hands them over.
 - **A day with only refused events was never erased.** Erasure was tied to dropping a day's table, and refused events
   are in the log without one.
+- **A rollback across a replacement was never repaired.** The roster survives outside the data directory and placements do
+  not, so shards were placed on a node that had left. Nobody waited for that node, so it never counted as gone.
 - **A node without a controller said nothing.** `status` needs the controller, so the log now gives the gate's reason.
 
 ## Wrong guesses
@@ -66,6 +70,15 @@ Found by reading, while writing the tests:
 - The first lost-ledger test killed two nodes of five and restarted a third. That stops the controller as well: a
   restarted replica of five must hear from three others. It is the gate's stated price, and the test now empties disks.
 - On the test clock a growing cluster does not settle until a minute passes, because splits happen at seals.
+
+## The operator's guide, followed once
+
+Five nodes on one machine, with TLS, the real clock and 10,000 events a second. The certificates were renewed and each
+node restarted by the guide's loop, in 68 s. All 1,300,000 events were acknowledged, the slowest after 2.3 s. Then two
+nodes were killed: `declare-lost` for five shards and two drains published the withheld minute 25 s after its end. systemd
+and `ssh` were not part of it.
+
+A node that is stopped does not hand over its shards first, so each restart costs an election.
 
 ## Five days on the test clock
 
@@ -77,5 +90,5 @@ One node of three, with about 30,000 events a day and one day retained, measured
 | 3 | 32.74 | 328 | 190 | 1,121 | 192 |
 | 5 | 32.74 | 330 | 190 | 1,124 | 191 |
 
-Files grow by one a day, most likely the day's verdict totals. The load is small, so this shows that nothing is kept
+The one more file a day is the day's verdict totals. The load is small, so this shows that nothing is kept
 per day, and says nothing about fragmentation at full scale.

@@ -11,6 +11,7 @@ import hushcount.server.cluster.Status;
 import hushcount.server.config.Role;
 import hushcount.server.store.Directories;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -120,14 +121,29 @@ class WithholdingIT {
         assertHalted(MIDNIGHT.plus(ofMinutes(1)));
         drill.assertUnchanged();
 
-        drill.join("replace", "n2");
         drill.join("replace", "n3");
         drill.abandonToday();
+        // It still holds the old controller's log.
+        drill.node("n2").start();
         drill.playUntilSettled(3);
         drill.awaitStatus("no problem", status -> status.problems().isEmpty());
         survivor.kill();
         drill.playMinute();
         drill.assertUnchanged();
+    }
+
+    @Test
+    @Lengthy
+    void emptiedDisksForgetAReplacementAndRepairFindsItAgain() throws IOException {
+        drill.node("n3").kill();
+        drill.join("replace", "n3");
+        drill.playUntilSettled(3);
+        drill.await("the roster on disk", () -> drill.running().stream().noneMatch(node -> rosterNames(node, "n3")));
+        Instant newest = drill.latest().orElseThrow();
+        drill.restartAll(LocalNode::wipe);
+        assertHalted(newest);
+        drill.abandonToday();
+        assertThat(drill.playUntilSettled(3).nodes()).allMatch(node -> node.counterCopies() == 128);
     }
 
     @Test
@@ -217,6 +233,15 @@ class WithholdingIT {
             assertThat(analyst.get("/v1/releases/latest").status()).isEqualTo(503);
         }
         assertThat(drill.readStatus(lost)).isEqualTo(503);
+    }
+
+    private static boolean rosterNames(LocalNode holder, String node) {
+        try {
+            return Files.readString(holder.directory().roster(), StandardCharsets.ISO_8859_1)
+                    .contains('"' + node + '"');
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void upload(Path backups, String file, String as) throws IOException {

@@ -70,8 +70,9 @@ final class Census {
 
     boolean gone(String node) {
         Heard last = heard.get(node);
-        return nowMillis - (last != null ? last.atMillis() : awaitedSince.getOrDefault(node, nowMillis))
-                > GONE_AFTER_MILLIS;
+        Long awaited = awaitedSince.get(node);
+        // After a rollback, placements may name a node that has left the roster.
+        return awaited == null || nowMillis - (last != null ? last.atMillis() : awaited) > GONE_AFTER_MILLIS;
     }
 
     Optional<LedgerCopy> ledger(String node, int shard) {

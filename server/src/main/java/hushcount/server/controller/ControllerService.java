@@ -74,7 +74,7 @@ public final class ControllerService implements AutoCloseable {
         peers.register(Protocol.REPORT, this::hear);
         peers.register(Protocol.WATCH, this::watch);
         peers.register(Protocol.FRESH_VIEW, this::freshView);
-        peers.registerForAnyCertificate(Protocol.STATUS, _ -> ask(Tenure::status));
+        peers.registerForAnyCertificate(Protocol.STATUS, _ -> status());
         peers.register(Protocol.ADMIN, request -> carryOut(Json.read(request, Order.class)));
         peers.register(Protocol.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
         worker.start();
@@ -121,6 +121,11 @@ public final class ControllerService implements AutoCloseable {
                 })
                 .orTimeout(FOR_FRESH_VIEW.toMillis(), TimeUnit.MILLISECONDS)
                 .thenApply(_ -> board.patchFrom(known)));
+    }
+
+    /** A leader that has just lost its majority must not report that all is well. */
+    private CompletableFuture<byte[]> status() {
+        return asLeader(leader -> leader.readBarrier().thenCompose(_ -> ask(Tenure::status)));
     }
 
     private CompletableFuture<byte[]> carryOut(Order order) {

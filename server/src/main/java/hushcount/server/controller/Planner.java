@@ -229,12 +229,17 @@ final class Planner {
                                 .filter(node -> !placement.target().contains(node))
                                 .allMatch(node -> census.up(node)
                                         ? census.counter(node, counterShard).isPresent()
-                                        : state.policy().draining().contains(node)));
+                                        : isGivenUp(node)));
     }
 
     /** A move that waits only for a lost day must not hold up the repairs that the open day needs. */
     private Placement asIfFinished(int counterShard, Placement placement) {
         return hasArrived(counterShard, placement) ? Placement.on(placement.target()) : placement;
+    }
+
+    private boolean isGivenUp(String node) {
+        return state.policy().draining().contains(node)
+                || state.topology().roster().node(node).isEmpty();
     }
 
     private boolean hasArrived(int counterShard, Placement placement) {
