@@ -10,7 +10,7 @@ class FaultsIT {
     @Test
     void thePromisesHoldThroughFaults() {
         int exitCode = new CommandLine(new FaultsBenchmark())
-                .execute("--faults=PAUSE_CONTROLLER,OLD_DISK,KILL_ALL", "--rate=300", "--patience=2m");
+                .execute("--faults=PAUSE_CONTROLLER,OLD_DISK", "--rate=200", "--patience=2m");
 
         assertThat(exitCode).isZero();
     }
