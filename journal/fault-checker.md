@@ -48,7 +48,7 @@ does not count.
 | Ids forgotten at midnight | none | P2 2,717; unjustified refusals 66 |
 | A release without one ledger shard | none | P2 2,577 |
 | A download without unreachable counter shards | `KILL_ALL`, `LONE_NODE_LOSES_DISK`, on 5 nodes | P3 8; P1 4 |
-| A new secret after a restart | `KILL_ALL`, with noise | P1 3,050 |
+| A new secret after a restart | `SPIKE`, `KILL_ALL`, with noise | P1 4,796 |
 | A rollback goes unnoticed | the last act | P1 85; P2 403; P3 174; P5 1; `latest` 59 |
 | Points never run out | none | P4 664 |
 
@@ -64,15 +64,27 @@ What they taught:
   It needs real power loss, and was not planted. Acknowledging before the commit stands in for it.
 - **A secret changed in the controller** changes the plan's fingerprint, which counters check. So the planted bug swaps the
   secret below the fingerprint. Likewise the missing ledger shard is missing in every copy, or they would not agree.
+- With `KILL_ALL` alone, the new secret gave 3,050 violations in one run and 2 in the next. A value must have been read
+  before the restart, so some minutes now pass first.
 - The partial download is caught only by reads that fall into a window of a few seconds, so it has the thinnest margin.
 
 ## Bugs found
 
-None in the system, in the runs that [docs/faults.md](../docs/faults.md#the-checker) sums up. The checker's own
-weaknesses, found by reading its logs:
+No broken promise, in the runs that [docs/faults.md](../docs/faults.md#the-checker) sums up.
 
+**One missed target, not fixed.** In 8 of 72 pauses, acknowledgements waited 3.2 to 6.3 s; in none of 22 kills. To repeat
+it, run `bench/run faults --nodes 4 --faults PAUSE,PAUSE,...` with `HUSHCOUNT_JAVA_OPTS=-Dhushcount.log.raft=INFO`. The
+first guess was split votes, but the logs of 30 pauses show only one, against 10 rejected pre-votes. Either way the cost is
+the same: with one peer saying no and the other silent, Ratis waits 700 ms for the silent one, and then a new election
+timeout of 700 to 933 ms. A killed node refuses the connection at once. In the worst case a follower also took a message
+from the old leader 2.7 s after its pause, so the overloaded machine had a part. Untried: give up on the silent peer soon
+after the other has said no. Simply shortening the vote's timeout could stop elections over a slow link or disk.
+
+The checker's own weaknesses, found by reading its logs:
+
+- It deleted a run's logs unless a promise was broken, so the first missed target left nothing to read.
 - A random victim often led no shard, because it had just been restarted: a pause then "cost" 0.2 s. The victim is now the
-  node that leads most ledgers, and the same fault costs 1.2 to 1.9 s.
+  node that leads most ledgers, and the same fault usually costs 1.2 to 1.9 s.
 - Damage to a random file mostly hit scratch files, locks and verdict totals. Files are now picked by kind.
 - A test clock moves only once every ledger has a leader, so after a kill at a random time the next minute ends after
   the failover, and its lag flatters. The faults timed at a minute's end are the honest measure.

@@ -55,8 +55,10 @@ public final class FaultsBenchmark implements Callable<Integer> {
 
     private boolean checkLocalCluster() throws IOException, InterruptedException {
         Path dir = Files.createTempDirectory("hushcount-faults-");
-        System.err.println("The cluster and its logs are in " + dir + ", which is kept if the check fails.");
+        System.err.println(
+                "The cluster and its logs are in " + dir + ", which is kept after a violation or a missed target.");
         boolean passed;
+        boolean metTargets;
         try (LocalCluster cluster = localCluster(dir).start();
                 Nodes nodes = new Nodes(dir)) {
             Trial trial = new Trial(nodes, options);
@@ -67,8 +69,9 @@ public final class FaultsBenchmark implements Callable<Integer> {
                 sabotage(trial, fleet, saboteur);
             }
             passed = report(trial, saboteur.outages());
+            metTargets = new Scorecard(trial).meetsTargets(saboteur.outages());
         }
-        if (passed) {
+        if (passed && metTargets) {
             Directories.deleteTree(dir);
         }
         return passed;

@@ -111,7 +111,13 @@ final class Scorecard {
                 .put(
                         "unmended_reads",
                         impacts.stream().mapToLong(Impact::unmendedReads).sum())
-                .put("targets_met", impacts.stream().allMatch(Impact::meetsTargets));
+                .put("targets_met", meetsTargets(outages));
+    }
+
+    boolean meetsTargets(List<Outage> outages) {
+        return outages.stream()
+                .filter(outage -> outage.fault().hasTargets())
+                .allMatch(outage -> impact(outage.fromNanos(), outage.toNanos()).meetsTargets());
     }
 
     private Impact impact(long fromNanos, long toNanos) {
