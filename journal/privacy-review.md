@@ -84,5 +84,5 @@ another secret, and fresh noise could not be planted in it.
 
 ## Not checked
 
-I did not check the quantile function's error (A4) again. I read little of the controller's witness and rescue code, on
-which A5 rests. The time at which a release appears was not measured.
+I did not check the quantile function's error (A4) again. I read the controller's witness, rollback and restore rules, on
+which A5 rests, and found nothing, but ran no attack on them. The time at which a release appears was not measured.
