@@ -38,7 +38,7 @@ Rows are summed until they fill a megabyte, or for 2 s, or for 500 ms in the min
 so every copy cuts the same chunks, and a counter can change copies in mid-minute. The seal carries half a second of rows at most.
 Rows of a future minute wait in the ledger, up to 16 MB; beyond that such events get `retry`.
 
-The outbox is never synced. The log can make it again, and a snapshot syncs the files that it links to. A reader that finds damage
+Nothing waits for the outbox to be synced. The log can make it again, and a snapshot syncs the files that it links to. A reader that finds damage
 makes the next append fail, which restarts the copy from its snapshot. Merely skipping the file would have let the next snapshot
 link it under a fresh checksum.
 

@@ -38,6 +38,7 @@ final class RatisRun {
     private final RaftServer.Division division;
     private final Inbox inbox;
     private final ReadBarriers barriers;
+    private long purgedIndex;
     private final ClientId adminId = ClientId.randomId();
     private final AtomicBoolean administering = new AtomicBoolean();
 
@@ -171,8 +172,12 @@ final class RatisRun {
         return barriers.await();
     }
 
-    void purge(long index) {
-        var _ = division.getRaftLog().purge(index);
+    /** Deletes up to so many more entries, through the index at most. Returns whether it got there. */
+    boolean purge(long index, long mostEntries) {
+        purgedIndex =
+                Math.min(index, Math.max(purgedIndex, division.getRaftLog().getStartIndex()) + mostEntries);
+        var _ = division.getRaftLog().purge(purgedIndex);
+        return purgedIndex == index;
     }
 
     /** Ratis takes this only from a replica that may vote, which a newcomer later becomes, so it is repeated. */

@@ -22,6 +22,9 @@ final class Snapshotter {
     private long notBeforeNanos = System.nanoTime();
     private boolean purgeOwed;
 
+    /** Ratis deletes files on the thread that writes the log, so a long log goes a few segments at a time. */
+    private long entriesPerPurge = Integer.MAX_VALUE;
+
     /** A node writes one snapshot at a time, which bounds the extra disk and memory. */
     Snapshotter(ReplicaFiles files, Tuning tuning, Semaphore nodeTurn, Counter written) {
         this.files = files;
@@ -70,8 +73,7 @@ final class Snapshotter {
             return;
         }
         if (purgeOwed) {
-            purgeOwed = false;
-            run.purge(files.snapshotLabel().position().getIndex());
+            purgeOwed = !run.purge(files.snapshotLabel().position().getIndex(), entriesPerPurge);
         }
         MachineDriver driver = run.driver();
         if ((requested || driver.logWeight() > weightLimit) && driver.appliedIndex() >= 0 && nodeTurn.tryAcquire()) {
@@ -90,6 +92,8 @@ final class Snapshotter {
             purgeOwed = true;
             return;
         }
+        long entries = driver.appliedIndex() - files.snapshotLabel().position().getIndex();
+        entriesPerPurge = 1 + entries / (1 + driver.logWeight() / (2 * tuning.leastLogBytes()));
         try {
             Directories.deleteTree(files.draft());
             var capture = driver.capture(Files.createDirectory(files.draft()));

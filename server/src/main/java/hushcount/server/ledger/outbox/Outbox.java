@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public final class Outbox implements AutoCloseable {
     private final TreeMap<Long, Segment> segments = new TreeMap<>();
     private final LinkedHashMap<Long, Segment.Stored> headers = new LinkedHashMap<>();
     private @Nullable Segment writing;
+    private CompletableFuture<Void> flushing = CompletableFuture.completedFuture(null);
     private volatile @Nullable Cursor end;
     private @Nullable DamagedFileException damage;
 
@@ -77,6 +79,9 @@ public final class Outbox implements AutoCloseable {
     /** Also fails once a reader has found damage, so that the replica starts again and makes or fetches the file anew. */
     public synchronized void append(Chunk chunk) throws IOException {
         throwIfDamaged();
+        if (writing != null && writing.bytes() >= SEGMENT_BYTES && flushing.isDone()) {
+            flushing = CompletableFuture.runAsync(writing::flush, Thread::startVirtualThread);
+        }
         if (writing == null || writing.bytes() >= SEGMENT_BYTES) {
             writing = Segment.create(directory, chunk.header().from().seq());
             segments.put(chunk.header().from().seq(), writing);

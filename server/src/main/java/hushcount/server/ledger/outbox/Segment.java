@@ -14,9 +14,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A file of consecutive chunks. It is never synced here: the Raft log can make it again, and a snapshot syncs it.
+ * A file of consecutive chunks. Nothing waits for it to be synced: the Raft log can make it again, and a snapshot syncs it.
  *
  * <pre>chunk: header length (4) | header checksum (4) | version (1), header | slices</pre>
  */
@@ -36,6 +37,7 @@ final class Segment implements AutoCloseable {
     private long firstSeq;
     private int lastMinute;
     private long bytes;
+    private volatile @Nullable IOException flushFailure;
 
     private Segment(Path file, FileChannel channel) {
         this.file = file;
@@ -98,7 +100,20 @@ final class Segment implements AutoCloseable {
         }
     }
 
+    /** Writes the file out now, or the system would write many at once, and the logs' syncs would wait behind them. */
+    void flush() {
+        try {
+            channel.force(false);
+        } catch (IOException e) {
+            // The system reports a failed write only once, so no snapshot may trust this file now.
+            flushFailure = e;
+        }
+    }
+
     void linkInto(Path directory) throws IOException {
+        if (flushFailure != null) {
+            throw new IOException("cannot write " + file, flushFailure);
+        }
         Files.createLink(directory.resolve(file.getFileName()), file);
     }
 
