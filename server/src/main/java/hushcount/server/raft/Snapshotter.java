@@ -19,6 +19,7 @@ final class Snapshotter {
     private volatile boolean segmentMustClose;
     private CompletableFuture<byte[]> padding = CompletableFuture.completedFuture(new byte[0]);
     private volatile long weightLimit;
+    private long largestFileBytes;
     private long notBeforeNanos = System.nanoTime();
     private boolean purgeOwed;
 
@@ -56,9 +57,11 @@ final class Snapshotter {
     /** Sets how far the log may grow. The limit varies, so that a group's replicas do not all pause at once. */
     void measureSnapshot() throws IOException {
         long bytes = 0;
+        largestFileBytes = 0;
         if (files.snapshot().isPresent()) {
             for (Path file : Directories.filesUnder(files.snapshot().get())) {
                 bytes += Files.size(file);
+                largestFileBytes = Math.max(largestFileBytes, Files.size(file));
             }
         }
         weightLimit = (long) (Math.max(bytes * 3 / 2, tuning.leastLogBytes())
@@ -76,13 +79,20 @@ final class Snapshotter {
             purgeOwed = !run.purge(files.snapshotLabel().position().getIndex(), entriesPerPurge);
         }
         MachineDriver driver = run.driver();
-        if ((requested || driver.logWeight() > weightLimit) && driver.appliedIndex() >= 0 && nodeTurn.tryAcquire()) {
+        if ((requested || (driver.logWeight() > weightLimit && mayFit()))
+                && driver.appliedIndex() >= 0
+                && nodeTurn.tryAcquire()) {
             try {
                 write(driver);
             } finally {
                 nodeTurn.release();
             }
         }
+    }
+
+    /** One that cannot fit would fill the disk under every group, and restart this one. Small files are mostly links. */
+    private boolean mayFit() {
+        return files.directory().toFile().getUsableSpace() > largestFileBytes * 3 / 2;
     }
 
     private void write(MachineDriver driver) throws IOException {
