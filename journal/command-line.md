@@ -31,17 +31,19 @@ ignores. The exception is `--test-clock` on a real cluster, which is refused.
 
 ## Start-up time
 
-| `status` against one node | CPU seconds |
-|---|---|
-| C1 only, serial collector | 2.2 to 2.3 |
-| With a dynamic class-data archive | 1.6 to 1.8; 4.1 on the run that writes it |
-| With JDK 25's ahead-of-time cache | 1.7 to 2.0; 8.2 to train it |
-| No archive, but reflecting on the named command only (chosen) | 1.9 to 2.0 |
+| `get` against one node | CPU seconds | Seconds |
+|---|---|---|
+| C1 only, serial collector, reflecting on the named command only | 1.65 to 1.95 | 1.5 to 1.7 |
+| With JDK 25's ahead-of-time cache | 1.2 to 1.3 | 1.1 |
+| No cache; no TLS set-up for `http://`, and the HTTP client closed before the exit | 1.3 to 1.5 | 1.0 to 1.1 |
+| That, with the ahead-of-time cache | 0.9 to 1.0; 6.5 to train it | 0.65 to 0.7 |
+| That, with a dynamic class-data archive (chosen) | 0.9 to 1.0; 2.5 on the run that writes it | 0.65 to 0.75 |
 
-The guess was that an archive would halve the time. It saved a quarter at best: picocli's classes were still loaded from
-their jar, and the rest is spread over initializing picocli, TLS, the HTTP client and Jackson. That does not pay for a
-cache that must be written somewhere and kept in step with the jars. Collectors for nodes were not compared; the JVM
-chooses.
+The guess was that an archive would halve the time. Alone it saved under a third, and was at first dropped. A log of class
+initialization then showed 0.2 s of setting up TLS that plain HTTP never uses, and a gap after the last class: the JVM
+waits at its exit for threads in native code, as the HTTP client's selector is. The two caches then tied. The archive
+needs one flag, and the JVM itself keeps it in step with the jars. It lies beside them, so a read-only install goes
+without. picocli's classes are too old for either cache. Collectors for nodes were not compared here.
 
 ## The demo runs on a test clock
 

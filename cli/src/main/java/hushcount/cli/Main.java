@@ -23,6 +23,8 @@ import java.time.ZoneId;
 import java.util.List;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import hushcount.cli.api.Connection;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IVersionProvider;
@@ -71,7 +73,16 @@ public final class Main {
     }
 
     public static void main(String[] args) {
-        System.exit(commandLine(args).execute(args));
+        CommandLine root = commandLine(args);
+        int code = root.execute(args);
+        for (CommandLine command : root.getSubcommands().values()) {
+            for (CommandSpec mixin : command.getCommandSpec().mixins().values()) {
+                if (mixin.userObject() instanceof Connection connection) {
+                    connection.close();
+                }
+            }
+        }
+        System.exit(code);
     }
 
     private static CommandLine commandLine(String[] args) {

@@ -30,6 +30,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -83,9 +85,19 @@ public final class Api {
     }
 
     public static HttpClient httpClient(@Nullable Path authority) throws IOException {
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
-        return (authority == null ? builder : builder.sslContext(TrustedCertificates.context(authority))).build();
+        return (authority == null ? builder() : builder().sslContext(TrustedCertificates.context(authority))).build();
+    }
+
+    /** Setting up TLS would be a fifth of a short command's time. A context with no provider can make no connection. */
+    static HttpClient plainHttpClient() {
+        return builder()
+                .sslContext(new SSLContext(null, null, "none") {})
+                .sslParameters(new SSLParameters())
+                .build();
+    }
+
+    private static HttpClient.Builder builder() {
+        return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
     }
 
     public static String withQuery(String path, Map<String, String> query) {

@@ -4,6 +4,7 @@ import hushcount.client.HushcountClient;
 import hushcount.server.config.Role;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
@@ -49,8 +50,22 @@ public final class Connection {
     @Nullable
     Path dir;
 
+    private @Nullable HttpClient http;
+
     public Api api(Role role) throws IOException {
-        return new Api(Api.httpClient(ca()), urls(), token(role));
+        List<URI> nodes = urls();
+        if (http == null) {
+            boolean plain = nodes.stream().allMatch(url -> url.getScheme().equals("http"));
+            http = plain ? Api.plainHttpClient() : Api.httpClient(ca());
+        }
+        return new Api(http, nodes, token(role));
+    }
+
+    /** A JVM that exits first waits 300 ms for any thread in native code, as the HTTP client's is. */
+    public void close() {
+        if (http != null) {
+            http.shutdownNow();
+        }
     }
 
     public HushcountClient.Builder client() {

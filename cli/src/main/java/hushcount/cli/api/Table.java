@@ -4,11 +4,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Aligned columns for a terminal. Columns that are mostly numbers are set to the right. */
 public final class Table {
+    private static final Pattern STEERING = Pattern.compile("[\\p{Cc}\\u202A-\\u202E\\u2066-\\u2069]");
+    private static final Pattern NUMBER = Pattern.compile("[-+±]?[0-9,.]*%?");
+
     private final List<List<String>> rows = new ArrayList<>();
 
     public Table(List<String> header) {
@@ -29,7 +33,9 @@ public final class Table {
 
     private static String cell(JsonNode value) {
         if (value.isNumber()) {
-            return String.format(Locale.ROOT, value.isIntegralNumber() ? "%,.0f" : "%,.1f", value.decimalValue());
+            return value.isIntegralNumber()
+                    ? String.format(Locale.ROOT, "%,d", value.numberValue())
+                    : String.format(Locale.ROOT, "%,.1f", value.doubleValue());
         }
         return value.isNull() ? "" : value.asString("");
     }
@@ -40,7 +46,7 @@ public final class Table {
 
     /** Text from events must not steer the terminal. */
     public static String printable(String text) {
-        return text.replaceAll("[\\p{Cc}\\u202A-\\u202E\\u2066-\\u2069]", "\uFFFD");
+        return STEERING.matcher(text).replaceAll("\uFFFD");
     }
 
     @Override
@@ -61,7 +67,7 @@ public final class Table {
         int width = cells.stream().mapToInt(String::length).reduce(1, Math::max);
         long numbers = cells.stream()
                 .skip(1)
-                .filter(cell -> cell.matches("[-+±]?[0-9,.]*%?"))
+                .filter(NUMBER.asMatchPredicate())
                 .count();
         return "%" + (5 * numbers >= 4L * (cells.size() - 1) ? "" : "-") + width + "s";
     }

@@ -171,6 +171,15 @@ class CommandsIT {
         assertThat(analyst.run("top", "--since", START, "-n", 1).ok())
                 .contains("a;b")
                 .doesNotContain(ODD_TRACK);
+
+        Files.writeString(
+                work.resolve("label.csv"),
+                "\uFEFFAlbum;ISRC\r\nOne;" + ODD_TRACK + "\r\nOne;\"a;b\"\r\nTwo;unplayed\r\nTwo;unplayed\r\n");
+        analyst.run("get", "--catalogue", "label.csv", "--field", "track=isrc").failsWith("region", "--key track");
+        JsonNode albums = analyst.run((Object[]) "get --catalogue label.csv --field track=isrc --key track --group-by album --format json".split(" ")).json();
+        assertThat(albums.get("rows"))
+                .extracting(row -> row.get("album").asString() + " " + row.get("count") + " " + row.get("keys"))
+                .containsExactly("One 5300 2", "Two 0 1");
         assertThat(analyst.run("export", "region=NO").json().get("count").asLong())
                 .isEqualTo(300);
 
