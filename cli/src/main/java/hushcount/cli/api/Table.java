@@ -65,10 +65,7 @@ public final class Table {
     private String format(int column) {
         List<String> cells = rows.stream().map(row -> row.get(column)).toList();
         int width = cells.stream().mapToInt(String::length).reduce(1, Math::max);
-        long numbers = cells.stream()
-                .skip(1)
-                .filter(NUMBER.asMatchPredicate())
-                .count();
+        long numbers = cells.stream().skip(1).filter(NUMBER.asMatchPredicate()).count();
         return "%" + (5 * numbers >= 4L * (cells.size() - 1) ? "" : "-") + width + "s";
     }
 }

@@ -176,7 +176,10 @@ class CommandsIT {
                 work.resolve("label.csv"),
                 "\uFEFFAlbum;ISRC\r\nOne;" + ODD_TRACK + "\r\nOne;\"a;b\"\r\nTwo;unplayed\r\nTwo;unplayed\r\n");
         analyst.run("get", "--catalogue", "label.csv", "--field", "track=isrc").failsWith("region", "--key track");
-        JsonNode albums = analyst.run((Object[]) "get --catalogue label.csv --field track=isrc --key track --group-by album --format json".split(" ")).json();
+        JsonNode albums = analyst.run((Object[])
+                        "get --catalogue label.csv --field track=isrc --key track --group-by album --format json"
+                                .split(" "))
+                .json();
         assertThat(albums.get("rows"))
                 .extracting(row -> row.get("album").asString() + " " + row.get("count") + " " + row.get("keys"))
                 .containsExactly("One 5300 2", "Two 0 1");
