@@ -107,7 +107,9 @@ public final class Releases {
         for (int minute = first; minute < MINUTES; minute++) {
             estimates[minute] = Estimator.anchor(minute) < readableFrom
                     ? Estimator.scaleUp((double) counts[minute], trend[minute])
-                    : estimators.get(minute).estimate(0, reading(counts, minute), trend[minute]);
+                    : estimators
+                            .get(minute)
+                            .estimate(0, counts[Estimator.anchor(minute)], counts[minute], trend[minute]);
         }
         return estimates;
     }
@@ -138,6 +140,6 @@ public final class Releases {
     }
 
     private static Reading reading(long[] series, int minute) {
-        return new Reading(series[Estimator.anchor(minute)], series[minute]);
+        return new Reading(series[Estimator.earlierAnchor(minute)], series[Estimator.anchor(minute)], series[minute]);
     }
 }

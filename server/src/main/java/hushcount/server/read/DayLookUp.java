@@ -11,10 +11,12 @@ import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,80 +28,105 @@ final class DayLookUp {
     private final List<byte[]> keys;
     private final boolean estimates;
     private final int[] minutes;
-    private final int[] minutesAsked;
-    /** For each of the minutes, its position among those asked, and its anchor's or -1. */
+    /** For each of the minutes, its position among those asked of the keys, and its anchor's or -1. */
     private final int[] positions;
 
     private final int[] anchorPositions;
-    /** For each key, its group's number. Group n has tallies 2n and 2n + 1, which are asked for after the keys. */
+    /** For each key, its group's number. Group n has tallies 2n and 2n + 1. */
     private final int[] groups;
 
-    private final int keysAsked;
-    private final CompletableFuture<List<KeyCounts>> found;
+    private final Fetch ofKeys;
+    private final Fetch ofTallies;
+
+    private record Fetch(int keys, List<Integer> minutes, CompletableFuture<List<KeyCounts>> found) {
+        /** Negative for a minute that was not asked for. */
+        int position(int minute) {
+            return Math.max(-1, Collections.binarySearch(minutes, minute));
+        }
+    }
 
     DayLookUp(CounterReader counters, Release release, List<byte[]> keys, int[] minutes) {
         this.release = release;
         this.keys = keys;
         this.minutes = minutes;
         estimates = release.parameters().estimation().enabled();
-        int[] anchors = Arrays.stream(minutes)
-                .map(minute -> minute - Minutes.ofDay(minute) + Estimator.anchor(Minutes.ofDay(minute)))
-                .toArray();
-        int firstMinute = release.view().schedule().firstMinute();
-        minutesAsked = IntStream.concat(
-                        Arrays.stream(minutes),
-                        Arrays.stream(anchors).filter(anchor -> estimates && anchor >= firstMinute))
-                .sorted()
-                .distinct()
-                .toArray();
-        positions = positionsOf(minutes);
-        anchorPositions = positionsOf(anchors);
-        List<byte[]> asked = new ArrayList<>(keys);
-        groups = estimates ? addTallies(asked) : new int[0];
-        keysAsked = asked.size();
-        if ((long) keysAsked * minutesAsked.length > CounterReader.MOST_VALUES) {
+        List<byte[]> tallies = new ArrayList<>();
+        groups = estimates ? addTallies(tallies) : new int[0];
+        int[] keyMinutes = with(minutes, DayLookUp::anchor);
+        int[] tallyMinutes = with(keyMinutes, DayLookUp::earlierAnchor);
+        if ((long) tallies.size() * tallyMinutes.length + (long) keys.size() * keyMinutes.length
+                > CounterReader.MOST_VALUES) {
             throw new Refusal(
                     413, "The keys fall into too many groups for one request's estimates. Ask for fewer keys.");
         }
-        found = counters.lookUp(release.topology(), release.day(), asked, minutesAsked);
+        ofKeys = fetch(counters, keys, keyMinutes);
+        ofTallies = estimates
+                ? fetch(counters, tallies, tallyMinutes)
+                : new Fetch(0, List.of(), CompletableFuture.completedFuture(List.of()));
+        positions = Arrays.stream(minutes).map(ofKeys::position).toArray();
+        anchorPositions = Arrays.stream(minutes)
+                .map(minute -> ofKeys.position(anchor(minute)))
+                .toArray();
     }
 
     int keysAsked() {
-        return keysAsked;
+        return ofKeys.keys + ofTallies.keys;
     }
 
-    int minutesAsked() {
-        return minutesAsked.length;
+    long valuesAsked() {
+        return (long) ofKeys.keys * ofKeys.minutes.size() + (long) ofTallies.keys * ofTallies.minutes.size();
     }
 
     Answer await() {
-        return new Answer(Waiting.awaitCounters(found));
+        return new Answer(Waiting.awaitCounters(ofKeys.found), Waiting.awaitCounters(ofTallies.found));
     }
 
-    private int[] positionsOf(int[] some) {
-        return Arrays.stream(some)
-                .map(minute -> Math.max(-1, Arrays.binarySearch(minutesAsked, minute)))
+    private Fetch fetch(CounterReader counters, List<byte[]> asked, int[] at) {
+        return new Fetch(
+                asked.size(),
+                Arrays.stream(at).boxed().toList(),
+                counters.lookUp(release.topology(), release.day(), asked, at));
+    }
+
+    /** Adds, on a day with estimates, an anchor for each of the request's minutes. */
+    private int[] with(int[] some, IntUnaryOperator anchorOf) {
+        int firstMinute = release.view().schedule().firstMinute();
+        return IntStream.concat(
+                        Arrays.stream(some),
+                        Arrays.stream(minutes).map(anchorOf).filter(anchor -> estimates && anchor >= firstMinute))
+                .sorted()
+                .distinct()
                 .toArray();
     }
 
-    private int[] addTallies(List<byte[]> asked) {
+    private static int anchor(int minute) {
+        return minute - Minutes.ofDay(minute) + Estimator.anchor(Minutes.ofDay(minute));
+    }
+
+    private static int earlierAnchor(int minute) {
+        return minute - Minutes.ofDay(minute) + Estimator.earlierAnchor(Minutes.ofDay(minute));
+    }
+
+    private int[] addTallies(List<byte[]> tallies) {
         Parameters parameters = release.parameters();
         Map<List<String>, Integer> numbers = new LinkedHashMap<>(Map.of(List.of(), OF_ALL));
-        int[] ofKeys = keys.stream()
+        int[] byKey = keys.stream()
                 .mapToInt(key -> numbers.computeIfAbsent(Tallies.groupOf(parameters, key), _ -> numbers.size()))
                 .toArray();
-        numbers.keySet().forEach(group -> asked.addAll(Tallies.keys(group)));
-        return ofKeys;
+        numbers.keySet().forEach(group -> tallies.addAll(Tallies.keys(group)));
+        return byKey;
     }
 
     /** Keys and minutes are given by their positions in the request. */
     final class Answer {
         private final List<KeyCounts> counts;
+        private final List<KeyCounts> tallies;
         private final List<Estimator> estimators;
         /** By minute, then by group. */
         private final List<List<Trend>> trends;
 
-        private Answer(List<KeyCounts> counts) {
+        private Answer(List<KeyCounts> counts, List<KeyCounts> tallies) {
+            this.tallies = tallies;
             this.counts = counts;
             estimators = Arrays.stream(minutes)
                     .filter(_ -> estimates)
@@ -121,25 +148,36 @@ final class DayLookUp {
             }
             Trend trend = trends.get(minute).get(groups[key]);
             return values.hasCount(anchorPositions[minute])
-                    ? estimators.get(minute).estimate(KeyCodec.keyIndex(keys.get(key), 0), reading(key, minute), trend)
+                    ? estimators
+                            .get(minute)
+                            .estimate(
+                                    KeyCodec.keyIndex(keys.get(key), 0),
+                                    values.count(anchorPositions[minute]),
+                                    values.count(positions[minute]),
+                                    trend)
                     : Estimator.scaleUp((double) values.count(positions[minute]), trend);
         }
 
         private List<Trend> trends(int minute) {
             Estimator estimator = estimators.get(minute);
-            Trend ofAll = estimator.ofAll(reading(keys.size(), minute), reading(keys.size() + 1, minute));
+            Trend ofAll = estimator.ofAll(reading(0, minute), reading(1, minute));
             List<Trend> byGroup = new ArrayList<>(List.of(ofAll));
-            for (int tally = keys.size() + 2; tally < keysAsked; tally += 2) {
+            for (int tally = 2; tally < tallies.size(); tally += 2) {
                 byGroup.add(estimator.ofGroup(reading(tally, minute), reading(tally + 1, minute), ofAll));
             }
             return byGroup;
         }
 
+        private Estimator.Reading reading(int tally, int minute) {
+            int now = minutes[minute];
+            return new Estimator.Reading(
+                    tallyAt(tally, earlierAnchor(now)), tallyAt(tally, anchor(now)), tallyAt(tally, now));
+        }
+
         /** Nothing was counted before the cluster's first minute. */
-        private Estimator.Reading reading(int asked, int minute) {
-            KeyCounts values = counts.get(asked);
-            int anchor = anchorPositions[minute];
-            return new Estimator.Reading(anchor < 0 ? 0 : values.count(anchor), values.count(positions[minute]));
+        private long tallyAt(int tally, int minute) {
+            int position = ofTallies.position(minute);
+            return position < 0 ? 0 : tallies.get(tally).count(position);
         }
     }
 }

@@ -25,7 +25,7 @@ final class SteadyLookUp {
 
     void ask(Release release, List<byte[]> keys, int[] minutes) {
         DayLookUp lookUp = new DayLookUp(counters, release, keys, minutes);
-        stepNanos += lookUp.keysAsked() * (NANOS_PER_KEY + lookUp.minutesAsked() * NANOS_PER_VALUE);
+        stepNanos += lookUp.keysAsked() * NANOS_PER_KEY + lookUp.valuesAsked() * NANOS_PER_VALUE;
         asked.add(lookUp);
     }
 
