@@ -24,6 +24,7 @@ and nothing else, and saves pausing and resuming partitions.
 
 - A wrong `--field` makes every record invalid, and invalid is a verdict: the first version would have committed its way
   through the whole topic. Now nothing is committed until one record is an event, unless refusals are kept.
+- Two connectors in one group shared 400,000 records, were stopped by SIGTERM, and left nothing to read again.
 - Ids from offsets include the record's timestamp. A topic that is made again reuses offsets, and new plays would pass
   for duplicates.
 - A refusal that is too large for its topic would fail for ever at one offset, so its text is left out.

@@ -2,6 +2,7 @@ package hushcount.cli.read;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
+import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.kafka.Kafka;
 import hushcount.cli.kafka.KafkaOptions;
@@ -12,6 +13,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -131,6 +133,9 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     private Instant first(Api api) {
+        while (from == null && follow && !ReleaseWalk.hasBegun(api)) {
+            Deadline.sleep(Duration.ofSeconds(1));
+        }
         return from == null ? ReleaseWalk.latest(api) : from.truncatedTo(ChronoUnit.MINUTES);
     }
 

@@ -34,6 +34,11 @@ public final class ReleaseWalk {
         this.sink = sink;
     }
 
+    /** Before the first release there is no latest one. */
+    static boolean hasBegun(Api api) {
+        return api.read("/v1/releases/latest").status() != 404;
+    }
+
     static Instant latest(Api api) {
         return Instant.parse(
                 api.read("/v1/releases/latest").require().required("minute").asString());
@@ -68,8 +73,7 @@ public final class ReleaseWalk {
     public void follow(Instant last) throws IOException {
         while (!next.isAfter(last)) {
             try {
-                // Before the first release there is no latest one.
-                if (api.read("/v1/releases/latest").status() != 404) {
+                if (hasBegun(api)) {
                     Instant latest = latest(api);
                     through(latest.isBefore(last) ? latest : last);
                 }

@@ -73,7 +73,11 @@ public final class ReplayCommand implements Callable<Integer> {
     @Nullable
     LocalDate from;
 
-    @Option(names = "--to", paramLabel = "DAY", description = "The last UTC day (default: the last event's).")
+    @Option(
+            names = "--to",
+            paramLabel = "DAY",
+            description =
+                    "The last UTC day (default: the last event's). Days that you do not name give away that they had an event.")
     @Nullable
     LocalDate to;
 
