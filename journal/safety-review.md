@@ -19,6 +19,7 @@ that grows when one part is slower than another, which the fault tests' small lo
 | Only the leader's memory and disk were guarded. | The leader asks the others. One without memory stops the shard, and so do full disks that leave no majority. | `RoomTest` |
 | A split takes half as much memory again. So adding nodes, the advised remedy for full memory, could kill the old ones. | Shards on crowded nodes move first. | `PlannerTest` |
 | A sole member that took 700 ms to start raised its term behind the gate, and then took that for a lost log. A new one-node cluster never started. | It is marked intact before its first start. | Hit by chance in `DamageTest` on a busy machine, then staged once with a pause |
+| If all nodes stopped before the counters saved the newest release, none could say what was published, and `declare-lost` was refused for good. | It goes on if the survivor may have sealed that minute. Digests check the rest. | `LostLedgerIT`, which now deletes the counters' files |
 | A failed apply gave up its lock before it marked the run as failed, so a waiting snapshot could capture half an entry. | It fails under the lock. | Reading only |
 | A snapshot at the same entry as the last deleted that one first. A crash then left none. | It is skipped if the last is sound. | Reading only |
 | A snapshot too large for the disk's reserve filled the disk and restarted the replica, every 34 s. | A routine snapshot waits for room. | Reading only |
@@ -29,6 +30,9 @@ that grows when one part is slower than another, which the fault tests' small lo
 
 The first fix for the follower's heap was wrong. It gave Ratis a transaction without the entry's bytes, and the heap stayed
 at 424 MB, because Ratis also keeps the lambda that made the transaction. Only the measurement showed that.
+
+The Raft soak test passed 100 rounds (seed 77) after the first fixes, without a stuck group. Reading found no other cause
+for the newcomer that once stood still for 40 s ([restart-gate.md](restart-gate.md)), so its fix stays probable.
 
 ## Checked and found sound
 
@@ -41,6 +45,7 @@ at 424 MB, because Ratis also keeps the lambda that made the transaction. Only t
 | A full disk | A failed write of a replica ends its run. A counter cuts a failed checkpoint off before the next. |
 | Interrupts | Ratis interrupts appenders, which write to sockets, but a non-blocking channel does not close on an interrupt. Shared file channels see one only at shutdown. |
 | Freed memory | Unchecked reads of listeners and keys happen under the lock that frees them. Mapped files are read through arenas, which throw. |
+| Later changes for speed | Larger batches still fit an entry. Raw mappings are freed once, under those locks. Paced purges and early flushes only move work in time. |
 | The selector threads | Handlers take only short locks. The longest work is validating a request. |
 | Sizes past 2³¹ | Counts, offsets and file sizes are longs. Keys are shorter than their two length bytes allow. |
 | TLS key updates, due every 128 GiB | `TlsTest` passed with one every 64 KiB. |

@@ -93,6 +93,8 @@ class LostLedgerIT {
             if (Set.of("n1", "n2").contains(node.id())) {
                 node.wipe();
             }
+            // As if the nodes had stopped before any counter saved a release.
+            Directories.deleteTree(node.directory().data().resolve("counter"));
         });
         for (int shard : stuckShards()) {
             assertThatThrownBy(() -> declareLost(shard, "n1")).hasMessageContaining("holds more");

@@ -74,17 +74,22 @@ public final class Inquest {
                     longest.node() + " holds more of ledger " + shard.id() + " than " + survivor
                             + " does. Name it as the survivor, or stop it first.");
         }
-        Optional<Cursor> published = heard.stream()
+        Optional<List<Cursor>> told = heard.stream()
                 .map(Testimony::published)
                 .filter(Objects::nonNull)
-                .findFirst()
-                .orElseThrow(() -> new Refusal(
-                        409,
-                        "No counter can say what was published of ledger " + shard.id()
-                                + ". Wait until they have started, or abandon the day."))
-                .stream()
                 .findFirst();
+        if (told.isEmpty() && !heard.stream().allMatch(each -> countersHaveLoaded(census, each.node()))) {
+            throw new Refusal(
+                    503, "No counter can say yet what was published of ledger " + shard.id() + ". Ask again.");
+        }
+        // Counters that stopped before they saved the newest release can reach it only through this very ledger.
+        Optional<Cursor> published = told.orElse(List.of()).stream().findFirst();
+        boolean endsEarly = own.appliedIndex() == own.lastIndex()
+                && census.ledger(survivor, shard.id())
+                        .filter(copy -> copy.sealedMinute() < state.progress().nextMinute() - 1)
+                        .isPresent();
         if (own.lastIndex() < 0
+                || (told.isEmpty() && endsEarly)
                 || published.filter(cursor -> misses(own, cursor)).isPresent()) {
             throw new Refusal(
                     409,
@@ -92,6 +97,12 @@ public final class Inquest {
                             + " lacks part of what was published. Bring back another copy, or abandon the day.");
         }
         return published.map(Cursor::place);
+    }
+
+    private static boolean countersHaveLoaded(Census census, String node) {
+        return census.report(node).stream()
+                .flatMap(report -> report.counters().stream())
+                .allMatch(copy -> copy.durableMinute() > 0 || copy.trouble() != null);
     }
 
     private boolean misses(Testimony survivor, Cursor published) {
