@@ -11,7 +11,6 @@ import java.util.List;
  */
 public final class KeyCodec {
     public static final int MAX_FIELD_BYTES = 1024;
-    public static final int MAX_KEY_BYTES = 1 + KeySpec.MAX_FIELDS * (2 + MAX_FIELD_BYTES);
 
     private KeyCodec() {}
 

@@ -3,7 +3,6 @@ package hushcount.server.counter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.Parameters;
-import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.Day;
 import hushcount.server.cluster.NodeReport.CounterCopy;
 import hushcount.server.cluster.Origin;
@@ -12,6 +11,7 @@ import hushcount.server.cluster.Progress;
 import hushcount.server.cluster.Publication;
 import hushcount.server.cluster.Roster;
 import hushcount.server.cluster.Schedule;
+import hushcount.server.cluster.StagedViews;
 import hushcount.server.cluster.Topology;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Genesis;
@@ -35,13 +35,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** Real counters with real files, between scripted ledgers and a controller that the test's thread plays. */
-final class CounterCluster implements ClusterView, AutoCloseable {
+final class CounterCluster extends StagedViews implements AutoCloseable {
     static final int SHARDS = 4;
     static final int DAY = 20_500;
     static final int MIDNIGHT = Minutes.firstOf(DAY);
@@ -57,13 +56,11 @@ final class CounterCluster implements ClusterView, AutoCloseable {
     private final Map<Integer, Reference> references = new TreeMap<>();
     private final Map<Integer, Day> days = new TreeMap<>();
     private final Map<String, Running> running = new TreeMap<>();
-    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private Placement placement;
     private Origin origin;
     private Publication published;
     private int nextMinute;
     private int firstRetainedDay;
-    private volatile View view;
 
     private record Running(CounterService service, FileCopier copier) {}
 
@@ -206,19 +203,6 @@ final class CounterCluster implements ClusterView, AutoCloseable {
     }
 
     @Override
-    public View current() {
-        return view;
-    }
-
-    @Override
-    public void onChange(Runnable listener) {
-        listeners.add(listener);
-    }
-
-    @Override
-    public void reportSoon() {}
-
-    @Override
     public void close() {
         List.copyOf(running.keySet()).forEach(this::stop);
     }
@@ -259,13 +243,12 @@ final class CounterCluster implements ClusterView, AutoCloseable {
     }
 
     private void announce() {
-        long version = view == null ? 1 : view.version() + 1;
+        long version = nextVersion();
         Roster roster = new Roster(1, List.of(), placement);
-        view = new View(
+        show(new View(
                 version,
                 new Topology(version, roster, origin, List.of(), Collections.nCopies(SHARDS, placement), List.of()),
                 new Schedule(version, MIDNIGHT, firstRetainedDay, List.copyOf(days.values())),
-                new Progress(published, nextMinute, 0, 1, 0));
-        listeners.forEach(Runnable::run);
+                new Progress(published, nextMinute, 0, 1, 0)));
     }
 }

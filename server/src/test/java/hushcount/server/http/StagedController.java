@@ -5,7 +5,6 @@ import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.Parameters;
 import hushcount.server.cluster.AdminRequest;
-import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.ControllerClient;
 import hushcount.server.cluster.Day;
 import hushcount.server.cluster.LedgerShard;
@@ -15,6 +14,7 @@ import hushcount.server.cluster.Progress;
 import hushcount.server.cluster.Publication;
 import hushcount.server.cluster.Roster;
 import hushcount.server.cluster.Schedule;
+import hushcount.server.cluster.StagedViews;
 import hushcount.server.cluster.Status;
 import hushcount.server.cluster.Topology;
 import hushcount.server.cluster.View;
@@ -35,7 +35,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import tools.jackson.databind.JsonNode;
 
 /** A controller that says what a test sets. Its cluster began at 23:00 on 5 March and has published 05:00 on the 6th. */
-final class StagedController implements ClusterView, ControllerClient {
+final class StagedController extends StagedViews implements ControllerClient {
     static final int FIRST = minute("2026-03-05T23:00:00Z");
     static final int LATEST = minute("2026-03-06T05:00:00Z");
 
@@ -47,9 +47,6 @@ final class StagedController implements ClusterView, ControllerClient {
     volatile int lostThrough;
     volatile boolean reachable = true;
     private final NodeAddress self;
-    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-    private volatile View known;
-    private long version;
 
     StagedController(NodeAddress self, Parameters parameters) throws GeneralSecurityException {
         this.self = self;
@@ -77,8 +74,8 @@ final class StagedController implements ClusterView, ControllerClient {
                     closed,
                     closed ? new Publication(Minutes.lastOf(plan.day()), List.of()) : null));
         }
-        version++;
-        known = new View(
+        long version = nextVersion();
+        show(new View(
                 version,
                 new Topology(
                         version,
@@ -93,23 +90,9 @@ final class StagedController implements ClusterView, ControllerClient {
                         published + 1,
                         0,
                         Minutes.startMillis(published + 1),
-                        lostThrough));
-        listeners.forEach(Runnable::run);
-        return known;
+                        lostThrough)));
+        return current();
     }
-
-    @Override
-    public View current() {
-        return known;
-    }
-
-    @Override
-    public void onChange(Runnable listener) {
-        listeners.add(listener);
-    }
-
-    @Override
-    public void reportSoon() {}
 
     @Override
     public CompletableFuture<View> freshView() {

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.privacy.Caps;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
-import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.Day;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.NodeReport;
@@ -16,6 +15,7 @@ import hushcount.server.cluster.Placement;
 import hushcount.server.cluster.Progress;
 import hushcount.server.cluster.Roster;
 import hushcount.server.cluster.Schedule;
+import hushcount.server.cluster.StagedViews;
 import hushcount.server.cluster.Topology;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
@@ -39,14 +39,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Ledger services on real Raft in one process, with the test in the controller's place. */
-final class BareLedgers implements ClusterView, AutoCloseable {
+final class BareLedgers extends StagedViews implements AutoCloseable {
     private static final Caps CAPS = new Caps(100, 2, 0);
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -57,35 +56,20 @@ final class BareLedgers implements ClusterView, AutoCloseable {
 
     private final Path root;
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();
-    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-    private volatile View view;
 
     /** Starts those nodes, with shard 1 on all of them. */
     BareLedgers(Path root, List<String> members) throws IOException {
         this.root = root;
         Schedule schedule = new Schedule(1, NOON, 0, List.of(day(DAY, CAPS), day(DAY + 1, CAPS)));
-        view = new View(
+        show(new View(
                 1,
                 topology(1, List.of(new LedgerShard(1, HashRange.ALL, Placement.on(members), 0, 0, null))),
                 schedule,
-                new Progress(null, NOON, 0, Minutes.startMillis(NOON), 0));
+                new Progress(null, NOON, 0, Minutes.startMillis(NOON), 0)));
         for (String member : members) {
             start(member);
         }
     }
-
-    @Override
-    public View current() {
-        return view;
-    }
-
-    @Override
-    public void onChange(Runnable listener) {
-        listeners.add(listener);
-    }
-
-    @Override
-    public void reportSoon() {}
 
     void start(String id) throws IOException {
         Peers peers = network.join(id);
@@ -98,7 +82,7 @@ final class BareLedgers implements ClusterView, AutoCloseable {
                 raft,
                 peers,
                 this,
-                _ -> OptionalLong.of(view.progress().testClockMillis()),
+                _ -> OptionalLong.of(current().progress().testClockMillis()),
                 new DiskGuard(() -> freeBytes, 0),
                 registry);
         nodes.put(id, new Node(copier, raft, service));
@@ -125,19 +109,25 @@ final class BareLedgers implements ClusterView, AutoCloseable {
     }
 
     void place(LedgerShard... shards) {
-        publish(topology(view.version() + 1, List.of(shards)), view.schedule(), view.progress());
+        publish(
+                topology(nextVersion(), List.of(shards)),
+                current().schedule(),
+                current().progress());
     }
 
     void set(Progress progress) {
-        publish(view.topology(), view.schedule(), progress);
+        publish(current().topology(), current().schedule(), progress);
     }
 
     void replan(Caps caps) {
-        publish(view.topology(), new Schedule(2, NOON, 0, List.of(day(DAY, caps))), view.progress());
+        publish(
+                current().topology(),
+                new Schedule(2, NOON, 0, List.of(day(DAY, caps))),
+                current().progress());
     }
 
     void setClock(int minute) {
-        set(new Progress(null, minute, view.progress().durableMinute(), Minutes.startMillis(minute), 0));
+        set(new Progress(null, minute, current().progress().durableMinute(), Minutes.startMillis(minute), 0));
     }
 
     Ingest.Outcome offer(String id, int shard, Event... events) {
@@ -177,8 +167,7 @@ final class BareLedgers implements ClusterView, AutoCloseable {
     }
 
     private void publish(Topology topology, Schedule schedule, Progress progress) {
-        view = new View(view.version() + 1, topology, schedule, progress);
-        listeners.forEach(Runnable::run);
+        show(new View(nextVersion(), topology, schedule, progress));
     }
 
     private static Topology topology(long version, List<LedgerShard> shards) {
