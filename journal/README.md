@@ -1,0 +1,35 @@
+# The design journal
+
+Why each part is as it is: the options tried, their numbers, the wrong guesses and the bugs. Figures here are from the time
+of each decision; [the manual](../docs) has the current ones. Models wrote all of it, the reviews too.
+
+| Part | File | Records |
+|---|---|---|
+| Privacy | [noise-shape.md](noise-shape.md) | Why the noise is a Haar tree and not a square-root factorization, and how it is derived |
+| | [repeats-and-threshold.md](repeats-and-threshold.md) | What a repeat costs, and where the listing threshold and floor lie |
+| | [estimates.md](estimates.md) | Estimating raw counts, and how the default caps were chosen |
+| | [plan.md](plan.md) | Forecasting a large day from a small sample |
+| Ingest | [client.md](client.md) | Hashing in the producer, batching without a fixed delay, and finding a silent leader |
+| | [event-parsing.md](event-parsing.md) | Why JSON and CSV have parsers of their own |
+| | [rpc.md](rpc.md) | Selector threads against virtual threads, dead peers, and certificates |
+| Ledgers | [ledger.md](ledger.md) | One kind of log entry, pacing, splits, and the rows' way to the counters |
+| | [listener-table.md](listener-table.md) | The off-heap layout of listeners' ids and caps, and snapshots that do not stall |
+| | [raft.md](raft.md) | Choosing Ratis, and replacing its transport |
+| | [restart-gate.md](restart-gate.md) | Keeping Raft safe when a disk forgets |
+| Counters | [counter-storage.md](counter-storage.md) | A day's counts and history, in memory and on disk |
+| | [counter-recovery.md](counter-recovery.md) | How a copy with no log of its own comes back |
+| Control | [controller.md](controller.md) | Publishing a minute, witness files, and placement |
+| | [recovery.md](recovery.md) | Lost shards, abandoned days and backups, and what running them found |
+| Interfaces | [http-server.md](http-server.md) | Threads, memory, broken downloads, and the look-up deadline |
+| | [command-line.md](command-line.md) | Local clusters, start-up time, and `send` |
+| | [connectors.md](connectors.md) | `replay`, and Kafka in both directions |
+| | [dashboard.md](dashboard.md) | Showing what a noisy count is worth, and the demo |
+| Speed | [baseline.md](baseline.md) | The first commit that did the whole job, and its figures |
+| | [speed-benchmarks.md](speed-benchmarks.md) | Checking noisy counts under load, and a fair comparison with Flink |
+| | [hot-path.md](hot-path.md) | What tuning gained, and the target that it missed |
+| Testing | [generator.md](generator.md) | Synthetic events as a function of their index |
+| | [fault-checker.md](fault-checker.md) | Judging the promises from outside, and planted bugs |
+| | [simulation.md](simulation.md) | Replaying rare orders of events from a seed |
+| Reviews | [privacy-review.md](privacy-review.md) | An attempt to break the proof and its code |
+| | [safety-review.md](safety-review.md) | A search for lost events, changed answers and stalls |
+| | [design-review.md](design-review.md) | Repeated logic, dead code, and the manual against the program |
