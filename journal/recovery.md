@@ -45,6 +45,9 @@ Found by running:
   The likely cause is a leader that had not yet noticed its lost majority; such a shard now counts as leaderless.
 - **`status` said that all was well with two nodes of three dead**, for the second until their leader noticed. It now
   confirms its majority first.
+- **The first version of the survivor's check could be a dead end.** It refused when no counter knew the published head. If all
+  nodes stop before the counters' checkpoint, they can reach that head only through the lost ledger. The order now goes
+  out without a head, and the counters check the history as they replay it.
 
 Found by reading, while writing the tests:
 

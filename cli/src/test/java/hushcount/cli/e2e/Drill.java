@@ -110,7 +110,7 @@ final class Drill implements AutoCloseable {
     /** Runs {@code admin add-node} or {@code admin replace NODE}, and starts the new node. */
     LocalNode join(String... command) {
         String id = "n" + (nodes.size() + 1);
-        run(Stream.of(List.of("admin"), List.of(command), List.of("127.0.0.1:" + FreePorts.find(1)))
+        run(Stream.of(List.of("admin"), List.of(command), List.of("127.0.0.1:" + unusedPort()))
                         .flatMap(List::stream)
                         .toArray())
                 .ok();
@@ -118,6 +118,15 @@ final class Drill implements AutoCloseable {
         nodes.put(id, node);
         node.start();
         return node;
+    }
+
+    /** A dead node's ports are free, but still its own. */
+    private int unusedPort() {
+        return IntStream.generate(() -> FreePorts.find(1))
+                .filter(port ->
+                        nodes.values().stream().noneMatch(node -> node.address().port() == port))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Kills every node, changes each one's disk, and starts them again. */

@@ -19,6 +19,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,8 +32,18 @@ class EnduranceIT {
     private static final Duration PAST_LATENESS = ofMinutes(61);
     private static final int DAYS = 5;
 
-    private record Usage(
-            long diskBytes, long files, long openFiles, long mappings, long threads, double offHeapBytes) {}
+    private record Usage(long diskBytes, long files, long openFiles, long mappings, long threads, double offHeapBytes) {
+        boolean isLevelWith(Usage earlier) {
+            return Stream.<ToDoubleFunction<Usage>>of(
+                            Usage::diskBytes,
+                            Usage::files,
+                            Usage::openFiles,
+                            Usage::mappings,
+                            Usage::threads,
+                            Usage::offHeapBytes)
+                    .allMatch(figure -> figure.applyAsDouble(this) < 1.2 * figure.applyAsDouble(earlier));
+        }
+    }
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path work;
@@ -62,15 +74,10 @@ class EnduranceIT {
             }
 
             assertThat(drill.readStatus(START)).isEqualTo(410);
-            Usage second = usage.get(1);
-            assertThat(usage.getLast()).satisfies(last -> {
-                assertThat((double) last.diskBytes()).isLessThan(1.2 * second.diskBytes());
-                assertThat((double) last.files()).isLessThan(1.2 * second.files());
-                assertThat((double) last.openFiles()).isLessThan(1.2 * second.openFiles());
-                assertThat((double) last.mappings()).isLessThan(1.2 * second.mappings());
-                assertThat((double) last.threads()).isLessThan(1.2 * second.threads());
-                assertThat(last.offHeapBytes()).isLessThan(1.2 * second.offHeapBytes());
-            });
+            // A snapshot may be under way at any one moment.
+            drill.await(
+                    "usage like the second day's " + usage.get(1),
+                    () -> usageOf(drill, node).isLevelWith(usage.get(1)));
 
             List<Play> refused = Play.crowd(20, "late", "SE", START);
             assertThat(drill.tally.post(drill.api(Role.INGEST), refused)).containsOnly("late");
@@ -102,15 +109,19 @@ class EnduranceIT {
         return new String(new ByteWriter().writeLong(hash[0]).toByteArray(), StandardCharsets.ISO_8859_1);
     }
 
-    private static Usage usageOf(Drill drill, LocalNode node) throws IOException {
-        Path process = Path.of("/proc", Long.toString(node.pid()));
-        List<Path> files = Directories.filesUnder(node.directory().data());
-        return new Usage(
-                files.stream().mapToLong(file -> file.toFile().length()).sum(),
-                files.size(),
-                Directories.list(process.resolve("fd")).size(),
-                Files.readAllLines(process.resolve("maps")).size(),
-                Directories.list(process.resolve("task")).size(),
-                drill.metric(node, "counter_off_heap_bytes") + drill.metric(node, "ledger_listener_bytes"));
+    private static Usage usageOf(Drill drill, LocalNode node) {
+        try {
+            Path process = Path.of("/proc", Long.toString(node.pid()));
+            List<Path> files = Directories.filesUnder(node.directory().data());
+            return new Usage(
+                    files.stream().mapToLong(file -> file.toFile().length()).sum(),
+                    files.size(),
+                    Directories.list(process.resolve("fd")).size(),
+                    Files.readAllLines(process.resolve("maps")).size(),
+                    Directories.list(process.resolve("task")).size(),
+                    drill.metric(node, "counter_off_heap_bytes") + drill.metric(node, "ledger_listener_bytes"));
+        } catch (IOException changedMeanwhile) {
+            return usageOf(drill, node);
+        }
     }
 }

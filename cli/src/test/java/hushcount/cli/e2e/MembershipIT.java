@@ -36,10 +36,12 @@ class MembershipIT {
             drill.node("n2").kill();
             drill.playMinute();
             drill.playMinute();
-            assertThat(drill.api(Role.OPERATOR).status().nodes().stream()
-                            .mapToInt(Status.NodeStatus::ledgersLed)
-                            .sum())
-                    .isEqualTo(12);
+            drill.awaitStatus(
+                    "twelve leaders",
+                    status -> status.nodes().stream()
+                                    .mapToInt(Status.NodeStatus::ledgersLed)
+                                    .sum()
+                            == 12);
             assertThat(drill.tally.post(drill.api(Role.INGEST), counted)).containsOnly("duplicate");
             drill.assertUnchanged();
         }

@@ -177,10 +177,12 @@ class WithholdingIT {
         Path backups = work.resolve("backups");
         drill.run("admin", "backup", backups).ok();
         // Only a snapshot lets the ledgers drop the rows from which the counters would start again.
-        drill.publishUntil(MIDNIGHT.plus(ofMinutes(70)));
-        Deadline.sleep(Duration.ofSeconds(8));
-        drill.playMinute();
-        Deadline.sleep(Duration.ofSeconds(8));
+        drill.await("the first rows to go", () -> {
+            drill.publishUntil(drill.now().plus(Duration.ofDays(1)));
+            drill.awaitCheckpoints();
+            drill.playMinute();
+            return Deadline.after(Duration.ofSeconds(3)).await(this::firstRowsAreGone);
+        });
         drill.restartAll(node -> Directories.deleteTree(node.directory().data().resolve("counter")));
         drill.pushClock(drill.now().plus(ofMinutes(1)));
         assertThat(drill.awaitWithheld("Too few copies").remedy()).contains("abandon-day");
@@ -233,6 +235,15 @@ class WithholdingIT {
             assertThat(analyst.get("/v1/releases/latest").status()).isEqualTo(503);
         }
         assertThat(drill.readStatus(lost)).isEqualTo(503);
+    }
+
+    private boolean firstRowsAreGone() {
+        try {
+            return Directories.filesUnder(drill.cluster.directory()).stream()
+                    .noneMatch(file -> file.endsWith("0".repeat(19) + ".chunks"));
+        } catch (IOException changedMeanwhile) {
+            return false;
+        }
     }
 
     private static boolean rosterNames(LocalNode holder, String node) {

@@ -23,7 +23,7 @@ public record LedgerShard(
      * The survivor logs nothing until it has found that its history passes through the published place.
      *
      * @param serial tells one order from the next, so that the survivor obeys each once
-     * @param published null if no release holds anything of this shard yet
+     * @param published null if no release holds anything of this shard yet, or no counter has come as far
      */
     public record Rescue(
             String survivor, long serial, @Nullable Place published) {}
