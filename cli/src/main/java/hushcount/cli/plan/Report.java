@@ -92,7 +92,9 @@ record Report(Advice advice, boolean fromRealEvents) {
             }
         }
         if (!given.keepsMoving()) {
-            findings.add("Under the current caps listeners run out of points, and counts all but stop for hours.");
+            findings.addFirst(("The current caps do not suit this traffic: they refuse %s of its events. Listeners run"
+                            + " out of points, and counts all but stop for hours.")
+                    .formatted(percent(given.forecast().cappedShare())));
         }
         if (fromRealEvents
                 && given.eventsByHour().stream().filter(events -> events > 0).count() < 20) {
