@@ -75,3 +75,11 @@ restart costs up to a second, which a follower that far behind does not notice.
 
 Both the list above and the gate lean on the insides of one version, and in two places on private fields. An upgrade of
 Ratis needs the source read again, and the soak test.
+
+## A second way into the closing deadlock
+
+`DamageTest.aFailedLogWriteIsNotAcknowledgedAndHeals` failed once in a full run: the replica could never lock its directory
+again. When the log's worker meets an unchecked exception, Ratis closes the replica from that thread without reporting a
+failed log, so the eviction thread had not been stopped first. Repeating the test on 40 threads, 5 of 152 runs hung in
+`SegmentedRaftLog.close`. The state machine's `close`, which Ratis calls before the log's, now stops that thread too: 0 of
+160 hung.

@@ -15,6 +15,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -39,6 +40,7 @@ final class MachineDriver extends BaseStateMachine {
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
     private final AtomicLong logWeight = new AtomicLong();
     private volatile SnapshotLabel applied;
+    private volatile @Nullable RaftLog log;
 
     /** The machine must be in the state of the files' snapshot. */
     MachineDriver(ReplicatedMachine machine, ReplicaParts parts, Proposals proposals, Health health) {
@@ -121,12 +123,18 @@ final class MachineDriver extends BaseStateMachine {
     @Override
     public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
         health.fail(cause);
-        try {
-            // A leader's log closes itself next.
-            CacheEviction.stop(getServer().join().getDivision(getGroupId()).getRaftLog());
-        } catch (IOException e) {
-            cause.addSuppressed(e);
-        }
+        // A leader's log closes itself next.
+        close();
+    }
+
+    void closeBefore(RaftLog itsLog) {
+        log = itsLog;
+    }
+
+    /** Ratis calls this just before it closes the log, also when it closes the replica by itself. */
+    @Override
+    public void close() {
+        Optional.ofNullable(log).ifPresent(CacheEviction::stop);
     }
 
     /** Ratis calls this on the thread that writes its log, before each sync. */

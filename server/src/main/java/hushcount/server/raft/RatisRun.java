@@ -64,6 +64,7 @@ final class RatisRun {
             server.close();
             throw e;
         }
+        driver.closeBefore(division.getRaftLog());
         this.inbox = new Inbox(division, parts, health, () -> standing().last());
         this.barriers = new ReadBarriers(this, link, parts.pool());
     }
