@@ -116,7 +116,7 @@ class KafkaIT {
             assertThat(committed()).isEqualTo(PLAYS_IN_A_HALF + 2);
             first.process().destroyForcibly().onExit().join();
         } finally {
-            // It now counts what the killed connector had sent.
+            // It may now count what the killed connector had sent.
             node.resume();
         }
 
@@ -125,13 +125,18 @@ class KafkaIT {
 
         assertThat(totals.get("counted").asInt() + totals.get("duplicate").asInt())
                 .isEqualTo(PLAYS_IN_A_HALF);
-        assertThat(totals.get("duplicate").asInt()).isPositive();
         assertThat(committed()).isEqualTo(2 * (PLAYS_IN_A_HALF + 2));
         assertThat(read("refused", "read_committed", records -> records.size() >= 4))
                 .extracting(record -> record.key() + " "
                         + Json.MAPPER.readTree(record.value()).get("record"))
                 .hasSize(4)
                 .contains("plays/0/0 \"{broken\"", "plays/1/0 \"\"");
+
+        // Whether the killed connector's last batch arrived is up to the sockets, so read every record again as well.
+        JsonNode again = Json.MAPPER.readTree(
+                start(SEND + " --group again --until-end --json").finish().exits(3));
+        assertThat(again.get("counted").asInt()).isZero();
+        assertThat(again.get("duplicate").asInt()).isEqualTo(2 * PLAYS_IN_A_HALF);
     }
 
     @Test
