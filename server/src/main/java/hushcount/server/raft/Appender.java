@@ -240,7 +240,9 @@ final class Appender extends LogAppenderBase {
         }
         AppendEntriesReplyProto reply = call.reply().join();
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
-            if (!onFollowerTerm(reply.getTerm())) {
+            // The inherited onFollowerTerm takes a lock, which a leader that steps down holds while it waits up to 5 s
+            // for this thread. This call only queues an event.
+            if (!getLeaderState().onFollowerTerm(getFollower(), reply.getTerm())) {
                 // Ratis ignores a newcomer's term, and a refusal within this term. Either would last for good.
                 long later = Math.max(reply.getTerm(), term + 1);
                 parts.pool().execute(() -> Terms.raise(getServer(), parts.link(), later));

@@ -116,8 +116,10 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
     }
 
     private CompletableFuture<byte[]> send(Method method, String node, byte[] request) {
-        return method == Method.APPEND
-                ? peers.call(Peers.Lane.REPLICATION, node, method.number, request, tuning.patience())
-                : peers.call(Peers.Lane.CONTROL, node, method.number, request, tuning.electionTimeout());
+        return switch (method) {
+            case APPEND -> peers.call(Peers.Lane.REPLICATION, node, method.number, request, tuning.patience());
+            case VOTE -> peers.call(Peers.Lane.CONTROL, node, method.number, request, tuning.voteTimeout());
+            default -> peers.call(Peers.Lane.CONTROL, node, method.number, request, tuning.electionTimeout());
+        };
     }
 }

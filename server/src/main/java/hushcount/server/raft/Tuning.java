@@ -15,6 +15,14 @@ record Tuning(Duration electionTimeout, long leastLogBytes) {
         return electionTimeout.multipliedBy(4).dividedBy(3);
     }
 
+    /**
+     * Outlasts a round of voting. Ratis starts the next round at once if a voter is still silent at the end, but sits
+     * out another election timeout if the call to that voter has failed.
+     */
+    Duration voteTimeout() {
+        return longestElectionTimeout().multipliedBy(2);
+    }
+
     Duration heartbeat() {
         return electionTimeout.dividedBy(4);
     }
