@@ -72,13 +72,8 @@ What they taught:
 
 No broken promise, in the runs that [docs/faults.md](../docs/faults.md#the-checker) sums up.
 
-**One missed target, not fixed.** In 8 of 72 pauses, acknowledgements waited 3.2 to 6.3 s; in none of 22 kills. To repeat
-it, run `bench/run faults --nodes 4 --faults PAUSE,PAUSE,...` with `HUSHCOUNT_JAVA_OPTS=-Dhushcount.log.raft=INFO`. The
-first guess was split votes, but the logs of 30 pauses show only one, against 10 rejected pre-votes. Either way the cost is
-the same: with one peer saying no and the other silent, Ratis waits 700 ms for the silent one, and then a new election
-timeout of 700 to 933 ms. A killed node refuses the connection at once. In the worst case a follower also took a message
-from the old leader 2.7 s after its pause, so the overloaded machine had a part. Untried: give up on the silent peer soon
-after the other has said no. Simply shortening the vote's timeout could stop elections over a slow link or disk.
+**One missed target, since fixed.** In 8 of 72 pauses, acknowledgements waited 3.2 to 6.3 s; in none of 22 kills.
+[paused-leader.md](paused-leader.md) has the causes.
 
 The checker's own weaknesses, found by reading its logs:
 
