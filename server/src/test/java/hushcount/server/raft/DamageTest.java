@@ -71,9 +71,14 @@ class DamageTest {
     @Test
     void aLeaderWhoseSnapshotHasRottedWritesAnotherForItsFollower() throws IOException {
         try (var group = withSnapshots("a")) {
+            // Larger than any limit of the log, so no later snapshot replaces the one that holds it.
+            group.write(1, 2 * (int) TestGroup.TUNING.leastLogBytes());
+            group.await(
+                    "the last snapshot",
+                    () -> group.status("a").snapshotIndex() == group.status("a").lastIndex());
             group.await(
                     "the log to be purged", () -> group.files("a", "log_0-.*").isEmpty());
-            flipAByte(group.files("a", "numbers").getFirst());
+            flipAByte(group.files("a", "numbers").getLast());
             group.start("b");
             group.changeMembers("a", "b");
             group.assertNothingLost();

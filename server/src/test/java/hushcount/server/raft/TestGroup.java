@@ -111,10 +111,18 @@ final class TestGroup implements AutoCloseable {
         return root.resolve(name);
     }
 
+    /** Lists again if it meets a file that a replica is just deleting. */
     List<Path> files(String name, String pattern) throws IOException {
-        return Directories.filesUnder(disk(name)).stream()
-                .filter(file -> file.getFileName().toString().matches(pattern))
-                .toList();
+        try {
+            return Directories.filesUnder(disk(name)).stream()
+                    .filter(file -> file.getFileName().toString().matches(pattern))
+                    .toList();
+        } catch (IOException e) {
+            if (e.getCause() instanceof UncheckedIOException walk && walk.getCause() instanceof NoSuchFileException) {
+                return files(name, pattern);
+            }
+            throw e;
+        }
     }
 
     void wipe(String name) throws IOException {
@@ -238,7 +246,7 @@ final class TestGroup implements AutoCloseable {
     void await(String what, Callable<Boolean> condition) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         try {
-            while (!holds(condition)) {
+            while (!condition.call()) {
                 if (System.nanoTime() > deadline) {
                     var statuses = running().stream().map(name -> name + ": " + status(name));
                     fail("group %d waited in vain for %s%n%s", id, what, statuses.collect(Collectors.joining("\n")));
@@ -253,18 +261,6 @@ final class TestGroup implements AutoCloseable {
     @Override
     public void close() {
         stopAll();
-    }
-
-    /** A condition that lists files may meet one that a replica is just deleting. */
-    private static boolean holds(Callable<Boolean> condition) throws Exception {
-        try {
-            return condition.call();
-        } catch (IOException e) {
-            if (e.getCause() instanceof UncheckedIOException walk && walk.getCause() instanceof NoSuchFileException) {
-                return false;
-            }
-            throw e;
-        }
     }
 
     private static void close(Node node) {
