@@ -46,7 +46,7 @@ class EstimateStabilityTest {
         "300000, 0.2",
         "2000000, 0.2"
     })
-    void anEstimateIsAsSteadyAndAsCloseAsItsCount(int listeners, double cappedPerCountedAtMidnight) {
+    void anEstimateIsAsCloseAsItsCountAndSwingsLittleMore(int listeners, double cappedPerCountedAtMidnight) {
         IntToDoubleFunction all = minute -> (minute + 1.0) / MINUTES * listeners * EVENTS_PER_LISTENER;
         IntToDoubleFunction counted =
                 minute -> all.applyAsDouble(minute) / (1 + cappedPerCountedAtMidnight * minute / MINUTES);

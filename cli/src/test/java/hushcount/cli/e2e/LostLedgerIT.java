@@ -27,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five nodes lose two, so the controller goes on and some ledger shards keep one copy. */
 class LostLedgerIT {
@@ -84,17 +86,20 @@ class LostLedgerIT {
         drill.assertUnchanged();
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
     @Lengthy
-    void anEmptiedCopyIsRefusedAndARestartedOneProvesItself() throws IOException {
+    void anEmptiedCopyIsRefusedAndARestartedOneProvesItself(boolean countersSaved) throws IOException {
         List<Play> counted = drill.playMinute();
+        drill.awaitCheckpoints();
         awaitEveryCopy();
         drill.restartAll(node -> {
             if (Set.of("n1", "n2").contains(node.id())) {
                 node.wipe();
             }
-            // As if the nodes had stopped before any counter saved a release.
-            Directories.deleteTree(node.directory().data().resolve("counter"));
+            if (!countersSaved) {
+                Directories.deleteTree(node.directory().data().resolve("counter"));
+            }
         });
         for (int shard : stuckShards()) {
             assertThatThrownBy(() -> declareLost(shard, "n1")).hasMessageContaining("holds more");

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -34,6 +35,7 @@ class WrongClockIT {
     void clocksThatAreWrongByADayOrBySecondsCloseNothingEarlyAndReopenNothing() throws Exception {
         assumeTrue(new ProcessBuilder("sh", "-c", "command -v faketime").start().waitFor() == 0, "needs faketime");
         Tally tally = new Tally();
+        Map<Map<String, ?>, JsonNode> answers = new HashMap<>();
         try (LocalCluster cluster = LocalCluster.builder(work)
                 .settings(SettingsToml.parse(Drill.NOISY))
                 .javaOptions(LocalCluster.QUICK_START)
@@ -57,17 +59,22 @@ class WrongClockIT {
                 assertThat(Instant.now()).isAfter(minute.plus(ofMinutes(1)));
                 for (LocalNode node : cluster.nodes()) {
                     Map<String, String> key = Map.of("track", track, "region", node.id());
-                    JsonNode sum = cluster.api(node, Role.ANALYST)
-                            .query("/v1/counts", Map.of("minute", minute, "keys", List.of(key)))
-                            .require()
-                            .required("sum");
+                    Map<String, ?> question = Map.of("minute", minute, "keys", List.of(key));
+                    JsonNode sum = sum(cluster.api(node, Role.ANALYST), question);
+                    answers.put(question, sum);
                     assertThat(sum.required("count").asDouble())
                             .isCloseTo(
                                     tally.countsAt(minute).getOrDefault(key, 0L),
                                     within(7 * sum.required("stddev").asDouble()));
                 }
             }
+            answers.forEach((question, first) ->
+                    assertThat(sum(cluster.api(Role.ANALYST), question)).isEqualTo(first));
         }
+    }
+
+    private static JsonNode sum(Api analyst, Map<String, ?> question) {
+        return analyst.query("/v1/counts", question).require().required("sum");
     }
 
     private static void restart(LocalCluster cluster, LocalNode node, String offset) throws IOException {
