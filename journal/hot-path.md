@@ -1,7 +1,7 @@
 # Tuning the hot path
 
-Two aims: hold 1.5 million events a second on one 32-core machine, and reach 400,000 events per CPU-second. The first is
-met. **The second is missed by more than half.** Current figures are in [the manual](../docs/performance.md).
+Two aims: hold 1.5 million events a second on one 32-core machine, and reach 400,000 events per CPU-second. The first held
+in the one default run, but not in most shorter ones. **The second is missed by half.** Current figures are in [the manual](../docs/performance.md).
 
 Profiles came from a machine that other work kept at a load of 50 to 200, so shares mean more than times. "Quiet" runs
 had a virtual machine to themselves, on a host with other tenants. They are single runs of `bench/run main`.
@@ -14,8 +14,9 @@ had a virtual machine to themselves, on a host with other tenants. They are sing
 | 4ffada2 | No double faults, smoother snapshots; with look-ups running | 2 | 1,462,000 | 168,500 | 3.4 s |
 | 83fef39 | Purges and the outbox's writes spread out | 3 | 1,500,000 | 174,100 | 3.0 s |
 
-So nearly all of the gain in efficiency is in the second row. Longer runs have larger tables, which hides some of what
-came later, but on a quiet machine the later changes showed only in the rate and the latency.
+Most of the gain in efficiency is in the second row. Longer runs have larger tables and cost more, so compare only equal
+lengths: the final commit gives 195,000 to 202,000 over one minute. Two of its three runs fell behind although their
+median acknowledgement was under 200 ms, so the stalls described below are not cured. Only the runs' totals were kept.
 
 ## Why the baseline fell behind with cores to spare
 
@@ -63,7 +64,7 @@ Huge pages for the tables gave no gain that stood out from the noise. The host m
 
 ## Where the time is now
 
-An event costs about 1.8 µs on each of three nodes and 0.35 µs in the client; the aim allows 0.7 on a node.
+An event costs 1.5 to 1.8 µs on each of three nodes and 0.35 µs in the client; the aim allows 0.7 on a node.
 
 | Part of a node | Share |
 |---|---|
@@ -71,7 +72,7 @@ An event costs about 1.8 µs on each of three nodes and 0.35 µs in the client; 
 | Counters | about 20% |
 | TLS and sockets | 10% |
 | Writing the log, a quarter of it Ratis's checksum in plain Java | 7% |
-| Snapshots, compiler, collector | 3%, 3%, 2% |
+| Snapshots, compiler, collector | 3%, 3%, 2%. This profile had the higher thresholds; with the usual ones the compiler takes 12% or more at first. |
 
 On the quiet machine a quarter to a third of all that was in the kernel, where the profile shows mostly fresh pages.
 Dropping log files from the page cache as soon as they are synced changed nothing in a small trial (0.79 and 0.83 ms a
