@@ -159,11 +159,14 @@ public final class LedgerService implements AutoCloseable {
 
     private CompletableFuture<Ingest.Outcome> ingest(Ingest.Part part) {
         Copy copy = copies.get(part.shard());
-        if (copy != null) {
-            return copy.ingest(
-                    part.batch(), diskHasRoom && memoryHasRoom() && room.onOtherNodes(copy.shard.placement()));
-        }
         View view = cluster.current();
+        if (copy != null) {
+            // The leader's thread may be acting on orders from just before a halt, so it cannot be left to refuse.
+            boolean stopped = view == null || view.progress().halted() || copy.hasConflict();
+            return copy.ingest(
+                    part.batch(),
+                    !stopped && diskHasRoom && memoryHasRoom() && room.onOtherNodes(copy.shard.placement()));
+        }
         boolean starting = view == null || keeper.gives(view, part.shard());
         return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());
     }
