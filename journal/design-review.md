@@ -16,7 +16,7 @@ The expectation was a private copy of each helper in each package. That was most
 lines, nearly all are lists of options or fields, or the copies under `experiments/`. No Java file reached 400 lines, and one
 constant was unused. Three test fixtures each implemented `ClusterView`; they now share `StagedViews`.
 
-The manual's limits and defaults matched the code. Its faults lay between pages: a node's files and ports stood twice, the
+The limits and defaults that were compared matched the code. Its faults lay between pages: a node's files and ports stood twice, the
 demo's settings passed for the defaults, the sampler's reserve had two unexplained values, and no page defined the terms
 that all of them use.
 
