@@ -112,7 +112,11 @@ final class Tenure {
         }
     }
 
-    Status status() {
+    Status status() throws ExecutionException, InterruptedException, TimeoutException {
+        // Between two rounds of planning the cluster could look settled with moves still to come.
+        if (new Diagnosis(state, census).movingShards() == 0) {
+            plan();
+        }
         Diagnosis diagnosis = new Diagnosis(state, census);
         Publication published = state.progress().published();
         OptionalLong now = now();
