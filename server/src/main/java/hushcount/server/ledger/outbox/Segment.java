@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ final class Segment implements AutoCloseable {
     }
 
     static Segment create(Path directory, long firstSeq) throws IOException {
-        Path file = directory.resolve("%019d%s".formatted(firstSeq, SUFFIX));
+        Path file = directory.resolve(String.format(Locale.ROOT, "%019d%s", firstSeq, SUFFIX));
         return new Segment(file, FileChannel.open(file, CREATE_NEW, READ, WRITE));
     }
 
