@@ -95,3 +95,14 @@ One node of three, with about 30,000 events a day and one day retained, measured
 
 The one more file a day is the day's verdict totals. The load is small, so this shows that nothing is kept
 per day, and says nothing about fragmentation at full scale.
+
+## Found by the last full runs
+
+- A leader's thread could log a batch that arrived just after a halt, on orders from just before it. Ingest now looks at the
+  view itself.
+- `status` could call the cluster settled between a node's return and the next round of planning. It now plans first.
+- The outbox's file names followed the locale, so with Arabic digits a drill never saw the first rows' file and went on too early.
+- **Open:** `MembershipIT.oneNodeGrowsToFiveAndShrinksToThreeOthers` failed once in four runs, the one after the change to
+  `status`. Three nodes were drained and one added within 3 s. Three ledger moves then never finished: each newcomer stayed
+  at "catching up to entry N", while releases went on. The cause is not known. The first thing to check is a node that is
+  given a shard again just after it removed its copy.
