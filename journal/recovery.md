@@ -102,7 +102,4 @@ per day, and says nothing about fragmentation at full scale.
   view itself.
 - `status` could call the cluster settled between a node's return and the next round of planning. It now plans first.
 - The outbox's file names followed the locale, so with Arabic digits a drill never saw the first rows' file and went on too early.
-- **Open:** `MembershipIT.oneNodeGrowsToFiveAndShrinksToThreeOthers` failed once in four runs, the one after the change to
-  `status`. Three nodes were drained and one added within 3 s. Three ledger moves then never finished: each newcomer stayed
-  at "catching up to entry N", while releases went on. The cause is not known. The first thing to check is a node that is
-  given a shard again just after it removed its copy.
+- Overlapping drains could leave a move unfinished for good. [moves.md](moves.md) has the cause.

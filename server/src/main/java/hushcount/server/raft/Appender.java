@@ -224,6 +224,10 @@ final class Appender extends LogAppenderBase {
     private void heartbeatAnswered(Call call) {
         AppendEntriesReplyProto reply = fromFollower(call);
         if (reply == null) {
+            // Ratis gives up on a silent newcomer only in this call or when idle, and changes no members until then.
+            if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+                getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+            }
             return;
         }
         awaitingHeartbeat = false;

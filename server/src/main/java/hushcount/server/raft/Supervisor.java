@@ -143,7 +143,12 @@ final class Supervisor {
         boolean beginsAlone = view.mayStartEmpty()
                 && view.members().equals(List.of(parts.link().self()))
                 && !Files.exists(files.directory());
-        files.recover();
+        long lastIndex = files.recover().getIndex();
+        // A split's child takes no events until it runs, so it saves the restart that a later seed needs.
+        if (checkedIndex(files.seed()) > lastIndex) {
+            install(files.seed());
+            files.recover();
+        }
         if (beginsAlone) {
             files.markIntact();
         }
@@ -183,6 +188,10 @@ final class Supervisor {
         }
         problem = "installing a snapshot";
         stopRun();
+        install(snapshot);
+    }
+
+    private void install(Path snapshot) throws IOException {
         files.adopt(snapshot);
         metrics.snapshotsInstalled().inc();
     }

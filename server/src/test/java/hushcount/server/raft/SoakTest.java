@@ -37,6 +37,7 @@ class SoakTest {
         ONE_WAY,
         HANDOVER,
         MOVE,
+        MOVE_CALLED_OFF,
         ERASE
     }
 
@@ -117,8 +118,11 @@ class SoakTest {
                     group.members().forEach(id -> group.node(id).replica().transferLeadership(node));
                 case ERASE ->
                     group.members().forEach(id -> group.node(id).replica().snapshotSoon());
-                case MOVE -> {
+                case MOVE, MOVE_CALLED_OFF -> {
                     moving = true;
+                    if (fault == Fault.MOVE_CALLED_OFF) {
+                        callOffAMove(group, node, random);
+                    }
                     move(group, node, random);
                 }
             }
@@ -129,12 +133,23 @@ class SoakTest {
         group.members().forEach(group::awaitOpen);
     }
 
-    /** The newcomer may have an old disk, and any node, or all, may restart half-way. */
-    private void move(TestGroup group, String leaving, Random random) throws Exception {
+    /** The newcomer removes its copy at any point of the move, and may be given it again by the next. */
+    private void callOffAMove(TestGroup group, String leaving, Random random) throws Exception {
+        String joining = outsider(group, random);
+        beginMove(group, leaving, joining, random);
+        group.node(joining).host().remove(group.id);
+        group.stop(joining);
+    }
+
+    private static String outsider(TestGroup group, Random random) {
+        return pick(NODES.stream().filter(id -> !group.members().contains(id)).toList(), random);
+    }
+
+    /** Returns the target. */
+    private static List<String> beginMove(TestGroup group, String leaving, String joining, Random random)
+            throws InterruptedException {
         group.network.heal();
         group.members().forEach(group::awaitOpen);
-        String joining =
-                pick(NODES.stream().filter(id -> !group.members().contains(id)).toList(), random);
         var target = Stream.concat(group.others(leaving).stream(), Stream.of(joining))
                 .toList();
         group.start(joining);
@@ -142,6 +157,12 @@ class SoakTest {
             group.running().forEach(id -> group.node(id).replica().changeMembers(target));
             Thread.sleep(5);
         }
+        return target;
+    }
+
+    /** The newcomer may have an old disk, and any node, or all, may restart half-way. */
+    private void move(TestGroup group, String leaving, Random random) throws Exception {
+        var target = beginMove(group, leaving, outsider(group, random), random);
         var restarting =
                 group.running().stream().filter(_ -> random.nextBoolean()).toArray(String[]::new);
         group.stop(restarting);

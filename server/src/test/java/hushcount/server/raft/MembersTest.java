@@ -1,0 +1,35 @@
+package hushcount.server.raft;
+
+import static hushcount.server.raft.TestGroup.SMALL;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class MembersTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aBusyLeaderGivesUpOnANewcomerThatNeverComes() {
+        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            String leader = group.leader();
+            String staying = group.others(leader).getFirst();
+            Replica replica = group.node(leader).replica();
+            replica.changeMembers(List.of(leader, staying, "never"));
+            group.start("d");
+            group.await("the next move", () -> {
+                group.tryWrite(SMALL);
+                group.running().forEach(id -> group.node(id).replica().changeMembers(List.of(leader, staying, "d")));
+                return group.status(leader).members().contains("d");
+            });
+            group.changeMembers(leader, staying, "d");
+            group.assertNothingLost();
+        }
+    }
+}
