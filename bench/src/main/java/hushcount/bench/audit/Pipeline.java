@@ -12,6 +12,7 @@ import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.Pages;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.serve.LookUp;
 import hushcount.server.counter.tally.DayTally;
@@ -48,6 +49,7 @@ final class Pipeline implements AutoCloseable {
 
     private final KeyHasher hasher = new KeyHasher(KEY);
     private final Path file = Files.createTempFile("hushcount-audit-", ".log");
+    private final Pages pages = new Pages(file.resolveSibling(file.getFileName() + ".pages"));
     private final Calibration calibration;
     private final Bug bug;
     private final SplittableRandom secrets;
@@ -69,7 +71,7 @@ final class Pipeline implements AutoCloseable {
                 Settings.DEFAULT.earliness().toMillis());
         plan = newPlan();
         counter = new DayTally(
-                new Identity(0, DAY, MIDNIGHT, plan.fingerprint()), plan, hasher, MIDNIGHT, Position.of(ORIGIN));
+                new Identity(0, DAY, MIDNIGHT, plan.fingerprint()), plan, hasher, pages, MIDNIGHT, Position.of(ORIGIN));
     }
 
     static long millis(int minute) {
@@ -105,7 +107,7 @@ final class Pipeline implements AutoCloseable {
         log = new DayLog(file);
         log.recover();
         plan = bug == Bug.FRESH_NOISE ? newPlan() : plan;
-        counter = DayTally.restore(Objects.requireNonNull(log.contents()), plan, hasher);
+        counter = DayTally.restore(Objects.requireNonNull(log.contents()), plan, hasher, pages);
 
         try (Ledger old = ledger;
                 Image image = old.image()) {
@@ -118,7 +120,7 @@ final class Pipeline implements AutoCloseable {
 
     /** Writes the saved minutes as a closed day's file. The caller closes the archive. */
     Archive archive(Path path) throws IOException {
-        Archive.write(Objects.requireNonNull(log.contents()), hasher, path);
+        Archive.write(Objects.requireNonNull(log.contents()), path);
         return Archive.open(path);
     }
 

@@ -3,10 +3,12 @@ package hushcount.bench.counter;
 import static hushcount.bench.counter.LoneCounter.MIDNIGHT;
 
 import hushcount.bench.Figures;
+import hushcount.privacy.Publisher;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.Genesis.HashKey;
 import hushcount.server.config.Minutes;
 import hushcount.server.config.Settings;
+import hushcount.server.counter.file.KeyId;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
@@ -29,7 +31,7 @@ import picocli.CommandLine.Option;
 /** The defaults are one node's part of 300 million keys on 64 nodes. Run it under {@code taskset} for one core. */
 @Command(name = "counter", description = "One node's counters through a day: rows, minutes, reads, restart, archive.")
 public final class CounterBenchmark implements Callable<Integer> {
-    private static final int CHUNK_ROWS = 50_000;
+    private static final int CHUNK_ROWS = 25_000;
     private static final double NANOS_PER_MILLI = 1e6;
 
     @Option(names = "--shards", description = "Counter shards on the node.")
@@ -60,15 +62,18 @@ public final class CounterBenchmark implements Callable<Integer> {
         Genesis genesis = new Genesis("bench", key, key, key, shards, List.of(), Settings.DEFAULT, List.of(), null);
         Path directory = Files.createTempDirectory("hushcount-counter");
         try (LoneCounter counter = new LoneCounter(genesis, directory)) {
-            count(counter, new Rows(genesis, listed));
-            counter.awaitSaved();
+            Rows rows = new Rows(genesis, listed);
+            count(counter, rows);
             double keyCount = counter.gauge("hushcount_counter_keys");
-            double keyBytes = Rows.key(0).length + 1;
+            double tables = counter.gauge("hushcount_counter_off_heap_bytes");
             figures.put("keys", keyCount)
-                    .put("ram_bytes_per_key", counter.gauge("hushcount_counter_off_heap_bytes") / keyCount + keyBytes)
-                    .put("log_bytes_per_row", (size(directory) - keyCount * keyBytes) / minutes / rowsPerMinute);
+                    .put("ram_bytes_per_key", tables / keyCount)
+                    .put("state_mib", (long) (tables + size(directory)) >> 20)
+                    .put("log_bytes_per_row", (size(directory) - keyCount * KeyId.BYTES) / minutes / rowsPerMinute);
+            check(counter, rows);
             read(counter, "");
             figures.put("restart_ms", millis(counter::restart));
+            check(counter, rows);
             figures.put("rest_of_day_ms", millis(() -> counter.publishThrough(MIDNIGHT + Minutes.PER_DAY - 1)));
             figures.put("archive_ms", millis(() -> {
                 while (counter.gauge("hushcount_counter_keys") > 0) {
@@ -76,6 +81,7 @@ public final class CounterBenchmark implements Callable<Integer> {
                 }
             }));
             figures.put("archive_mib", size(directory) >> 20);
+            check(counter, rows);
             read(counter, "archive_");
         } finally {
             Directories.deleteTree(directory);
@@ -91,6 +97,7 @@ public final class CounterBenchmark implements Callable<Integer> {
         Histogram ends = new Histogram(3);
         long rowCpu = 0;
         long endCpu = 0;
+        long started = serviceCpuNanos();
         for (int minute = MIDNIGHT; minute < MIDNIGHT + minutes; minute++) {
             long opened = countingCpuNanos();
             for (int sent = 0; sent < rowsPerMinute; sent += CHUNK_ROWS) {
@@ -103,13 +110,33 @@ public final class CounterBenchmark implements Callable<Integer> {
             rowCpu += sealed - opened;
             endCpu = Math.max(endCpu, countingCpuNanos() - sealed);
         }
-        figures.put("row_cpu_ns", (double) rowCpu / minutes / rowsPerMinute)
+        counter.awaitSaved();
+        figures.put("row_all_in_cpu_ns", (double) (serviceCpuNanos() - started) / minutes / rowsPerMinute)
+                .put("row_cpu_ns", (double) rowCpu / minutes / rowsPerMinute)
                 .put("minute_end_cpu_ms_worst", endCpu / NANOS_PER_MILLI)
                 .put("row_ns_median", chunks.getValueAtPercentile(50) / CHUNK_ROWS)
                 .put("row_ns_mean", chunks.getMean() / CHUNK_ROWS)
                 .put("chunk_ms_worst", chunks.getMaxValue() / NANOS_PER_MILLI)
                 .put("minute_end_ms_median", ends.getValueAtPercentile(50) / NANOS_PER_MILLI)
                 .put("minute_end_ms_worst", ends.getMaxValue() / NANOS_PER_MILLI);
+    }
+
+    /** Throws unless every sampled key reads as its exact count plus its noise. */
+    private static void check(LoneCounter counter, Rows rows) {
+        Publisher publisher = new Publisher(counter.plan());
+        int last = counter.day().proof().minute();
+        rows.sample().forEach((number, count) -> {
+            byte[] key = Rows.key(number);
+            long read = counter.service()
+                    .reader()
+                    .lookUp(counter.current().topology(), counter.day(), List.of(key), new int[] {last})
+                    .join()
+                    .getFirst()
+                    .count(0);
+            if (read != publisher.publish(key, 0, key.length, Minutes.ofDay(last), count)) {
+                throw new IllegalStateException("key " + number + " has a wrong count");
+            }
+        });
     }
 
     private void read(LoneCounter counter, String prefix) throws InterruptedException {
@@ -150,6 +177,12 @@ public final class CounterBenchmark implements Callable<Integer> {
                     .join()));
         }
         return took;
+    }
+
+    /** Of every thread but the one that makes the rows, so with checkpoints, merges, the compiler and the collector. */
+    private static long serviceCpuNanos() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos()
+                - ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     /** Of the threads that add rows and close minutes. Unlike elapsed time, a busy machine changes it little. */

@@ -77,6 +77,10 @@ final class LoneCounter implements ClusterView, Peers, DeltaFeed, AutoCloseable 
         return service;
     }
 
+    DayPlan plan() {
+        return plans.getFirst();
+    }
+
     View.Published day() {
         return view.newestOf(Minutes.day(MIDNIGHT)).orElseThrow();
     }

@@ -4,7 +4,9 @@ import hushcount.server.config.Genesis;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.ledger.outbox.Slice;
 import hushcount.wire.ByteWriter;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,10 +16,13 @@ final class Rows {
     private static final int TRACK_CHARACTERS = 22;
     private static final int EVENTS_THAT_LIST = 100_000;
 
+    private static final int SAMPLE_STEP = 4999;
+
     private final Genesis genesis;
     private final KeyHasher hasher;
     private final int listedKeys;
     private final SplittableRandom random = new SplittableRandom(1);
+    private final Map<Integer, Long> sample = new HashMap<>();
     private int keysSeen;
 
     Rows(Genesis genesis, int listedKeys) {
@@ -39,6 +44,11 @@ final class Rows {
         return key;
     }
 
+    /** The exact counts of some keys, by their numbers. */
+    Map<Integer, Long> sample() {
+        return sample;
+    }
+
     /** The first keys are large enough to be listed, and as many again and a half reach the floor. */
     List<Slice> chunk(int rows, double newShare) {
         List<ByteWriter> slices =
@@ -48,6 +58,9 @@ final class Rows {
             double draw = random.nextDouble();
             int number = isNew ? keysSeen++ : (int) (draw * draw * draw * keysSeen);
             long events = !isNew ? 1 : number < listedKeys ? EVENTS_THAT_LIST : number < 2.5 * listedKeys ? 200 : 1;
+            if (number % SAMPLE_STEP == 0) {
+                sample.merge(number, events, Long::sum);
+            }
             byte[] key = key(number);
             Slice.writeRow(slices.get(genesis.counterShardOf(hasher.hash(key))), key, 0, key.length, events);
         }

@@ -6,6 +6,7 @@ import hushcount.server.counter.copy.OpenArchives;
 import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.counter.copy.ShardStore;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.Pages;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ final class Copies implements AutoCloseable {
     private final Path root;
     private final String self;
     private final KeyHasher hasher;
+    private final Pages pages;
     private final OpenArchives openArchives = new OpenArchives();
     private final Map<Integer, ShardCopy> byShard = new ConcurrentSkipListMap<>();
     private boolean closed;
@@ -30,6 +32,11 @@ final class Copies implements AutoCloseable {
         this.root = root;
         this.self = self;
         this.hasher = hasher;
+        this.pages = new Pages(root);
+    }
+
+    Pages pages() {
+        return pages;
     }
 
     Optional<ShardCopy> get(int shard) {
@@ -51,7 +58,7 @@ final class Copies implements AutoCloseable {
         List<Placement> placements = view.topology().counters();
         for (int shard = 0; shard < placements.size() && !closed; shard++) {
             if (placements.get(shard).heldBy(self) && !byShard.containsKey(shard)) {
-                byShard.put(shard, new ShardCopy(new ShardStore(shard, directory(shard), hasher, openArchives)));
+                byShard.put(shard, new ShardCopy(new ShardStore(shard, directory(shard), hasher, pages, openArchives)));
             }
         }
         // A controller that was rolled back may have forgotten a move, and this copy may be the last.

@@ -20,6 +20,9 @@ public final class HugePages implements AutoCloseable {
 
     private static final int READ_WRITE = 3;
     private static final int PRIVATE_ANONYMOUS = System.getProperty("os.name").equals("Linux") ? 0x22 : 0x1002;
+    private static final long LARGEST_SMALL_PAGE = 1 << 16;
+    private static final int MADV_RANDOM = 1;
+    private static final int MADV_WILLNEED = 3;
     private static final int MADV_HUGEPAGE = 14;
     private static final long FAILED = -1;
     private static final MethodHandle MMAP = link(
@@ -40,6 +43,18 @@ public final class HugePages implements AutoCloseable {
         memory = MemorySegment.ofAddress(Math.ceilDiv(mapped, BYTES) * BYTES).reinterpret(bytes);
         // Only advice: a system without huge pages refuses it, and uses small ones.
         call(MADVISE, memory.address(), bytes / BYTES * BYTES, MADV_HUGEPAGE);
+    }
+
+    /** Stops the system from reading megabytes of a mapped file for each page that is touched. */
+    public static MemorySegment readAtRandom(MemorySegment mapping) {
+        call(MADVISE, mapping.address(), mapping.byteSize(), MADV_RANDOM);
+        return mapping;
+    }
+
+    /** Has the system start to read this part of a mapped file. */
+    public static void readSoon(MemorySegment part) {
+        long start = part.address() & -LARGEST_SMALL_PAGE;
+        call(MADVISE, start, part.address() + part.byteSize() - start, MADV_WILLNEED);
     }
 
     public MemorySegment memory() {

@@ -10,6 +10,7 @@ import hushcount.server.counter.copy.OpenArchives;
 import hushcount.server.counter.copy.PeerFiles;
 import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.counter.copy.ShardStore;
+import hushcount.server.counter.file.Pages;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
@@ -99,7 +100,9 @@ final class SimulatedNode implements Peers, AutoCloseable {
                         .ifPresent(copy -> copy.store().close());
                 Directories.deleteTree(directory);
             } else if (!counters.containsKey(shard)) {
-                counters.put(shard, new ShardCopy(new ShardStore(shard, directory, world.hasher, archives)));
+                counters.put(
+                        shard,
+                        new ShardCopy(new ShardStore(shard, directory, world.hasher, new Pages(directory), archives)));
             }
         }
         for (LedgerReplica replica : ledgers.values()) {

@@ -104,7 +104,7 @@ public final class Archivist {
         }
         Path draft = store.directory.scratch("draft");
         try {
-            Archive.write(log, store.hasher, draft);
+            Archive.write(log, draft);
             FileChecks.checkArchive(draft, store.shard(), number, store.hasher, view);
             store.installArchive(draft, number);
         } catch (DamageException | InternalError e) {

@@ -23,7 +23,7 @@ final class LiveDay implements AutoCloseable {
     private final DayTally tally;
     private final DayLog log;
 
-    /** Fair, and a reader holds it for one key at a time, so readers cannot hold up a minute. */
+    /** Readers of the history never take it. */
     private final Lock lock = new ReentrantLock(true);
 
     LiveDay(DayTally tally, DayLog log) {
@@ -59,7 +59,7 @@ final class LiveDay implements AutoCloseable {
     }
 
     Match compare(int minute, long digest) {
-        List<Stamp> stamps = get(_ -> tally.stamps(minute, 1));
+        List<Stamp> stamps = tally.stamps(minute, 1);
         return Match.of(stamps.stream().findFirst(), digest);
     }
 
@@ -71,8 +71,7 @@ final class LiveDay implements AutoCloseable {
     }
 
     History history() {
-        History history = get(DayTally::history);
-        return history.with((key, hash) -> get(_ -> history.keys().ordinalOf(key, hash)));
+        return tally.history();
     }
 
     @Nullable

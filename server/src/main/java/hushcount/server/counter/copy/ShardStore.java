@@ -9,6 +9,7 @@ import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.Pages;
 import hushcount.server.counter.tally.DayTally;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.Plan;
@@ -40,6 +41,7 @@ public final class ShardStore implements AutoCloseable {
     final KeyHasher hasher;
 
     private final int shard;
+    private final Pages pages;
     private final OpenArchives openArchives;
     private final NavigableMap<Integer, LiveDay> live = new ConcurrentSkipListMap<>();
     private final NavigableSet<Integer> archived = new ConcurrentSkipListSet<>();
@@ -47,10 +49,12 @@ public final class ShardStore implements AutoCloseable {
     private volatile @Nullable String saveFailure;
     private volatile boolean closed;
 
-    public ShardStore(int shard, Path root, KeyHasher hasher, OpenArchives openArchives) throws IOException {
+    public ShardStore(int shard, Path root, KeyHasher hasher, Pages pages, OpenArchives openArchives)
+            throws IOException {
         this.shard = shard;
         this.directory = new ShardDirectory(root);
         this.hasher = hasher;
+        this.pages = pages;
         this.openArchives = openArchives;
         directory.deleteScratch();
         archived.addAll(directory.archives());
@@ -190,7 +194,7 @@ public final class ShardStore implements AutoCloseable {
         int day = plan.dayPlan().day();
         Identity identity = new Identity(shard, day, origin, plan.fingerprint());
         LiveDay begun = new LiveDay(
-                new DayTally(identity, plan, hasher, firstMinute, position), new DayLog(directory.log(day)));
+                new DayTally(identity, plan, hasher, pages, firstMinute, position), new DayLog(directory.log(day)));
         live.put(day, begun);
         return begun;
     }
@@ -215,7 +219,7 @@ public final class ShardStore implements AutoCloseable {
                 throw new DamageException("the file is that of another shard or day");
             }
             loaded = planOf(view, identity)
-                    .map(plan -> new LiveDay(DayTally.restore(contents, plan, hasher), log))
+                    .map(plan -> new LiveDay(DayTally.restore(contents, plan, hasher, pages), log))
                     .orElse(null);
             return Optional.of(contents.commit());
         } catch (NoSuchFileException nothingSaved) {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import hushcount.server.counter.file.Section.Kind;
+import hushcount.server.store.HugePages;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
@@ -21,16 +22,12 @@ public final class Archive implements AutoCloseable {
     }
 
     /** Writes and syncs the archive of a log. */
-    public static void write(DayContents log, KeyHasher hasher, Path path) throws IOException {
+    public static void write(DayContents log, Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE)) {
             Commit commit = log.commit();
             SectionWriter writer = new SectionWriter(channel, 0);
             Renumbering numbers = new Renumbering(commit.keyCount());
-            writer.write(
-                    Kind.KEY_DIRECTORY,
-                    commit.first(),
-                    commit.last(),
-                    to -> KeyDirectory.write(log, hasher, numbers, to));
+            writer.write(Kind.KEY_DIRECTORY, commit.first(), commit.last(), to -> KeyDirectory.write(log, numbers, to));
             for (Section run : log.sections(Kind.RUN)) {
                 writer.write(Kind.RUN, run.first(), run.last(), to -> numbers.writeRun(run, to));
             }
@@ -48,7 +45,10 @@ public final class Archive implements AutoCloseable {
         try (FileChannel channel = FileChannel.open(path)) {
             return new Archive(
                     arena,
-                    DayContents.scan(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), false)
+                    DayContents.scan(
+                                    HugePages.readAtRandom(
+                                            channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)),
+                                    false)
                             .filter(contents -> contents.directory().isPresent())
                             .orElseThrow(() -> new DamageException(path + " is not a whole archive")));
         } catch (IOException | RuntimeException e) {

@@ -1,7 +1,7 @@
 package hushcount.server.counter.file;
 
 import hushcount.server.counter.file.Section.Kind;
-import hushcount.wire.ByteReader;
+import hushcount.wire.LittleEndian;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,11 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param commit the last one, with the stamps of all
  */
 public record DayContents(MemorySegment file, List<Section> sections, Commit commit) {
-    /** Receives a log's keys in the order of their ordinals, each with the place of its bytes in the file. */
-    public interface KeyVisitor {
-        void key(int ordinal, long hash, long fingerprint, long offset, int length);
-    }
-
     /** Empty if the file has no whole checkpoint. It verifies no more than a power cut could have torn. */
     static Optional<DayContents> scan(MemorySegment file, boolean mayBeTorn) {
         List<Section> all = SectionHeader.walk(file, 0);
@@ -67,22 +62,16 @@ public record DayContents(MemorySegment file, List<Section> sections, Commit com
         return sections(Kind.KEY_DIRECTORY).stream().findFirst().map(KeyDirectory::new);
     }
 
-    public void forEachKey(KeyHasher hasher, KeyVisitor visitor) {
-        int ordinal = 0;
+    /** Throws if a key is damaged, but perhaps only after visiting it. */
+    public void forEachKey(KeyId.Visitor visitor) {
+        directory().ifPresent(keys -> keys.forEachKey(visitor));
         for (Section section : sections(Kind.KEYS)) {
-            long start = offsetIn(file, section);
-            for (ByteReader keys = new ByteReader(section.bytes()); keys.hasRemaining(); ordinal++) {
-                int length = keys.readVarint();
-                int at = keys.skip(length);
-                long hash = hasher.hash(keys.array(), at, length);
-                visitor.key(ordinal, hash, hasher.fingerprint(keys.array(), at, length), start + at, length);
-            }
+            section.copyTo((bytes, length) -> {
+                for (int at = 0; at < length; at += KeyId.BYTES) {
+                    visitor.key(LittleEndian.getInt(bytes, at), LittleEndian.getLong(bytes, at + Integer.BYTES));
+                }
+            });
         }
-    }
-
-    /** Where the keys of the newest checkpoint start. */
-    public long newestKeysOffset() {
-        return offsetIn(file, sections(Kind.KEYS).getLast());
     }
 
     private static long offsetIn(MemorySegment file, Section section) {

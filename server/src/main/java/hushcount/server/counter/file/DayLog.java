@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.store.Directories;
+import hushcount.server.store.HugePages;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -70,6 +71,7 @@ public final class DayLog implements AutoCloseable {
             writer.write(checkpoint.keys());
             writeRuns(writer, before == null ? List.of() : before.sections(Kind.RUN), checkpoint);
             writer.join(ofKind(checkpoint, Kind.LISTINGS).toList());
+            writer.join(ofKind(checkpoint, Kind.CANDIDATES).toList());
             writer.write(checkpoint.commit().toSection());
             writer.sync();
             if (before == null) {
@@ -122,7 +124,7 @@ public final class DayLog implements AutoCloseable {
             List<Section> group = runs.subList(from, to);
             int last = group.getLast().last();
             if (group.size() > 1) {
-                writer.write(Kind.RUN, minute, last, sink -> Run.merge(group, minute, last, sink));
+                writer.write(Kind.RUN, minute, last, sink -> RunMerge.write(group, minute, last, sink));
             } else if (from >= saved.size()) {
                 writer.write(group.getFirst());
             }
@@ -138,7 +140,7 @@ public final class DayLog implements AutoCloseable {
         long size = channel.size();
         if (size >= mapping.byteSize()) {
             long reach = Math.max(FIRST_MAPPING_BYTES, size * MAPPING_GROWTH);
-            mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, reach, arena);
+            mapping = HugePages.readAtRandom(channel.map(FileChannel.MapMode.READ_ONLY, 0, reach, arena));
             // The JDK has extended the file to the mapping's size.
             channel.truncate(size);
         }

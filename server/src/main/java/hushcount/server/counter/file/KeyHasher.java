@@ -3,18 +3,25 @@ package hushcount.server.counter.file;
 import hushcount.server.config.Genesis.HashKey;
 import hushcount.wire.SipHash;
 
-/** The cluster's secret hash of keys. Its high bits choose the shard, so tables within a shard use the low ones. */
+/** The cluster's secret hashes of keys. */
 public record KeyHasher(HashKey key) {
+    /** Its high bits choose the shard. */
     public long hash(byte[] bytes, int offset, int length) {
         return SipHash.hash64(key.k0(), key.k1(), bytes, offset, length);
     }
 
-    /** A second hash, unrelated to the first. */
-    public long fingerprint(byte[] bytes, int offset, int length) {
-        return SipHash.hash64(key.k0(), ~key.k1(), bytes, offset, length);
-    }
-
     public long hash(byte[] bytes) {
         return hash(bytes, 0, bytes.length);
+    }
+
+    /** Puts a {@link KeyId}'s fingerprint in {@code out[0]}, and its tag in the low half of {@code out[1]}. */
+    public void id(byte[] bytes, int offset, int length, long[] out) {
+        SipHash.hash128(key.k0(), key.k1(), bytes, offset, length, out);
+    }
+
+    public KeyId id(byte[] bytes) {
+        long[] halves = new long[2];
+        id(bytes, 0, bytes.length, halves);
+        return new KeyId((int) halves[1], halves[0]);
     }
 }

@@ -5,5 +5,5 @@ public interface KeyIndex {
     int ABSENT = -1;
 
     /** Reads as much of the file for an absent key as for a present one. Damage throws; it never makes a key look absent. */
-    int ordinalOf(byte[] key, long hash);
+    int ordinalOf(KeyId key);
 }

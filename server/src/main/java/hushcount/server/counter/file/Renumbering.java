@@ -11,6 +11,9 @@ import java.util.Arrays;
  * whether the first was played. An archive numbers them by their secret hash, as look-ups do their stand-ins.
  */
 final class Renumbering {
+    /** A run is reordered this much at a time, so that one of any size fits in the heap. */
+    private static final int BYTES_PER_PASS = 16 << 20;
+
     private final int[] byOld;
 
     Renumbering(int keyCount) {
@@ -22,21 +25,29 @@ final class Renumbering {
     }
 
     void writeRun(Section run, Sink sink) {
-        ByteWriter values = new ByteWriter();
-        long[] places = new long[byOld.length];
-        int count = 0;
-        for (TableCursor old = new TableCursor(run.content()); old.next(); ) {
-            places[count++] = (long) byOld[old.id()] << Integer.SIZE | values.size();
-            old.writeValueTo(values);
-        }
-        Arrays.sort(places, 0, count);
+        int passes = (int) (run.content().byteSize() / BYTES_PER_PASS) + 1;
+        int width = byOld.length / passes + 1;
         TableWriter table = new TableWriter(sink);
-        ByteWriter value = new ByteWriter();
-        for (int i = 0; i < count; i++) {
-            ByteReader in = new ByteReader(values.array(), (int) places[i], values.size() - (int) places[i]);
-            int length = in.readVarint();
-            value.clear();
-            table.add((int) (places[i] >>> Integer.SIZE), value.writeRaw(in.array(), in.skip(length), length));
+        ByteWriter values = new ByteWriter();
+        for (int first = 0; first < byOld.length; first += width) {
+            // By new ordinal, less the first: where its value is, or 0.
+            int[] places = new int[width];
+            values.clear();
+            values.writeByte(0);
+            for (TableCursor old = new TableCursor(run); old.next(); ) {
+                int index = byOld[old.id()] - first;
+                if (index >= 0 && index < width) {
+                    places[index] = values.size();
+                    old.writeValueTo(values);
+                }
+            }
+            for (int index = 0; index < width; index++) {
+                if (places[index] > 0) {
+                    ByteReader in = new ByteReader(values.array(), places[index], values.size() - places[index]);
+                    int length = in.readVarint();
+                    table.add(first + index, in.array(), in.skip(length), length);
+                }
+            }
         }
         table.finish();
     }

@@ -14,7 +14,7 @@ import java.util.List;
  */
 final class SectionHeader {
     static final int BYTES = 26;
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final List<Kind> KINDS = List.of(Kind.values());
 
     private SectionHeader() {}

@@ -17,21 +17,27 @@ final class TableCursor {
     private static final long OFFSET_MASK = (1L << OFFSET_BITS) - 1;
     private static final int MOST_BLOCK_BYTES = 1 << 20;
 
+    private final Section section;
     private final MemorySegment table;
     private final int blocks;
     private final long indexStart;
 
     private byte[] block = new byte[512];
-    private ByteReader entries = new ByteReader(block, 0, 0);
+    private int blockEnd;
+    private long readAheadTo;
     private int blockNumber = -1;
     private int lastCovered = -1;
     private int lastSought;
     private int id;
     private int valueStart;
-    private int valueLength;
+    private int valueEnd;
 
-    TableCursor(MemorySegment table) {
-        this.table = table;
+    /** The next byte of the block to read. */
+    private int at;
+
+    TableCursor(Section section) {
+        this.section = section;
+        table = section.content();
         blocks = table.get(INT, table.byteSize() - Integer.BYTES);
         indexStart = table.byteSize() - Integer.BYTES - (blocks + 1L) * Long.BYTES;
         require(blocks > 0 && indexStart > 0);
@@ -43,17 +49,18 @@ final class TableCursor {
             require(load(blockCovering(sought)) <= sought && sought <= lastCovered);
         }
         lastSought = sought;
-        while ((valueStart == 0 || id < sought) && entries.hasRemaining()) {
+        while ((valueStart == 0 || id < sought) && valueEnd < blockEnd) {
             step();
         }
         return valueStart > 0 && id == sought;
     }
 
     boolean next() {
-        while (!entries.hasRemaining()) {
+        while (valueEnd == blockEnd) {
             if (lastCovered == Integer.MAX_VALUE) {
                 return false;
             }
+            readAhead();
             int expected = lastCovered + 1;
             require(blockNumber + 1 < blocks && load(blockNumber + 1) == expected);
         }
@@ -66,18 +73,48 @@ final class TableCursor {
     }
 
     ByteReader value() {
-        return new ByteReader(block, valueStart, valueLength);
+        return new ByteReader(block, valueStart, valueEnd - valueStart);
     }
 
     /** Writes the value after its length. */
     void writeValueTo(ByteWriter out) {
-        out.writeBytes(block, valueStart, valueLength);
+        out.writeBytes(block, valueStart, valueEnd - valueStart);
+    }
+
+    /** Goes to the start of a value that is a row of varints. */
+    void rewindValue() {
+        at = valueStart;
+    }
+
+    boolean hasNumber() {
+        return at < valueEnd;
+    }
+
+    /** The block is verified, so this checks nothing. */
+    long nextNumber() {
+        int last = block[at++];
+        long number = last & 0x7f;
+        for (int shift = 7; last < 0; shift += 7) {
+            last = block[at++];
+            number |= (long) (last & 0x7f) << shift;
+        }
+        return number;
     }
 
     private void step() {
-        id += entries.readVarint();
-        valueLength = entries.readVarint();
-        valueStart = entries.skip(valueLength);
+        at = valueEnd;
+        id += (int) nextNumber();
+        int length = (int) nextNumber();
+        valueStart = at;
+        valueEnd = at + length;
+    }
+
+    private void readAhead() {
+        if ((indexEntry(blockNumber + 1) & OFFSET_MASK) >= readAheadTo) {
+            section.readAhead(readAheadTo, 2L * Section.STEP_BYTES);
+            section.readAhead(indexStart + (blockNumber + 1L) * Long.BYTES, Section.STEP_BYTES / 16);
+            readAheadTo += Section.STEP_BYTES;
+        }
     }
 
     private int blockCovering(int sought) {
@@ -105,11 +142,12 @@ final class TableCursor {
         }
         MemorySegment.copy(table, ValueLayout.JAVA_BYTE, start, block, 0, length);
         require(LittleEndian.getInt(block, 0) == Section.checksum(block, Integer.BYTES, length - Integer.BYTES));
-        entries = new ByteReader(block, Integer.BYTES, length - Integer.BYTES);
         blockNumber = number;
-        id = entries.readInt();
-        lastCovered = entries.readInt();
+        blockEnd = length;
+        id = LittleEndian.getInt(block, Integer.BYTES);
+        lastCovered = LittleEndian.getInt(block, 2 * Integer.BYTES);
         valueStart = 0;
+        valueEnd = BLOCK_HEADER_BYTES;
         return id;
     }
 

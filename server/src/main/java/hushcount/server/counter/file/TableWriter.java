@@ -2,6 +2,8 @@ package hushcount.server.counter.file;
 
 import hushcount.wire.ByteWriter;
 import hushcount.wire.LittleEndian;
+import hushcount.wire.Varint;
+import java.util.Arrays;
 
 /**
  * Writes a table from rising, non-negative ids to byte strings.
@@ -22,8 +24,9 @@ final class TableWriter {
     private static final int BLOCK_BYTES = 256;
 
     private final Sink sink;
-    private final ByteWriter block = new ByteWriter(2 * BLOCK_BYTES);
     private final ByteWriter index = new ByteWriter();
+    private byte[] block = new byte[2 * BLOCK_BYTES];
+    private int size = BLOCK_HEADER_BYTES;
     private long offset;
     private int blocks;
     private int firstId;
@@ -31,17 +34,22 @@ final class TableWriter {
 
     TableWriter(Sink sink) {
         this.sink = sink;
-        block.reserve(BLOCK_HEADER_BYTES);
     }
 
-    void add(int id, ByteWriter value) {
-        if (block.size() >= BLOCK_BYTES) {
-            endBlock(id - 1);
-            firstId = id;
-            previousId = id;
+    void add(int id, byte[] value, int from, int length) {
+        int at = Varint.write(block, beginEntry(id), length);
+        size = at + length;
+        if (size > block.length) {
+            block = Arrays.copyOf(block, 2 * size);
         }
-        block.writeVarint(id - previousId).writeBytes(value.array(), 0, value.size());
-        previousId = id;
+        System.arraycopy(value, from, block, at, length);
+    }
+
+    /** Adds a value that is one varint. */
+    void add(int id, long value) {
+        int at = beginEntry(id);
+        size = Varint.write(block, at + 1, value);
+        block[at] = (byte) (size - at - 1);
     }
 
     void finish() {
@@ -53,15 +61,26 @@ final class TableWriter {
         sink.write(index.array(), index.size());
     }
 
+    /** Returns where the value's length goes. */
+    private int beginEntry(int id) {
+        if (size >= BLOCK_BYTES) {
+            endBlock(id - 1);
+            firstId = id;
+            previousId = id;
+        }
+        int at = Varint.write(block, size, id - previousId);
+        previousId = id;
+        return at;
+    }
+
     private void endBlock(int lastId) {
-        byte[] bytes = block.array();
-        LittleEndian.putInt(bytes, Integer.BYTES, firstId);
-        LittleEndian.putInt(bytes, 2 * Integer.BYTES, lastId);
-        LittleEndian.putInt(bytes, 0, Section.checksum(bytes, Integer.BYTES, block.size() - Integer.BYTES));
-        sink.write(bytes, block.size());
+        LittleEndian.putInt(block, Integer.BYTES, firstId);
+        LittleEndian.putInt(block, 2 * Integer.BYTES, lastId);
+        LittleEndian.putInt(block, 0, Section.checksum(block, Integer.BYTES, size - Integer.BYTES));
+        sink.write(block, size);
         index.writeLong((long) firstId << OFFSET_BITS | offset);
-        offset += block.size();
+        offset += size;
         blocks++;
-        block.truncate(BLOCK_HEADER_BYTES);
+        size = BLOCK_HEADER_BYTES;
     }
 }

@@ -5,8 +5,8 @@ import hushcount.privacy.Lookups;
 import hushcount.privacy.Publisher;
 import hushcount.privacy.Tallies;
 import hushcount.server.config.Minutes;
-import hushcount.server.counter.file.KeyDirectory;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.KeyId;
 import hushcount.server.counter.file.KeyIndex;
 import hushcount.server.counter.file.Run;
 import hushcount.server.counter.file.Section;
@@ -101,11 +101,11 @@ public final class LookUp implements Run.Points {
         long[] byHash = new long[keys.size()];
         int[] ordinals = new int[keys.size()];
         for (int i = 0; i < ordinals.length; i++) {
-            long hash = hasher.hash(keys.get(i));
-            int ordinal = history.keys().ordinalOf(keys.get(i), hash);
+            KeyId id = hasher.id(keys.get(i));
+            int ordinal = history.keys().ordinalOf(id);
             ordinals[i] = ordinal == KeyIndex.ABSENT ? Integer.MAX_VALUE : ordinal;
             byOrdinal[i] = (long) ordinals[i] << Integer.SIZE | i;
-            byHash[i] = (long) KeyDirectory.id(hash) << Integer.SIZE | i;
+            byHash[i] = (long) id.rank() << Integer.SIZE | i;
         }
         Arrays.sort(byOrdinal);
         Arrays.sort(byHash);

@@ -9,42 +9,51 @@ import hushcount.server.counter.file.Run;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.counter.file.Stamp;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
-/** Computes every digest of a file again from its keys and runs, so that a published digest vouches for the file. */
+/**
+ * Computes every digest of a file again from its keys and runs, so that a published digest vouches for the file. It goes
+ * through all runs side by side, a batch of keys at a time, so it needs next to no memory.
+ */
 public final class Audit implements Run.Points {
-    final long[] counts;
-    final BitSet listed = new BitSet();
-
-    private final long[] hashes;
+    private final List<Run> runs;
+    private final Totals totals;
+    private final KeyBatch batch = new KeyBatch();
+    private final long[] counts = new long[KeyBatch.MOST];
     private final long[] contents = new long[Minutes.PER_DAY];
-    private int ordinal;
+    private final BitSet listed = new BitSet();
+    private int firstOrdinal;
+    private int index;
 
-    private Audit(long[] hashes) {
-        this.hashes = hashes;
-        this.counts = new long[hashes.length];
+    /** Receives the keys in the order of their ordinals, with their last counts. */
+    interface Totals {
+        void take(KeyBatch keys, long[] counts);
+    }
+
+    private Audit(DayContents file, Totals totals) {
+        this.runs = file.sections(Kind.RUN).stream().map(Run::new).toList();
+        this.totals = totals;
     }
 
     /** Reads all of a log or an archive, and throws {@link DamageException} if any of it is wrong. */
     public static void check(DayContents file, KeyHasher hasher) {
-        int keyCount = file.commit().keyCount();
-        long[] hashes =
-                file.directory().map(keys -> keys.hashes(hasher, keyCount)).orElseGet(() -> new long[keyCount]);
-        file.forEachKey(hasher, (ordinal, hash, _, offset, length) -> hashes[ordinal] = hash);
-        of(file, hasher, hashes);
+        run(file, hasher, (keys, counts) -> {});
     }
 
-    /** The same, given the keys' hashes by ordinal. The result has the last minute's counts. */
-    static Audit of(DayContents file, KeyHasher hasher, long[] hashes) {
-        Audit audit = new Audit(hashes);
+    /** The same. Returns the ordinals of the listed keys. */
+    static BitSet run(DayContents file, KeyHasher hasher, Totals totals) {
         file.sections(Kind.LISTINGS).forEach(Section::verify);
-        for (Section section : file.sections(Kind.RUN)) {
-            for (Run run = new Run(section); run.next(); ) {
-                audit.ordinal = run.ordinal();
-                run.points(audit);
-            }
-        }
+        file.sections(Kind.CANDIDATES).forEach(Section::verify);
+        Audit audit = new Audit(file, totals);
+        audit.runs.forEach(Run::next);
+        file.forEachKey(audit::addKey);
+        audit.endBatch();
         Commit commit = file.commit();
+        if (audit.firstOrdinal != commit.keyCount() || audit.runs.stream().anyMatch(run -> run.ordinal() != Run.END)) {
+            throw new DamageException("some keys are missing");
+        }
         long digest = 0;
         int minute = commit.first();
         for (Stamp stamp : commit.stamps()) {
@@ -54,16 +63,37 @@ public final class Audit implements Run.Points {
             }
             minute++;
         }
-        return audit;
+        return audit.listed;
     }
 
     @Override
     public void point(int minute, long count, boolean becomesListed) {
-        contents[minute] += Digests.ofEvents(hashes[ordinal], count - counts[ordinal]);
-        counts[ordinal] = count;
+        long weight = Digests.weight(batch.tags[index], batch.fingerprints[index]);
+        contents[minute] += weight * (count - counts[index]);
+        counts[index] = count;
         if (becomesListed) {
-            contents[minute] += Digests.ofListing(hashes[ordinal]);
-            listed.set(ordinal);
+            contents[minute] += Digests.ofListing(weight);
+            listed.set(firstOrdinal + index);
         }
+    }
+
+    private void addKey(int tag, long fingerprint) {
+        batch.add(tag, fingerprint);
+        if (batch.size == KeyBatch.MOST) {
+            endBatch();
+        }
+    }
+
+    private void endBatch() {
+        for (Run run : runs) {
+            for (; run.ordinal() < firstOrdinal + batch.size; run.next()) {
+                index = run.ordinal() - firstOrdinal;
+                run.points(this);
+            }
+        }
+        totals.take(batch, counts);
+        Arrays.fill(counts, 0);
+        firstOrdinal += batch.size;
+        batch.size = 0;
     }
 }

@@ -1,74 +1,127 @@
 package hushcount.server.counter.tally;
 
-import hushcount.privacy.Publisher;
+import static hushcount.server.counter.file.Pages.ALL;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
 import hushcount.server.config.Minutes;
-import java.util.Arrays;
-import java.util.function.IntConsumer;
+import hushcount.server.counter.file.DamageException;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.KeyId;
+import hushcount.server.counter.file.Pages;
+import java.lang.foreign.MemorySegment;
 
 /**
- * The keys that have reached the floor and are not listed yet. Each has a bar: the least count that could list it in
- * the coming window of minutes. So a minute's end compares integers, and derives noise only for keys over their bar.
- * Windows end at different minutes for different keys, which spreads the cost of new bars evenly.
+ * The keys that have reached the floor and are not listed yet, with their bytes. Each has a bar: the least count that
+ * could list it in the coming window of minutes. So a minute's end compares integers, and derives noise only for keys
+ * over their bar. Windows end at different minutes for different keys, which spreads the cost of new bars evenly.
  */
 final class Candidates {
     private static final int WINDOW_MINUTES = 64;
 
-    private final KeyTable keys;
-    private int[] ordinals = new int[0];
-    private int[] bars = new int[0];
-    private int size;
+    // A record: the ordinal, the bar, and the key's address above its length and a bit for being unsaved.
+    private static final int BAR = 4;
+    private static final int KEY = 8;
+    private static final int RECORD_BYTES = 16;
+    private static final int UNSAVED = Pages.BYTES;
+
+    private final Plan plan;
+    private final KeyHasher hasher;
+    private final Entries entries;
+    private final Pages.Lease pages;
+    private final Records records;
+    private long nextKeyAddress;
+    private int keyRoom;
 
     /** The minute through which every bar holds. */
     private int renewedFor;
 
-    Candidates(KeyTable keys, int openMinute) {
-        this.keys = keys;
+    interface Visitor {
+        void key(int ordinal, byte[] key);
+    }
+
+    Candidates(Plan plan, KeyHasher hasher, Entries entries, Pages.Lease pages, int openMinute) {
+        this.plan = plan;
+        this.hasher = hasher;
+        this.entries = entries;
+        this.pages = pages;
+        this.records = new Records(pages::resident);
         this.renewedFor = openMinute;
     }
 
-    void add(int ordinal, byte[] key, int offset, int length, Publisher publisher) {
-        if (size == ordinals.length) {
-            ordinals = Arrays.copyOf(ordinals, size + size / 2 + 16);
-            bars = Arrays.copyOf(bars, ordinals.length);
+    void add(int ordinal, byte[] key, int offset, int length, boolean saved) {
+        if (length > keyRoom) {
+            nextKeyAddress = pages.pageable();
+            keyRoom = Pages.BYTES;
         }
-        ordinals[size] = ordinal;
-        bars[size++] = bar(ordinal, key, offset, length, publisher);
+        MemorySegment.copy(key, offset, ALL.asSlice(nextKeyAddress, keyRoom), JAVA_BYTE, 0, length);
+        long record = records.append();
+        ALL.set(JAVA_INT_UNALIGNED, record, ordinal);
+        ALL.set(JAVA_LONG_UNALIGNED, record + KEY, nextKeyAddress << Short.SIZE | (saved ? 0 : UNSAVED) | length);
+        nextKeyAddress += length;
+        keyRoom -= length;
+        setBar(record);
     }
 
     /** Gives new bars to the keys whose window starts with this minute. No minute may be left out. */
-    void renew(int minute, Plan plan) {
+    void renew(int minute) {
         if (minute == renewedFor) {
             return;
         }
         renewedFor = minute;
-        for (int i = 0; i < size; i++) {
-            if (minutesLeft(ordinals[i]) == WINDOW_MINUTES - 1) {
-                byte[] key = keys.key(ordinals[i]);
-                bars[i] = bar(ordinals[i], key, 0, key.length, plan.publisher());
+        for (int i = 0; i < records.size(); i++) {
+            long record = records.address(i);
+            if (minutesLeft(ordinal(record)) == WINDOW_MINUTES - 1) {
+                setBar(record);
             }
         }
     }
 
-    /** Takes out the keys that become listed at the end of this minute. */
-    void select(int minute, Plan plan, IntConsumer listed) {
-        renew(minute, plan);
-        for (int i = size - 1; i >= 0; i--) {
-            int ordinal = ordinals[i];
-            long count = keys.count(ordinal);
-            if (count >= bars[i]) {
-                byte[] key = keys.key(ordinal);
+    /** Takes out the keys that become listed at the end of this minute, and names the others that are new. */
+    void select(int minute, Visitor listed, Visitor toSave) {
+        renew(minute);
+        for (int i = records.size() - 1; i >= 0; i--) {
+            long record = records.address(i);
+            int ordinal = ordinal(record);
+            long count = entries.count(ordinal);
+            if (count >= ALL.get(JAVA_INT_UNALIGNED, record + BAR)) {
+                byte[] key = key(record);
                 if (plan.publisher().firstListed(key, 0, key.length, minute, minute, count) == minute) {
-                    listed.accept(ordinal);
-                    ordinals[i] = ordinals[--size];
-                    bars[i] = bars[size];
+                    listed.key(ordinal, key);
+                    MemorySegment.copy(ALL, records.address(records.size() - 1), ALL, record, RECORD_BYTES);
+                    records.removeLast();
+                    continue;
                 }
             }
+            long place = ALL.get(JAVA_LONG_UNALIGNED, record + KEY);
+            if ((place & UNSAVED) != 0) {
+                toSave.key(ordinal, key(record));
+                ALL.set(JAVA_LONG_UNALIGNED, record + KEY, place - UNSAVED);
+            }
         }
     }
 
-    private int bar(int ordinal, byte[] key, int offset, int length, Publisher publisher) {
-        int last = Math.min(Minutes.PER_DAY - 1, renewedFor + minutesLeft(ordinal));
-        return Math.clamp(publisher.listingBar(key, offset, length, renewedFor, last), 0, Integer.MAX_VALUE);
+    private void setBar(long record) {
+        byte[] key = key(record);
+        int last = Math.min(Minutes.PER_DAY - 1, renewedFor + minutesLeft(ordinal(record)));
+        long bar = plan.publisher().listingBar(key, 0, key.length, renewedFor, last);
+        ALL.set(JAVA_INT_UNALIGNED, record + BAR, Math.clamp(bar, 0, Integer.MAX_VALUE));
+    }
+
+    /** The key's bytes, verified. */
+    private byte[] key(long record) {
+        long place = ALL.get(JAVA_LONG_UNALIGNED, record + KEY);
+        byte[] key = ALL.asSlice(place >>> Short.SIZE, place & (UNSAVED - 1)).toArray(JAVA_BYTE);
+        KeyId id = hasher.id(key);
+        if (!entries.holds(ordinal(record), id.tag(), id.fingerprint())) {
+            throw new DamageException("a saved key is damaged");
+        }
+        return key;
+    }
+
+    private static int ordinal(long record) {
+        return ALL.get(JAVA_INT_UNALIGNED, record);
     }
 
     /** How many more minutes the key's window has. */

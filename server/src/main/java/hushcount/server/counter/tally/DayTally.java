@@ -6,6 +6,8 @@ import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.KeyIndex;
+import hushcount.server.counter.file.Pages;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.counter.file.Stamp;
@@ -13,6 +15,7 @@ import hushcount.server.ledger.feed.DeltaFeed.Deltas;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Slice;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -21,10 +24,11 @@ import java.util.Optional;
  * The state machine of one counter shard's day. It takes the open minute's rows from every ledger, in any order, and
  * closes the minute once all have sealed it. Closed minutes stay in memory until a checkpoint has saved them. Minutes
  * count from the epoch here. One thread at a time may use it, and after an exception it must take no more rows.
+ * Only {@link #history} and {@link #stamps} are for any thread at any time.
  */
 public final class DayTally implements AutoCloseable {
     /** A checkpoint's keys pass through the heap, and hours of them may be waiting after a release was withheld. */
-    private static final int CHECKPOINT_KEY_BYTES = 16 << 20;
+    private static final int CHECKPOINT_KEYS = 1 << 19;
 
     private final Identity identity;
     private final Plan plan;
@@ -34,9 +38,11 @@ public final class DayTally implements AutoCloseable {
     private final KeyTable keys;
     private final OpenMinute open;
     private final Streams streams;
-    private final List<Stamp> stamps = new ArrayList<>();
+    private final Stamp[] stamps = new Stamp[Minutes.PER_DAY];
     private final List<Unsaved> unsaved = new ArrayList<>();
-    private List<Section> savedSections = List.of();
+    private volatile History history;
+    private volatile int stampCount;
+    private int savedKeyCount;
     private byte[] savedPosition;
     private long unsavedBytes;
 
@@ -52,43 +58,46 @@ public final class DayTally implements AutoCloseable {
     }
 
     /** An empty day. {@code position} is that of the end of the minute before its first. */
-    public DayTally(Identity identity, Plan plan, KeyHasher hasher, int firstMinute, byte[] position) {
-        this(identity, plan, hasher, firstMinute, firstMinute, position, 0);
+    public DayTally(Identity identity, Plan plan, KeyHasher hasher, Pages pages, int firstMinute, byte[] position) {
+        this(identity, plan, hasher, pages.lease(), firstMinute, firstMinute, position);
     }
 
     private DayTally(
-            Identity identity, Plan plan, KeyHasher hasher, int first, int next, byte[] position, int keyCount) {
+            Identity identity, Plan plan, KeyHasher hasher, Pages.Lease pages, int first, int next, byte[] position) {
         this.identity = identity;
         this.plan = plan;
         this.hasher = hasher;
         this.midnight = Minutes.firstOf(identity.day());
         this.firstMinute = first;
-        this.keys = new KeyTable(hasher, identity.shard(), keyCount);
-        this.open = new OpenMinute(plan, hasher, keys, next - midnight);
+        this.keys = new KeyTable(pages);
+        Candidates candidates = new Candidates(plan, hasher, keys.entries(), pages, next - midnight);
+        this.open = new OpenMinute(plan, hasher, keys, candidates, next - midnight);
         this.streams = new Streams(position, next);
         this.savedPosition = position;
+        this.history = new History(plan, keys.index(), List.of());
     }
 
     /** Goes on from a log, after an {@link Audit} of all of it. */
-    public static DayTally restore(DayContents log, Plan plan, KeyHasher hasher) {
+    public static DayTally restore(DayContents log, Plan plan, KeyHasher hasher, Pages pages) {
         Commit commit = log.commit();
         int midnight = Minutes.firstOf(commit.identity().day());
         DayTally tally = new DayTally(
                 commit.identity(),
                 plan,
                 hasher,
+                pages.lease(),
                 midnight + commit.first(),
                 commit.lastSinceEpoch() + 1,
-                commit.position(),
-                commit.keyCount());
+                commit.position());
         try {
-            tally.open.restore(Audit.of(log, hasher, tally.keys.restore(log)));
-        } catch (RuntimeException e) {
+            tally.open.restore(log);
+        } catch (RuntimeException | InternalError | OutOfMemoryError e) {
             tally.close();
             throw e;
         }
-        tally.stamps.addAll(commit.stamps());
-        tally.savedSections = log.sections();
+        commit.stamps().toArray(tally.stamps);
+        tally.stampCount = commit.stamps().size();
+        tally.readFrom(log, tally.keys.index());
         return tally;
     }
 
@@ -129,10 +138,18 @@ public final class DayTally implements AutoCloseable {
         }
         byte[] position = streams.position();
         OpenMinute.Changes changes = open.close();
-        long history = hasher.hash(position);
-        long previous = stamps.isEmpty() ? 0 : stamps.getLast().digest();
-        stamps.add(new Stamp(history, Digests.chain(hasher, identity, previous, minute, history, changes.content())));
-        unsaved.add(new Unsaved(changes.sections(), keys.size(), position));
+        if (!changes.sections().isEmpty()) {
+            List<Section> sections = new ArrayList<>(history.sections());
+            sections.addAll(changes.sections());
+            history = new History(plan, keys.index(), sections);
+        }
+        long heads = hasher.hash(position);
+        int count = stampCount;
+        long previous = count == 0 ? 0 : stamps[count - 1].digest();
+        stamps[count] = new Stamp(heads, Digests.chain(hasher, identity, previous, minute, heads, changes.content()));
+        // Last, so that whoever sees the stamp sees the minute's history.
+        stampCount = count + 1;
+        unsaved.add(new Unsaved(changes.sections(), keyCount(), position));
         unsavedBytes += unsaved.getLast().bytes();
         streams.openNextMinute();
         return true;
@@ -141,9 +158,10 @@ public final class DayTally implements AutoCloseable {
     /** The stamps of up to {@code most} closed minutes from one on. */
     public List<Stamp> stamps(int from, int most) {
         int index = from - firstMinute;
-        return index < 0 || index >= stamps.size()
+        int count = stampCount;
+        return index < 0 || index >= count
                 ? List.of()
-                : List.copyOf(stamps.subList(index, Math.min(stamps.size(), index + most)));
+                : List.of(Arrays.copyOfRange(stamps, index, Math.min(count, index + most)));
     }
 
     /** The {@link Position} at the end of a closed minute, unless a later one is saved. */
@@ -156,16 +174,14 @@ public final class DayTally implements AutoCloseable {
     }
 
     public History history() {
-        List<Section> sections = new ArrayList<>(savedSections);
-        unsaved.forEach(minute -> sections.addAll(minute.sections()));
-        return new History(plan, keys, sections);
+        return history;
     }
 
     /** What the log lacks, through a minute that is closed and not saved, or through an earlier one if keys are many. */
     public Checkpoint checkpoint(int wanted) {
         int from = savedMinute() + 1;
         int through = wanted;
-        while (through > from && keys.waitingBytesBefore(unsavedAt(through).keyCount()) > CHECKPOINT_KEY_BYTES) {
+        while (through > from && unsavedAt(through).keyCount() - savedKeyCount > CHECKPOINT_KEYS) {
             through--;
         }
         Unsaved last = unsavedAt(through);
@@ -173,7 +189,11 @@ public final class DayTally implements AutoCloseable {
                 .flatMap(minute -> minute.sections().stream())
                 .toList();
         return new Checkpoint(
-                Section.of(Kind.KEYS, from - midnight, through - midnight, keys.unsaved(last.keyCount())),
+                Section.of(
+                        Kind.KEYS,
+                        from - midnight,
+                        through - midnight,
+                        keys.entries().ids(savedKeyCount, last.keyCount())),
                 sections,
                 new Commit(
                         identity,
@@ -183,14 +203,12 @@ public final class DayTally implements AutoCloseable {
                         last.position()));
     }
 
-    /** The log now ends with the newest checkpoint, whose minutes and keys are read from it from here on. */
+    /** The log now ends with the newest checkpoint, whose minutes are read from it from here on. */
     public void saved(DayContents log) {
-        keys.saved(log);
         List<Unsaved> written = unsaved.subList(0, log.commit().lastSinceEpoch() - savedMinute());
         unsavedBytes -= written.stream().mapToLong(Unsaved::bytes).sum();
         written.clear();
-        savedSections = log.sections();
-        savedPosition = log.commit().position();
+        readFrom(log, history.keys());
     }
 
     /** The heap that closed minutes take until they are saved. */
@@ -199,16 +217,25 @@ public final class DayTally implements AutoCloseable {
     }
 
     public int keyCount() {
-        return keys.size();
+        return keys.entries().size();
     }
 
     public long offHeapBytes() {
-        return keys.offHeapBytes();
+        return keys.bytes();
     }
 
     @Override
     public void close() {
         keys.close();
+    }
+
+    private void readFrom(DayContents log, KeyIndex index) {
+        savedKeyCount = log.commit().keyCount();
+        savedPosition = log.commit().position();
+        List<Section> sections = new ArrayList<>(log.sections(Kind.RUN));
+        sections.addAll(log.sections(Kind.LISTINGS));
+        unsaved.forEach(minute -> sections.addAll(minute.sections()));
+        history = new History(plan, index, sections);
     }
 
     private Unsaved unsavedAt(int minute) {

@@ -9,14 +9,17 @@ import hushcount.wire.ByteWriter;
  * that becomes listed. So it depends neither on the order of rows, nor on how they were summed, nor on ordinals.
  */
 final class Digests {
+    private static final long TAG_MIXER = 0xd6e8_feb8_6659_fd93L;
+
     private Digests() {}
 
-    static long ofEvents(long keyHash, long events) {
-        return (keyHash | 1) * events;
+    /** Of each of a key's events. */
+    static long weight(int tag, long fingerprint) {
+        return (fingerprint + tag * TAG_MIXER) | 1;
     }
 
-    static long ofListing(long keyHash) {
-        return Long.rotateLeft(keyHash, Integer.SIZE) | 1;
+    static long ofListing(long weight) {
+        return Long.rotateLeft(weight, Integer.SIZE) | 1;
     }
 
     /** {@code previous} is 0 for a day's first minute. */

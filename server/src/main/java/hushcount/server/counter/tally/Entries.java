@@ -1,64 +1,95 @@
 package hushcount.server.counter.tally;
 
+import static hushcount.server.counter.file.Pages.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
-import hushcount.server.store.GrowingMemory;
-import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
-import java.util.Objects;
+import hushcount.server.counter.file.DamageException;
+import hushcount.server.counter.file.KeyId;
+import hushcount.server.counter.file.Pages;
+import hushcount.wire.ByteWriter;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
- * An array of pairs of longs, a value and a fingerprint, off the heap. It grows a page at a time, so it is never copied.
- * Pages are kept as bare addresses, since a segment for each would be one more cache miss for every read.
+ * Each key's id and exact count, by ordinal. Keys that come often come early, so theirs lie close together and the rest
+ * may be paged out.
+ *
+ * <p>An entry is the fingerprint, 32 bits of count, and the tag masked by a hash of both. So a damaged entry shows
+ * another tag than its slot. The few larger counts are in a map.
  */
-final class Entries implements AutoCloseable {
-    @SuppressWarnings("restricted")
-    private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+final class Entries {
+    private static final long LARGE = 0xffff_ffffL;
+    private static final long MIXER = 0x9e37_79b9_7f4a_7c15L;
 
-    private static final int PAGE_BITS = 11;
-    private static final int PAGE_ENTRIES = 1 << PAGE_BITS;
-    private static final int ENTRY_BYTES = 2 * Long.BYTES;
+    private final Records records;
+    private final Map<Integer, Long> largeCounts = new HashMap<>();
 
-    private final GrowingMemory source = new GrowingMemory(PAGE_ENTRIES * ENTRY_BYTES);
-    private long[] pages = new long[4];
-    private int size;
-
-    long get(int index) {
-        return ALL.get(JAVA_LONG_UNALIGNED, address(index));
+    Entries(Pages.Lease pages) {
+        records = new Records(pages::pageable);
     }
 
-    void set(int index, long value) {
-        ALL.set(JAVA_LONG_UNALIGNED, address(index), value);
+    int size() {
+        return records.size();
     }
 
-    long fingerprint(int index) {
-        return ALL.get(JAVA_LONG_UNALIGNED, address(index) + Long.BYTES);
+    /** Returns the ordinal of a new entry, with a count of 0. */
+    int append(int tag, long fingerprint) {
+        long address = records.append();
+        ALL.set(JAVA_LONG_UNALIGNED, address, fingerprint);
+        ALL.set(JAVA_LONG_UNALIGNED, address + Long.BYTES, pack(tag, fingerprint, 0));
+        return records.size() - 1;
     }
 
-    void append(long value, long fingerprint) {
-        if (size % PAGE_ENTRIES == 0) {
-            int page = size >>> PAGE_BITS;
-            if (page == pages.length) {
-                pages = Arrays.copyOf(pages, 2 * page);
-            }
-            pages[page] = source.take().address();
+    long fingerprint(int ordinal) {
+        return ALL.get(JAVA_LONG_UNALIGNED, records.address(ordinal));
+    }
+
+    int tag(int ordinal) {
+        long word = word(ordinal);
+        return (int) (word >>> Integer.SIZE) ^ mask(fingerprint(ordinal), word & LARGE);
+    }
+
+    /** Whether an entry that has this tag is of this key. Any thread may ask. */
+    boolean holds(int ordinal, int tag, long fingerprint) {
+        if (tag(ordinal) != tag) {
+            throw new DamageException("a count that was paged out is damaged");
         }
-        set(size++, value);
-        ALL.set(JAVA_LONG_UNALIGNED, address(size - 1) + Long.BYTES, fingerprint);
+        return fingerprint(ordinal) == fingerprint;
     }
 
-    long bytes() {
-        return source.bytes();
+    long count(int ordinal) {
+        long count = word(ordinal) & LARGE;
+        return count == LARGE ? largeCounts.getOrDefault(ordinal, LARGE) : count;
     }
 
-    /** Every later use throws. */
-    @Override
-    public void close() {
-        size = 0;
-        source.close();
+    /** One aligned store, so a reader sees the old entry or the new. */
+    void setCount(int ordinal, int tag, long fingerprint, long count) {
+        long kept = count;
+        if (count >= LARGE) {
+            largeCounts.put(ordinal, count);
+            kept = LARGE;
+        }
+        ALL.set(JAVA_LONG_UNALIGNED, records.address(ordinal) + Long.BYTES, pack(tag, fingerprint, kept));
     }
 
-    private long address(int index) {
-        return pages[Objects.checkIndex(index, size) >>> PAGE_BITS] + (long) (index & PAGE_ENTRIES - 1) * ENTRY_BYTES;
+    /** The {@link KeyId}s of a range of ordinals. */
+    ByteWriter ids(int from, int to) {
+        ByteWriter out = new ByteWriter(Math.multiplyExact(to - from, KeyId.BYTES));
+        for (int ordinal = from; ordinal < to; ordinal++) {
+            out.writeInt(tag(ordinal)).writeLong(fingerprint(ordinal));
+        }
+        return out;
+    }
+
+    private long word(int ordinal) {
+        return ALL.get(JAVA_LONG_UNALIGNED, records.address(ordinal) + Long.BYTES);
+    }
+
+    private static long pack(int tag, long fingerprint, long count) {
+        return (long) (tag ^ mask(fingerprint, count)) << Integer.SIZE | count;
+    }
+
+    private static int mask(long fingerprint, long count) {
+        return (int) (((fingerprint + count) * MIXER) >>> Integer.SIZE);
     }
 }

@@ -16,10 +16,6 @@ public record History(Plan plan, KeyIndex keys, List<Section> sections) {
         return new History(plan, archive.directory().orElseThrow(), archive.sections());
     }
 
-    public History with(KeyIndex guardedKeys) {
-        return new History(plan, guardedKeys, sections);
-    }
-
     /** The sections of a kind that start at or before a minute of the day. */
     public List<Section> through(int minute, Kind kind) {
         return sections.stream()

@@ -2,6 +2,8 @@ package hushcount.server.counter.tally;
 
 import hushcount.privacy.KeyCodec;
 import hushcount.server.config.Minutes;
+import hushcount.server.counter.file.DamageException;
+import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Listings;
 import hushcount.server.counter.file.Run;
@@ -10,22 +12,30 @@ import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.ledger.outbox.Slice;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 
 /** Adds rows to the counts, and at the minute's end lists keys and writes down what changed. */
 final class OpenMinute {
-    private static final int BATCH_ROWS = 64;
-    private static final ThreadLocal<Batch> BATCHES = ThreadLocal.withInitial(Batch::new);
+    private static final ThreadLocal<Rows> ROWS = ThreadLocal.withInitial(Rows::new);
 
     private final Plan plan;
     private final KeyHasher hasher;
     private final KeyTable keys;
+    private final Entries entries;
     private final Candidates candidates;
-    private final BitSet changed = new BitSet();
+    private final long lowestFloor;
+    private final long highestFloor;
 
-    /** By key index; 0 until one is first needed. */
-    private final long[] floors = new long[1 << Byte.SIZE];
+    /** A bit for each ordinal. */
+    private long[] changed = new long[1];
+
+    private int changedCount;
+
+    /** The weighted sum of the changed keys' counts. Entries that were paged out meanwhile must still add up to it. */
+    private long changedSum;
 
     private long content;
     private int minute;
@@ -33,30 +43,38 @@ final class OpenMinute {
     /** @param content see {@link Digests} */
     record Changes(long content, List<Section> sections) {}
 
-    private static final class Batch {
-        final int[] offsets = new int[BATCH_ROWS];
-        final int[] lengths = new int[BATCH_ROWS];
-        final long[] deltas = new long[BATCH_ROWS];
-        final long[] hashes = new long[BATCH_ROWS];
-        final long[] work = new long[BATCH_ROWS];
+    private static final class Rows {
+        final KeyBatch keys = new KeyBatch();
+        final int[] offsets = new int[KeyBatch.MOST];
+        final int[] lengths = new int[KeyBatch.MOST];
+        final long[] deltas = new long[KeyBatch.MOST];
+        private final long[] id = new long[2];
 
-        int fill(Slice rows, KeyHasher hasher) {
+        /** Returns whether there were any more. */
+        boolean fill(Slice slice, KeyHasher hasher) {
             int count = 0;
-            for (; count < BATCH_ROWS && rows.next(); count++) {
-                offsets[count] = rows.keyOffset();
-                lengths[count] = rows.keyLength();
-                deltas[count] = rows.delta();
-                hashes[count] = hasher.hash(rows.array(), rows.keyOffset(), rows.keyLength());
+            for (; count < KeyBatch.MOST && slice.next(); count++) {
+                offsets[count] = slice.keyOffset();
+                lengths[count] = slice.keyLength();
+                deltas[count] = slice.delta();
             }
-            return count;
+            keys.size = 0;
+            for (int i = 0; i < count; i++) {
+                hasher.id(slice.array(), offsets[i], lengths[i], id);
+                keys.add((int) id[1], id[0]);
+            }
+            return count > 0;
         }
     }
 
-    OpenMinute(Plan plan, KeyHasher hasher, KeyTable keys, int minute) {
+    OpenMinute(Plan plan, KeyHasher hasher, KeyTable keys, Candidates candidates, int minute) {
         this.plan = plan;
         this.hasher = hasher;
         this.keys = keys;
-        this.candidates = new Candidates(keys, minute);
+        this.entries = keys.entries();
+        this.candidates = candidates;
+        this.lowestFloor = Collections.min(plan.calibration().floors());
+        this.highestFloor = Collections.max(plan.calibration().floors());
         this.minute = minute;
     }
 
@@ -64,36 +82,24 @@ final class OpenMinute {
         return minute;
     }
 
-    /** Takes the counts that a log had reached. */
-    void restore(Audit audit) {
-        long lowestFloor = plan.calibration().floors().stream()
-                .mapToLong(Long::longValue)
-                .min()
-                .orElseThrow();
-        for (int ordinal = 0; ordinal < audit.counts.length; ordinal++) {
-            long count = audit.counts[ordinal];
-            keys.setCount(ordinal, count);
-            if (count >= lowestFloor && !audit.listed.get(ordinal) && minute < Minutes.PER_DAY) {
-                byte[] key = keys.key(ordinal);
-                noteRise(ordinal, key, 0, key.length, 0, count);
-            }
+    /** Takes the keys and counts that a log had reached, and audits it. */
+    void restore(DayContents log) {
+        BitSet listed = Audit.run(log, hasher, keys::restore);
+        for (Section section : log.sections(Kind.CANDIDATES)) {
+            Listings.read(section, (_, ordinal, bytes, offset, length) -> {
+                if (!listed.get(ordinal) && minute < Minutes.PER_DAY) {
+                    candidates.add(ordinal, bytes, offset, length, true);
+                }
+            });
         }
     }
 
-    void add(Slice rows) {
-        candidates.renew(minute, plan);
-        Batch batch = BATCHES.get();
-        byte[] bytes = rows.array();
-        for (int count; (count = batch.fill(rows, hasher)) > 0; ) {
-            batch.work[0] = keys.warm(batch.hashes, count, batch.work);
-            for (int i = 0; i < count; i++) {
-                int ordinal = keys.intern(bytes, batch.offsets[i], batch.lengths[i], batch.hashes[i]);
-                long before = keys.count(ordinal);
-                keys.setCount(ordinal, before + batch.deltas[i]);
-                changed.set(ordinal);
-                content += Digests.ofEvents(batch.hashes[i], batch.deltas[i]);
-                noteRise(ordinal, bytes, batch.offsets[i], batch.lengths[i], before, before + batch.deltas[i]);
-            }
+    void add(Slice slice) {
+        candidates.renew(minute);
+        for (Rows rows = ROWS.get(); rows.fill(slice, hasher); ) {
+            keys.intern(rows.keys);
+            makeRoomForBits();
+            count(rows, slice.array());
         }
     }
 
@@ -101,39 +107,108 @@ final class OpenMinute {
     Changes close() {
         BitSet listed = new BitSet(0);
         ByteWriter listings = new ByteWriter(0);
-        candidates.select(minute, plan, ordinal -> {
-            byte[] key = keys.key(ordinal);
-            Listings.write(listings, minute, ordinal, key);
-            content += Digests.ofListing(hasher.hash(key));
-            listed.set(ordinal);
-        });
-        changed.or(listed);
+        ByteWriter newCandidates = new ByteWriter(0);
+        makeRoomForBits();
+        candidates.select(
+                minute,
+                (ordinal, key) -> {
+                    Listings.write(listings, minute, ordinal, key);
+                    content += Digests.ofListing(weight(ordinal));
+                    changedSum += noteChange(ordinal) * weight(ordinal) * entries.count(ordinal);
+                    listed.set(ordinal);
+                },
+                (ordinal, key) -> Listings.write(newCandidates, minute, ordinal, key));
         List<Section> sections = new ArrayList<>();
-        if (!changed.isEmpty()) {
-            Run.OfMinute run = new Run.OfMinute(minute);
-            for (int ordinal = changed.nextSetBit(0); ordinal >= 0; ordinal = changed.nextSetBit(ordinal + 1)) {
-                run.add(ordinal, keys.count(ordinal), listed.get(ordinal));
-            }
-            sections.add(run.finish());
+        if (changedCount > 0) {
+            sections.add(takeChanges(listed));
         }
-        if (!listed.isEmpty()) {
+        if (listings.size() > 0) {
             sections.add(Section.of(Kind.LISTINGS, minute, minute, listings));
         }
+        if (newCandidates.size() > 0) {
+            sections.add(Section.of(Kind.CANDIDATES, minute, minute, newCandidates));
+        }
         Changes changes = new Changes(content, sections);
-        changed.clear();
         content = 0;
         minute++;
         return changes;
     }
 
-    private void noteRise(int ordinal, byte[] key, int offset, int length, long before, long after) {
-        int keyIndex = KeyCodec.keyIndex(key, offset);
-        if (floors[keyIndex] == 0) {
-            floors[keyIndex] = plan.calibration().floor(keyIndex);
+    private void count(Rows rows, byte[] bytes) {
+        KeyBatch batch = rows.keys;
+        long added = 0;
+        long earlier = 0;
+        for (int i = 0; i < batch.size; i++) {
+            int ordinal = batch.ordinals[i];
+            long before = entries.count(ordinal);
+            long after = before + rows.deltas[i];
+            entries.setCount(ordinal, batch.tags[i], batch.fingerprints[i], after);
+            long weight = Digests.weight(batch.tags[i], batch.fingerprints[i]);
+            added += weight * rows.deltas[i];
+            earlier += noteChange(ordinal) * weight * before;
+            // Both comparisons in one branch, which is rarely taken; either alone would often be mispredicted.
+            if (((before - highestFloor) & (lowestFloor - 1 - after)) < 0) {
+                long floor = plan.calibration().floor(KeyCodec.keyIndex(bytes, rows.offsets[i]));
+                if (before < floor && after >= floor) {
+                    candidates.add(ordinal, bytes, rows.offsets[i], rows.lengths[i], false);
+                }
+            }
         }
-        long floor = floors[keyIndex];
-        if (before < floor && after >= floor) {
-            candidates.add(ordinal, key, offset, length, plan.publisher());
+        content += added;
+        changedSum += added + earlier;
+    }
+
+    /** Returns 1 if it is the key's first change in this minute, and else 0. */
+    private int noteChange(int ordinal) {
+        long word = changed[ordinal >>> 6];
+        changed[ordinal >>> 6] = word | 1L << ordinal;
+        int first = (int) (~word >>> ordinal) & 1;
+        changedCount += first;
+        return first;
+    }
+
+    private void makeRoomForBits() {
+        if (entries.size() >>> 6 >= changed.length) {
+            changed = Arrays.copyOf(changed, (entries.size() >>> 5) + 1);
         }
+    }
+
+    private Section takeChanges(BitSet listed) {
+        Run.OfMinute run = new Run.OfMinute(minute, changedCount);
+        Rows rows = ROWS.get();
+        int[] ordinals = rows.keys.ordinals;
+        int count = 0;
+        for (int index = 0; index < changed.length; index++) {
+            for (long word = changed[index]; word != 0; word &= word - 1) {
+                ordinals[count++] = index << 6 | Long.numberOfTrailingZeros(word);
+            }
+            if (count > ordinals.length - Long.SIZE || index == changed.length - 1) {
+                writePoints(ordinals, rows.deltas, count, listed, run);
+                count = 0;
+            }
+        }
+        if (changedSum != 0) {
+            throw new DamageException("a count that was paged out is damaged");
+        }
+        Arrays.fill(changed, 0);
+        changedCount = 0;
+        return run.finish();
+    }
+
+    /** The entries are read in a loop of their own, where their cache misses overlap. */
+    private void writePoints(int[] ordinals, long[] counts, int size, BitSet listed, Run.OfMinute run) {
+        for (int i = 0; i < size; i++) {
+            counts[i] = entries.count(ordinals[i]);
+        }
+        long sum = 0;
+        for (int i = 0; i < size; i++) {
+            sum += weight(ordinals[i]) * counts[i];
+            run.add(ordinals[i], counts[i], listed.get(ordinals[i]));
+        }
+        changedSum -= sum;
+    }
+
+    private long weight(int ordinal) {
+        return Digests.weight(entries.tag(ordinal), entries.fingerprint(ordinal));
     }
 }

@@ -14,6 +14,7 @@ import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.Pages;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.counter.query.KeyFilter;
@@ -93,7 +94,7 @@ class StoredDayTest {
                     DayLog log = new DayLog(root.resolve("log" + seed))) {
                 countThrough(tally, 20, new Random(seed));
                 inLogs.add(ordinals(tally.history()));
-                Archive.write(log.append(tally.checkpoint(MIDNIGHT + 20)), HASHER, path);
+                Archive.write(log.append(tally.checkpoint(MIDNIGHT + 20)), path);
             }
             try (Archive archive = Archive.open(path)) {
                 inArchives.add(ordinals(History.ofArchive(PLAN, archive.contents())));
@@ -120,12 +121,12 @@ class StoredDayTest {
                 Arrays.fill(torn, hole, Math.min(length, hole + (trial % 3) * 64), (byte) 0);
                 Path survivor = Files.write(root.resolve("torn"), torn);
                 try (DayLog reopened = recovered(survivor);
-                        DayTally tally = DayTally.restore(reopened.contents(), PLAN, HASHER)) {
+                        DayTally tally = DayTally.restore(reopened.contents(), PLAN, HASHER, new Pages(root))) {
                     assertThat(tally.savedMinute() - MIDNIGHT).isEqualTo(Arrays.equals(torn, written) ? 14 : 9);
                     save(tally, reopened, 20);
                 }
                 try (DayLog reopened = recovered(survivor);
-                        DayTally tally = DayTally.restore(reopened.contents(), PLAN, HASHER)) {
+                        DayTally tally = DayTally.restore(reopened.contents(), PLAN, HASHER, new Pages(root))) {
                     assertThat(read(tally.history(), 20)).isEqualTo(read(whole.history(), 20));
                 }
             }
@@ -138,8 +139,8 @@ class StoredDayTest {
                 DayLog log = new DayLog(root.resolve("day"))) {
             for (int minute = 0; minute < 3; minute++) {
                 ByteWriter rows = new ByteWriter();
-                for (int i = 0; i < 7000; i++) {
-                    byte[] key = KeyCodec.encode(0, List.of("t".repeat(1000), minute + "/" + i));
+                for (int i = 0; i < 200_000; i++) {
+                    byte[] key = KeyCodec.encode(0, List.of("t", minute + "/" + i));
                     Slice.writeRow(rows, key, 0, key.length, 1);
                 }
                 tally.wanted().forEach(ledger -> send(tally, ledger, rows));
@@ -149,8 +150,8 @@ class StoredDayTest {
                 tally.saved(log.append(tally.checkpoint(MIDNIGHT + 2)));
                 assertThat(tally.savedMinute()).isEqualTo(reached);
             }
-            try (DayTally restored = DayTally.restore(log.contents(), PLAN, HASHER)) {
-                assertThat(restored.keyCount()).isEqualTo(21_000);
+            try (DayTally restored = DayTally.restore(log.contents(), PLAN, HASHER, new Pages(root))) {
+                assertThat(restored.keyCount()).isEqualTo(600_000);
             }
         }
     }
@@ -174,12 +175,12 @@ class StoredDayTest {
         try (DayTally tally = empty();
                 DayLog log = new DayLog(path)) {
             save(tally, log, 5);
-            Archive.write(save(tally, log, 13), HASHER, archivePath);
+            Archive.write(save(tally, log, 13), archivePath);
             byte[] right = read(tally.history(), 13);
             expectRightOrRefused(path, right, () -> {
                 assertThat(read(tally.history(), 13)).isEqualTo(right);
                 // A look-up never reads a log's keys. Damage to them must still show when the log is checked.
-                tally.history().through(13, Kind.KEYS).forEach(Section::verify);
+                log.contents().sections().forEach(Section::verify);
                 return right;
             });
             expectRightOrRefused(archivePath, right, () -> {
@@ -192,7 +193,7 @@ class StoredDayTest {
 
     private static List<Integer> ordinals(History history) {
         return KEYS.stream()
-                .map(key -> history.keys().ordinalOf(key, HASHER.hash(key)))
+                .map(key -> history.keys().ordinalOf(HASHER.id(key)))
                 .toList();
     }
 
@@ -214,11 +215,16 @@ class StoredDayTest {
         assertThat(read.call()).isEqualTo(right);
     }
 
-    private static DayTally empty() {
+    private DayTally empty() {
         HashRange any = new HashRange(0, -1);
         Origin origin = new Origin(MIDNIGHT, 0, List.of(new Origin.Shard(1, any), new Origin.Shard(2, any)));
         return new DayTally(
-                new Identity(0, DAY, MIDNIGHT, PLAN.fingerprint()), PLAN, HASHER, MIDNIGHT, Position.of(origin));
+                new Identity(0, DAY, MIDNIGHT, PLAN.fingerprint()),
+                PLAN,
+                HASHER,
+                new Pages(root),
+                MIDNIGHT,
+                Position.of(origin));
     }
 
     private static DayLog recovered(Path path) throws IOException {

@@ -1,0 +1,181 @@
+package hushcount.server.counter.file;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.management.OperatingSystemMXBean;
+import hushcount.server.store.Directories;
+import hushcount.server.store.HugePages;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory of a node's open days, as equal pages of zeros that never move. Pages that may be paged out come from a
+ * scratch file once the counters hold a sixth of the machine's memory. The others are refused at two fifths, so that a
+ * shard stops before the system kills the node.
+ */
+public final class Pages {
+    public static final int BYTES = 1 << 15;
+
+    /** Pages are known by bare addresses, since a segment for each would be one more cache miss for every read. */
+    @SuppressWarnings("restricted")
+    public static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+    private static final int MEMORY_REGION_BYTES = HugePages.BYTES;
+    private static final int FILE_REGION_BYTES = 8 << 20;
+
+    /** The system caches a file in pieces as large as its writes, and writes back a whole piece for one changed byte. */
+    private static final int FILE_WRITE_BYTES = 4096;
+
+    private final Path directory;
+    private final long machineBytes;
+    private @Nullable Region inMemory;
+    private @Nullable Region inFile;
+    private volatile long residentBytes;
+
+    /** A mapping that hands out its pages in turn, and ends when they have all come back. */
+    private static final class Region {
+        final MemorySegment memory;
+        final Runnable unmap;
+        int taken;
+        int held;
+
+        Region(MemorySegment memory, Runnable unmap) {
+            this.memory = memory;
+            this.unmap = unmap;
+        }
+
+        boolean hasRoom() {
+            return held > 0 && (long) taken * BYTES < memory.byteSize();
+        }
+    }
+
+    /** Scratch files go in the directory, and have no name once they are open. */
+    public Pages(Path directory) {
+        this(
+                directory,
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+    }
+
+    public Pages(Path directory, long machineBytes) {
+        this.directory = directory;
+        this.machineBytes = machineBytes;
+    }
+
+    /** What the system cannot page out. */
+    public long residentBytes() {
+        return residentBytes;
+    }
+
+    /** False some time before pages are refused: rows that are on their way must still fit. */
+    public boolean hasRoom() {
+        return residentBytes < machineBytes / 3;
+    }
+
+    public Lease lease() {
+        return new Lease();
+    }
+
+    /** Pages that are given back together. Nothing stops a read of them after that. */
+    public final class Lease implements AutoCloseable {
+        private final List<Region> sources = new ArrayList<>();
+
+        private Lease() {}
+
+        /** Returns the address of a page that stays in memory. */
+        public long resident() {
+            synchronized (Pages.this) {
+                if (inMemory == null || !inMemory.hasRoom()) {
+                    inMemory = mapMemory();
+                }
+                long page = take(inMemory);
+                // A fresh page that is read before it is written faults twice, and the second fault interrupts every
+                // core.
+                ALL.asSlice(page, BYTES).fill((byte) 0);
+                return page;
+            }
+        }
+
+        /** Returns the address of a page that may lie on the disk, where it may be damaged. */
+        public long pageable() {
+            synchronized (Pages.this) {
+                if (residentBytes < machineBytes / 6) {
+                    return resident();
+                }
+                if (inFile == null || !inFile.hasRoom()) {
+                    inFile = mapFile();
+                }
+                return take(inFile);
+            }
+        }
+
+        public long bytes() {
+            return (long) sources.size() * BYTES;
+        }
+
+        @Override
+        public void close() {
+            synchronized (Pages.this) {
+                for (Region region : sources) {
+                    if (--region.held == 0) {
+                        region.unmap.run();
+                    }
+                }
+                sources.clear();
+            }
+        }
+
+        private long take(Region region) {
+            sources.add(region);
+            region.held++;
+            return region.memory.address() + (long) region.taken++ * BYTES;
+        }
+    }
+
+    private Region mapMemory() {
+        if (residentBytes >= machineBytes / 5 * 2) {
+            throw new OutOfMemoryError("the day's keys fill the memory that counters may use; add nodes");
+        }
+        HugePages pages = new HugePages(MEMORY_REGION_BYTES);
+        addResident(MEMORY_REGION_BYTES);
+        return new Region(pages.memory(), () -> {
+            pages.close();
+            addResident(-MEMORY_REGION_BYTES);
+        });
+    }
+
+    private synchronized void addResident(long bytes) {
+        residentBytes += bytes;
+    }
+
+    /** Zeros are written first, so that a full disk is an exception here and not a fault at some later store. */
+    @SuppressWarnings("MustBeClosedChecker") // The region owns the arena.
+    private Region mapFile() {
+        try {
+            Directories.create(directory);
+            try (FileChannel file =
+                    FileChannel.open(directory.resolve("scratch-pages"), CREATE, READ, WRITE, DELETE_ON_CLOSE)) {
+                ByteBuffer zeros = ByteBuffer.allocate(FILE_WRITE_BYTES);
+                for (long at = 0; at < FILE_REGION_BYTES; ) {
+                    at += file.write(zeros.clear(), at);
+                }
+                Arena arena = Arena.ofShared();
+                MemorySegment memory = file.map(FileChannel.MapMode.READ_WRITE, 0, FILE_REGION_BYTES, arena);
+                return new Region(HugePages.readAtRandom(memory), arena::close);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package hushcount.server.counter.tally;
+
+import hushcount.server.counter.file.Pages;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+
+/** An array of 16-byte records off the heap. It grows a page at a time, so it is never copied. */
+final class Records {
+    private static final int RECORD_BYTES = 16;
+    private static final int PER_PAGE = Pages.BYTES / RECORD_BYTES;
+
+    private final LongSupplier source;
+    private volatile long[] pages = new long[1];
+    private int size;
+
+    Records(LongSupplier source) {
+        this.source = source;
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** Returns the new record's address. */
+    long append() {
+        int page = size / PER_PAGE;
+        if (size % PER_PAGE == 0) {
+            long[] known = page < pages.length ? pages : Arrays.copyOf(pages, 2 * page);
+            if (known[page] == 0) {
+                known[page] = source.getAsLong();
+            }
+            pages = known;
+        }
+        return address(size++);
+    }
+
+    void removeLast() {
+        size--;
+    }
+
+    /** Another thread may ask for a record that it knows to exist. */
+    long address(int index) {
+        int checked = Objects.checkIndex(index, size);
+        return pages[checked / PER_PAGE] + (long) (checked % PER_PAGE) * RECORD_BYTES;
+    }
+}
