@@ -7,6 +7,7 @@ import hushcount.bench.client.ClientBenchmark;
 import hushcount.bench.counter.CounterBenchmark;
 import hushcount.bench.faults.FaultsBenchmark;
 import hushcount.bench.interfaces.InterfacesBenchmark;
+import hushcount.bench.scale.ScaleBenchmark;
 import hushcount.bench.speed.MainBenchmark;
 import hushcount.bench.speed.PeerBenchmark;
 import hushcount.bench.speed.TallyCheck;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
             LookUpTiming.class,
             MainBenchmark.class,
             PeerBenchmark.class,
+            ScaleBenchmark.class,
             TallyCheck.class,
         })
 public final class Bench {

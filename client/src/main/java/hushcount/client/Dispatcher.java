@@ -44,6 +44,8 @@ final class Dispatcher {
     private static final long WARNING_GAP_MILLIS = 10_000;
     private static final int FAILURES_TO_DOUBT_ROUTE = 4;
     private static final int FULL_REQUEST_BYTES = 4 << 20;
+    /** Looking at every lane of a large cluster at every step would take a tenth of a core. */
+    private static final int LANES_SCANNED_PER_MILLI = 40;
 
     private final Transport transport;
     private final Executor inbox;
@@ -52,9 +54,13 @@ final class Dispatcher {
     private final RouteKeeper routes;
     private final Lanes lanes;
     private final Pacer pacer;
+    /** Probes have their own ration, that of a small cluster, so that a slow cluster's cannot crowd out events. */
+    private final Pacer probePacer = new Pacer(1);
+
     private final SequencedSet<Submission> unfinished = new LinkedHashSet<>();
     private final Map<Node, Long> heldSinceMillis = new HashMap<>();
     private RouteTable route;
+    private long nextScanMillis;
     private long expiredMillis;
     private long warnedMillis;
     private String lastProblem = "no answer yet";
@@ -106,9 +112,10 @@ final class Dispatcher {
         }
         followRoute();
         routes.refreshIfDue(now);
-        if (isIdle()) {
+        if (isIdle() || now < nextScanMillis) {
             return;
         }
+        nextScanMillis = now + lanes.all().length / LANES_SCANNED_PER_MILLI;
         watchOldest(now);
         Map<Node, List<Attempt>> probes = new LinkedHashMap<>();
         Map<Node, List<ShardLane>> ready = new LinkedHashMap<>();
@@ -176,7 +183,7 @@ final class Dispatcher {
         }
         groups.sort(Comparator.comparingLong(Group::sinceMillis));
         for (Group group : groups) {
-            if (pacer.admits(group.events, group.sinceMillis, now)) {
+            if (pacer.admits(group.events, now)) {
                 send(group.lanes.getFirst().leader(), group.lanes, true, now);
             }
         }
@@ -254,7 +261,7 @@ final class Dispatcher {
         if (now - attempt.sentMillis >= SILENCE_BEFORE_PROBE_MILLIS
                 && now - attempt.probedMillis >= PROBE_GAP_MILLIS
                 && attempt.lane.shard().replicas().size() > 1
-                && pacer.trySpend(now)) {
+                && probePacer.trySpend(now)) {
             attempt.probedMillis = now;
             probes.computeIfAbsent(attempt.lane.nextReplica(), _ -> new ArrayList<>())
                     .add(attempt);

@@ -2,35 +2,45 @@ package hushcount.client;
 
 /**
  * Rations small requests, which cost a server as much as hundreds of events. An idle client has credit to reach every
- * node at once. A busy one earns a request every 10 ms, so its batches grow instead.
+ * node at once. A busy one earns a request every 10 ms, so its batches grow instead, or sooner if that would take too long
+ * to reach every node.
  */
 final class Pacer {
-    private static final long MILLIS_PER_REQUEST = 10;
+    private static final long MOST_MICROS_PER_REQUEST = 10_000;
     private static final int WORTHWHILE_EVENTS = 512;
-    private static final long LONGEST_WAIT_MILLIS = 250;
     private static final int SMALLEST_BURST = 16;
+    /** A round of all nodes takes this long at most, and a little longer for each node, up to a limit. */
+    private static final long ROUND_MICROS = 350_000;
 
-    private long burstMillis;
-    private long spentThroughMillis = Long.MIN_VALUE;
+    private static final long ROUND_MICROS_PER_NODE = 500;
+    private static final long LONGEST_ROUND_MICROS = 750_000;
+
+    private long microsPerRequest;
+    private long burstMicros;
+    private long spentThroughMicros = Long.MIN_VALUE;
 
     Pacer(int nodes) {
         setNodes(nodes);
     }
 
     void setNodes(int nodes) {
-        burstMillis = Math.max(nodes, SMALLEST_BURST) * MILLIS_PER_REQUEST;
+        long round = Math.min(ROUND_MICROS + nodes * ROUND_MICROS_PER_NODE, LONGEST_ROUND_MICROS);
+        microsPerRequest = Math.min(MOST_MICROS_PER_REQUEST, round / nodes);
+        burstMicros = Math.max(nodes, SMALLEST_BURST) * microsPerRequest;
     }
 
-    boolean admits(int events, long waitingSinceMillis, long now) {
-        return events >= WORTHWHILE_EVENTS || trySpend(now) || now - waitingSinceMillis >= LONGEST_WAIT_MILLIS;
+    /** Offer the requests that have waited longest first. */
+    boolean admits(int events, long nowMillis) {
+        return events >= WORTHWHILE_EVENTS || trySpend(nowMillis);
     }
 
-    boolean trySpend(long now) {
-        long through = Math.max(spentThroughMillis, now - burstMillis) + MILLIS_PER_REQUEST;
+    boolean trySpend(long nowMillis) {
+        long now = nowMillis * 1000;
+        long through = Math.max(spentThroughMicros, now - burstMicros) + microsPerRequest;
         if (through > now) {
             return false;
         }
-        spentThroughMillis = through;
+        spentThroughMicros = through;
         return true;
     }
 }

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -101,9 +102,10 @@ class DispatcherTest {
         assertThat(sim.await(sim.send(1000))).isBetween(20L, 26L);
     }
 
-    @Test
-    void aBusyClientSendsEachNodeAboutFourRequestsASecond() {
-        Simulation sim = new Simulation(1, 48, 144, null);
+    @ParameterizedTest
+    @CsvSource({"48, 3, 450", "800, 2, 900"})
+    void aBusyClientSendsEachNodeFewRequests(int nodes, int mostPerSecond, int longestWaitMillis) {
+        Simulation sim = new Simulation(1, nodes, 2 * nodes, null);
         List<Long> waits = new ArrayList<>();
         for (int millis = 0; millis < 5000; millis += 5) {
             Submission submission = sim.send(37);
@@ -111,8 +113,8 @@ class DispatcherTest {
             sim.run(5);
         }
 
-        assertThat(sim.requests).isLessThan(48 * 5 * 5);
-        assertThat(waits).hasSizeGreaterThan(900).allMatch(wait -> wait < 300);
+        assertThat(sim.requests).isLessThan(nodes * mostPerSecond * 5);
+        assertThat(waits).hasSizeGreaterThan(800).allMatch(wait -> wait < longestWaitMillis);
     }
 
     @ParameterizedTest

@@ -59,7 +59,7 @@ final class ClusterTrial implements AutoCloseable {
     /** Runs the workload, and checks the counts of every measured minute. */
     Figures measure(Route route) throws IOException {
         Instant begin = Instant.now();
-        LagWatch lags = new LagWatch(cluster, begin.plus(Workload.WARM_UP), workload.minutes());
+        LagWatch lags = new LagWatch(cluster, cluster.nodes(), begin.plus(Workload.WARM_UP), workload.minutes());
         try (LoadDriver driver = drive(workload.traffic(begin), begin, route)) {
             Processes nodes = new Processes(
                     cluster.nodes().stream().map(LocalNode::process).toList());

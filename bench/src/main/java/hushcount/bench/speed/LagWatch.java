@@ -4,6 +4,7 @@ import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
+import hushcount.cli.local.LocalNode;
 import hushcount.server.config.Role;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Measures release lag as an analyst would: by asking each node, from a minute's end, until it serves the release. */
-final class LagWatch {
+public final class LagWatch {
     private static final Duration POLL_PAUSE = Duration.ofMillis(20);
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -21,25 +22,25 @@ final class LagWatch {
     private final List<List<CompletableFuture<Duration>>> lagsByMinute;
 
     /** Watches the next {@code count} minutes that end after {@code from}. */
-    LagWatch(LocalCluster cluster, Instant from, int count) {
+    public LagWatch(LocalCluster cluster, List<LocalNode> asked, Instant from, int count) {
         Instant first = from.truncatedTo(ChronoUnit.MINUTES);
         minutes = IntStream.range(0, count)
                 .mapToObj(n -> first.plus(Duration.ofMinutes(n)))
                 .toList();
         lagsByMinute = minutes.stream()
-                .map(minute -> cluster.nodes().stream()
+                .map(minute -> asked.stream()
                         .map(node -> CompletableFuture.supplyAsync(
                                 () -> lag(cluster.api(node, Role.ANALYST), minute), Thread::startVirtualThread))
                         .toList())
                 .toList();
     }
 
-    List<Instant> minutes() {
+    public List<Instant> minutes() {
         return minutes;
     }
 
     /** For each minute, the seconds until the slowest node served it. */
-    List<Double> seconds() {
+    public List<Double> seconds() {
         return lagsByMinute.stream()
                 .map(nodes -> nodes.stream()
                                 .mapToLong(lag -> lag.join().toMillis())

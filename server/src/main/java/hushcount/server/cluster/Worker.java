@@ -1,6 +1,7 @@
 package hushcount.server.cluster;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -25,8 +26,21 @@ public final class Worker implements AutoCloseable {
         thread = Thread.ofPlatform().name(name).daemon().unstarted(() -> repeat(step));
     }
 
+    /** One that a release waits for. On a busy core it goes first, if bin/node.options may set priorities. */
+    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+    public static Worker urgent(String name, Step step) {
+        Worker worker = new Worker(name, step);
+        worker.thread.setPriority(Thread.MAX_PRIORITY);
+        return worker;
+    }
+
     public void start() {
         thread.start();
+    }
+
+    /** The processor time that the thread has used, while it lives. */
+    public Duration cpuTime() {
+        return Duration.ofNanos(Math.max(0, ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId())));
     }
 
     /** Runs the step once more as soon as it can. */

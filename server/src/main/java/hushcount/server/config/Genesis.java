@@ -26,7 +26,11 @@ public record Genesis(
         Settings settings,
         List<Token> tokens,
         @Nullable Long testClockMillis) {
+    public static final int LARGEST_CONTROLLER = 5;
+
     private static final int FEWEST_COUNTER_SHARDS = 128;
+    /** From this size on, hearing and telling every node at each release is work enough for the controller's nodes. */
+    private static final int NODES_TO_SPARE_THE_CONTROLLER = 256;
 
     /** A SipHash key. */
     public record HashKey(long k0, long k1) {
@@ -52,11 +56,18 @@ public record Genesis(
                 HashKey.random(random),
                 HashKey.random(random),
                 HashKey.random(random),
-                Math.max(FEWEST_COUNTER_SHARDS, nodes.size()),
+                Math.max(
+                        FEWEST_COUNTER_SHARDS,
+                        nodes.size() - (sparesController(nodes.size()) ? LARGEST_CONTROLLER : 0)),
                 nodes,
                 settings,
                 tokens,
                 testClockMillis);
+    }
+
+    /** Whether the controller's nodes hold no shards in a cluster of that size. */
+    public static boolean sparesController(int nodes) {
+        return nodes >= NODES_TO_SPARE_THE_CONTROLLER;
     }
 
     public boolean onTestClock() {

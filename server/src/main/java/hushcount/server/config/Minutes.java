@@ -18,6 +18,10 @@ public final class Minutes {
         return minute * MILLIS;
     }
 
+    public static double secondsSinceEnd(int minute, long nowMillis) {
+        return (nowMillis - startMillis(minute + 1)) / 1000.0;
+    }
+
     public static int day(int minute) {
         return Math.floorDiv(minute, PER_DAY);
     }

@@ -32,13 +32,14 @@ final class Calendar {
     static ControllerState create(Genesis genesis, long nowMillis) {
         int minute = Minutes.of(nowMillis);
         Roster roster = Placements.firstRoster(genesis);
-        List<LedgerShard> ledgers = Placements.ledgers(genesis.nodes(), 1);
+        List<NodeAddress> holders = roster.withoutSpared(genesis.nodes());
+        List<LedgerShard> ledgers = Placements.ledgers(holders, 1);
         Topology topology = new Topology(
                 1,
                 roster,
                 origin(minute, 0, ledgers),
                 ledgers,
-                Placements.spread(genesis.nodes(), genesis.counterShards()),
+                Placements.spread(holders, genesis.counterShards()),
                 genesis.tokens());
         Schedule schedule = new Schedule(1, minute, 0, List.of());
         Progress progress = new Progress(null, minute, minute - 1, genesis.onTestClock() ? nowMillis : 0, 0);

@@ -42,6 +42,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
     private final ExecutorService witnessWriter = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("witness").daemon().factory());
+
     private volatile @Nullable View view;
     private volatile @Nullable Worker reporter;
     private CompletableFuture<?> runningRead = CompletableFuture.completedFuture(null);
@@ -58,7 +59,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     }
 
     public void start(Supplier<NodeReport> reports) {
-        Worker reporting = new Worker("reporter", () -> report(reports));
+        Worker reporting = Worker.urgent("reporter", () -> report(reports));
         reporter = reporting;
         workers.addAll(
                 List.of(reporting, new Worker("view-watcher", this::watch), new Worker("roster", this::keepRoster)));
@@ -148,7 +149,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         return leader.call(method, Json.write(base == null ? 0 : base.version()), attempt, patience)
                 .thenAccept(answer -> {
                     if (answer.length > 0) {
-                        adopt(Json.read(answer, ViewPatch.class).applyTo(base));
+                        adopt(ViewPatch.unpack(answer).applyTo(base));
                     }
                 });
     }
@@ -169,7 +170,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         CompletableFuture<Void> next = view == null
                 ? fetch(Protocol.FRESH_VIEW, SLOW, QUICK)
                 : fetch(Protocol.WATCH, heartbeat().plus(QUICK), QUICK);
-        return succeeds(next) ? Duration.ZERO : BETWEEN_REPORTS;
+        return succeeds(next) ? Duration.ZERO : leader.pause();
     }
 
     private Duration report(Supplier<NodeReport> reports) throws InterruptedException {
@@ -177,9 +178,9 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         View seen = view;
         byte[] heartbeat =
                 Json.write(new Heartbeat(reports.get(), witness.minute(), seen == null ? 0 : seen.version()));
-        boolean heard = succeeds(leader.call(Protocol.REPORT, heartbeat, QUICK, QUICK));
+        boolean heard = succeeds(leader.call(Protocol.REPORT, heartbeat, heartbeat(), QUICK));
         // Shards close their minute one after another; this merges their wake-ups.
-        Thread.sleep(BETWEEN_REPORTS);
+        Thread.sleep(heard ? BETWEEN_REPORTS : leader.pause());
         return heard ? heartbeat() : Duration.ZERO;
     }
 
@@ -192,7 +193,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         if (seen != null && seen.progress().published() != null) {
             witness.record(seen.progress().published().minute());
         }
-        return Duration.ofMillis(rosters.confirmed() ? 500 : 100);
+        return heartbeat().dividedBy(rosters.confirmed() ? 2 : 5);
     }
 
     private Duration heartbeat() {

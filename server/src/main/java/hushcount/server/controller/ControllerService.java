@@ -70,7 +70,7 @@ public final class ControllerService implements AutoCloseable {
         this.raft = raft;
         this.rosters = rosters;
         this.clock = clock;
-        this.worker = new Worker("controller", this::step);
+        this.worker = Worker.urgent("controller", this::step);
         peers.register(Protocol.REPORT, this::hear);
         peers.register(Protocol.WATCH, this::watch);
         peers.register(Protocol.FRESH_VIEW, this::freshView);
@@ -86,6 +86,11 @@ public final class ControllerService implements AutoCloseable {
         return local != null
                 && Set.of(ReplicaStatus.Role.FOLLOWER, ReplicaStatus.Role.LEADER)
                         .contains(local.status().role());
+    }
+
+    /** What deciding has cost on this node. Messages are read and answered on other threads. */
+    public Duration cpuTime() {
+        return worker.cpuTime();
     }
 
     @Override

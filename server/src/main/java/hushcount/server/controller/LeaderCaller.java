@@ -4,12 +4,11 @@ import hushcount.server.peer.Peers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** Calls whichever node leads the controller, trying its members in turn until a deadline. */
 final class LeaderCaller {
-    private static final Executor AFTER_A_PAUSE = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
+    private static final int SHORTEST_PAUSE_MILLIS = 20;
 
     private final Peers peers;
     private final RosterKeeper rosters;
@@ -27,6 +26,12 @@ final class LeaderCaller {
      */
     CompletableFuture<byte[]> call(int method, byte[] request, Duration attempt, Duration patience) {
         return callFrom(leader, method, request, attempt, System.nanoTime() + patience.toNanos());
+    }
+
+    /** Between attempts. While there is no leader, every node of a large cluster is trying. */
+    Duration pause() {
+        return Duration.ofMillis(
+                Math.max(SHORTEST_PAUSE_MILLIS, rosters.current().nodes().size() / 2));
     }
 
     boolean heardWithin(Duration time) {
@@ -53,7 +58,8 @@ final class LeaderCaller {
                     }
                     return CompletableFuture.completedFuture(following)
                             .thenComposeAsync(
-                                    next -> callFrom(next, method, request, attempt, deadlineNanos), AFTER_A_PAUSE);
+                                    next -> callFrom(next, method, request, attempt, deadlineNanos),
+                                    CompletableFuture.delayedExecutor(pause().toMillis(), TimeUnit.MILLISECONDS));
                 });
     }
 }

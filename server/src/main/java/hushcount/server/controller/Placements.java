@@ -25,7 +25,7 @@ final class Placements {
     private Placements() {}
 
     static int controllerSize(int nodes) {
-        return nodes >= 5 ? 5 : Math.min(COPIES, nodes);
+        return nodes >= Genesis.LARGEST_CONTROLLER ? Genesis.LARGEST_CONTROLLER : Math.min(COPIES, nodes);
     }
 
     static Roster firstRoster(Genesis genesis) {

@@ -36,7 +36,7 @@ final class Planner {
     private Planner(ControllerState state, Census census) {
         this.state = state;
         this.census = census;
-        this.usable = usable(state, census);
+        this.usable = state.topology().roster().withoutSpared(usable(state, census));
         this.staying = state.topology().roster().nodes().size()
                 - state.policy().draining().size();
         this.nextLedgerId = state.policy().nextLedgerId();
@@ -88,7 +88,7 @@ final class Planner {
     }
 
     private Placement controller(List<String> committed) {
-        Mover mover = mover(Placements.controllerSize(staying), 1);
+        Mover mover = new Mover(usable(state, census), census, this::leaving, Placements.controllerSize(staying), 1);
         return mover.repair(settleGroup(state.topology().roster().controller(), committed, mover), 1);
     }
 
@@ -258,6 +258,10 @@ final class Planner {
     }
 
     private boolean unwanted(String node) {
+        return leaving(node) || state.topology().roster().spares(node);
+    }
+
+    private boolean leaving(String node) {
         return census.gone(node) || state.policy().draining().contains(node);
     }
 }

@@ -8,9 +8,9 @@ import tools.jackson.databind.JsonNode;
 final class Protocol {
     /** To the leader: a {@link Heartbeat}. */
     static final int REPORT = 70;
-    /** To the leader: a view's version, answered with a {@link ViewPatch} once there is a newer one, or after a while. */
+    /** To the leader: a view's version, answered with a packed {@link ViewPatch} once there is a newer one, or after a while. */
     static final int WATCH = 71;
-    /** To the leader: a view's version, answered with a {@link ViewPatch} to the present view. */
+    /** To the leader: a view's version, answered with a packed {@link ViewPatch} to the present view. */
     static final int FRESH_VIEW = 72;
     /** To the leader. */
     static final int STATUS = 73;
@@ -18,7 +18,7 @@ final class Protocol {
     static final int ADMIN = 74;
     /** To any node: a minute, answered with the newest that its witness file holds once it holds that one. */
     static final int WITNESS = 75;
-    /** To any node: the newest roster that it knows. */
+    /** To any node: a roster's version, answered with the newest roster that it knows if that is newer. */
     static final int ROSTER = 76;
     /** To any node: its wall clock. */
     static final int CLOCK = 77;

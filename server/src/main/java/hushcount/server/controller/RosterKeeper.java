@@ -56,7 +56,11 @@ public final class RosterKeeper {
         current = new AtomicReference<>(first);
         savedVersion = first.version();
         announce(first);
-        peers.registerForAnyCertificate(Protocol.ROSTER, _ -> CompletableFuture.completedFuture(Json.write(current())));
+        // Or all the nodes of a large cluster would ask the same one at once.
+        nextOther = peers.self().hashCode();
+        peers.registerForAnyCertificate(
+                Protocol.ROSTER,
+                request -> CompletableFuture.completedFuture(newerThan(Json.read(request, Long.class))));
     }
 
     /**
@@ -111,8 +115,9 @@ public final class RosterKeeper {
         for (String node : Stream.concat(roster.controller().holders().stream(), Stream.of(other))
                 .toList()) {
             if (asking.add(node)) {
-                var _ = peers.call(Peers.Lane.CONTROL, node, Protocol.ROSTER, Protocol.NOTHING, TIMEOUT)
-                        .thenAccept(answer -> heard(node, Json.read(answer, Roster.class)))
+                var _ = peers.call(Peers.Lane.CONTROL, node, Protocol.ROSTER, Json.write(roster.version()), TIMEOUT)
+                        .thenAccept(
+                                answer -> heard(node, answer.length == 0 ? roster : Json.read(answer, Roster.class)))
                         .whenComplete((_, _) -> asking.remove(node));
             }
         }
@@ -124,6 +129,11 @@ public final class RosterKeeper {
             AtomicFile.write(file, FORMAT, Json.write(roster));
             savedVersion = roster.version();
         }
+    }
+
+    private byte[] newerThan(long version) {
+        Roster roster = current();
+        return roster.version() > version ? Json.write(roster) : Protocol.NOTHING;
     }
 
     private void heard(String node, Roster roster) {

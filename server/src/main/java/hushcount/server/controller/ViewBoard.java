@@ -1,7 +1,6 @@
 package hushcount.server.controller;
 
 import hushcount.server.cluster.View;
-import hushcount.server.config.Json;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -61,6 +60,8 @@ final class ViewBoard {
         View base = recent.get(version);
         View view = newest.view();
         return newest.patches()
-                .computeIfAbsent(base == null ? 0 : version, _ -> Json.write(ViewPatch.between(base, view)));
+                .computeIfAbsent(
+                        base == null ? 0 : version,
+                        _ -> ViewPatch.between(base, view).pack());
     }
 }

@@ -46,7 +46,7 @@ public final class CounterService implements AutoCloseable {
         this.views = views;
         copies = new Copies(directory, peers.self(), hasher);
         PeerFiles peerFiles = new PeerFiles(peers, copier, copies::get);
-        driver = new Driver(copies, views, feed, peerFiles);
+        driver = new Driver(copies, views, feed, peerFiles, new MinuteDelays(metrics));
         saver = new Saver(copies, views, driver::wake);
         caretaker = new Caretaker(copies, views, peerFiles, driver::wake);
         server = new ReadServer(peers, views, hasher, shard -> copies.get(shard).map(ShardCopy::store));

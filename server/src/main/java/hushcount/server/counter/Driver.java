@@ -27,19 +27,22 @@ final class Driver implements AutoCloseable {
     private final Copies copies;
     private final ClusterView views;
     private final PeerFiles peerFiles;
-    private final Worker worker = new Worker("counter", this::step);
+    private final Worker worker = Worker.urgent("counter", this::step);
     private final Lanes lanes = new Lanes("counter", MOST_LANES);
     private final Pulls pulls;
+    private final AtomicBoolean woken = new AtomicBoolean();
+    private final MinuteDelays delays;
     private final Set<ShardCopy> recovering = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService recoveries = Executors.newScheduledThreadPool(
             RECOVERY_THREADS,
             Thread.ofPlatform().daemon().name("counter-recovery-", 1).factory());
 
-    Driver(Copies copies, ClusterView views, DeltaFeed feed, PeerFiles peerFiles) {
+    Driver(Copies copies, ClusterView views, DeltaFeed feed, PeerFiles peerFiles, MinuteDelays delays) {
+        this.delays = delays;
         this.copies = copies;
         this.views = views;
         this.peerFiles = peerFiles;
-        this.pulls = new Pulls(feed, worker::wake);
+        this.pulls = new Pulls(feed, delays, worker::wake);
     }
 
     void start() {
@@ -47,6 +50,7 @@ final class Driver implements AutoCloseable {
     }
 
     void wake() {
+        woken.set(true);
         worker.wake();
     }
 
@@ -58,6 +62,9 @@ final class Driver implements AutoCloseable {
     }
 
     private Duration step() {
+        if (woken.getAndSet(false)) {
+            pulls.doubt();
+        }
         View view = views.current();
         if (view == null) {
             return REST;
@@ -77,9 +84,11 @@ final class Driver implements AutoCloseable {
             }
         });
         if (closedAny.get()) {
+            delays.minuteClosed();
+            pulls.doubt();
             views.reportSoon();
         }
-        pulls.askFor(held);
+        pulls.renew(held, arrivals);
         held.forEach(this::recoverIfOrdered);
         return REST;
     }

@@ -2,6 +2,7 @@ package hushcount.server.counter;
 
 import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.ledger.feed.DeltaFeed;
+import hushcount.server.ledger.feed.DeltaFeed.Deltas;
 import hushcount.server.ledger.feed.DeltaFeed.Outcome;
 import hushcount.server.ledger.outbox.Cursor;
 import java.util.ArrayList;
@@ -10,7 +11,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Keeps one pull open for each cursor that some copy wants, on behalf of all the copies that want it. Copies that move
@@ -18,30 +21,55 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Pulls {
     private final DeltaFeed feed;
+    private final MinuteDelays delays;
     private final Runnable onArrival;
     private final Map<Cursor, Pull> open = new HashMap<>();
+    /** At most one for each open pull. */
+    private final Queue<Arrival> arrived = new ConcurrentLinkedQueue<>();
+
+    private boolean doubted = true;
 
     record Arrival(Cursor from, BitSet shards, Outcome outcome) {}
 
     private record Pull(BitSet shards, CompletableFuture<Outcome> outcome) {}
 
-    Pulls(DeltaFeed feed, Runnable onArrival) {
+    Pulls(DeltaFeed feed, MinuteDelays delays, Runnable onArrival) {
+        this.delays = delays;
         this.feed = feed;
         this.onArrival = onArrival;
     }
 
+    /** To be called when a copy may want other cursors for a reason other than an arrival. */
+    void doubt() {
+        doubted = true;
+    }
+
     List<Arrival> takeArrivals() {
         List<Arrival> arrivals = new ArrayList<>();
-        open.forEach((cursor, pull) -> {
-            if (pull.outcome().isDone()) {
-                arrivals.add(new Arrival(cursor, pull.shards(), pull.outcome().join()));
-            }
-        });
-        arrivals.forEach(arrival -> open.remove(arrival.from()));
+        for (Arrival arrival = arrived.poll(); arrival != null; arrival = arrived.poll()) {
+            open.remove(arrival.from());
+            arrivals.add(arrival);
+        }
         return arrivals;
     }
 
-    void askFor(Collection<ShardCopy> copies) {
+    /** Goes on from arrivals that the copies have taken. Asking them what they want costs a look at every ledger. */
+    void renew(Collection<ShardCopy> copies, List<Arrival> taken) {
+
+        for (Arrival arrival : taken) {
+            if (!(arrival.outcome() instanceof Deltas deltas) || open.containsKey(deltas.next())) {
+                doubt();
+            } else if (!seals(arrival.from(), deltas)) {
+                open(deltas.next(), arrival.shards());
+            }
+        }
+        if (doubted) {
+            doubted = false;
+            askFor(copies);
+        }
+    }
+
+    private void askFor(Collection<ShardCopy> copies) {
         Map<Cursor, BitSet> wanted = new HashMap<>();
         for (ShardCopy copy : copies) {
             for (Cursor cursor : copy.wanted()) {
@@ -52,11 +80,29 @@ final class Pulls {
         open.entrySet()
                 .removeIf(pull -> !pull.getValue().shards().equals(wanted.get(pull.getKey()))
                         && pull.getValue().outcome().cancel(false));
-        wanted.forEach((cursor, shards) -> open.computeIfAbsent(cursor, _ -> {
-            CompletableFuture<Outcome> outcome =
-                    feed.pull(cursor, shards.stream().toArray());
-            var _ = outcome.thenRun(onArrival);
-            return new Pull(shards, outcome);
-        }));
+        wanted.forEach((cursor, shards) -> {
+            Pull answered = open.get(cursor);
+            if (answered == null) {
+                open(cursor, shards);
+            } else if (!answered.shards().equals(shards)) {
+                doubt();
+            }
+        });
+    }
+
+    private void open(Cursor from, BitSet shards) {
+        CompletableFuture<Outcome> outcome = feed.pull(from, shards.stream().toArray());
+        open.put(from, new Pull(shards, outcome));
+        var _ = outcome.thenAccept(came -> {
+            if (came instanceof Deltas deltas && seals(from, deltas)) {
+                delays.sealCame(deltas.next().sealedMinute());
+            }
+            arrived.add(new Arrival(from, shards, came));
+            onArrival.run();
+        });
+    }
+
+    private static boolean seals(Cursor from, Deltas deltas) {
+        return deltas.next().sealedMinute() > from.sealedMinute();
     }
 }

@@ -86,7 +86,7 @@ public final class Node implements AutoCloseable {
         IngestService ingest =
                 keep(new IngestService(config, tls, data.resolve("ingest"), link, peers, ledger::ingest, metrics));
         Readiness ready = new Readiness(self.id(), link, controller::ready, ledger::report);
-        new NodeMetrics(metrics, link).register(directory, disk, peers);
+        new NodeMetrics(metrics, link).register(directory, disk, peers, controller);
         SealedBackups backups = new SealedBackups(genesis, link, counter.backups());
         keep(new HttpApi(
                 config, tls, link, link, counter.reader(), ingest, backups, ledger::awaitTime, ready, metrics));

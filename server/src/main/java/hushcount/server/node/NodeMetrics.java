@@ -4,18 +4,25 @@ import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
 import hushcount.server.config.NodeDirectory;
+import hushcount.server.controller.ControllerService;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.tls.TlsFiles;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 
 /** The figures that alerts are written against. Every node has them, so they outlive the controller's leader. */
 record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
-    void register(NodeDirectory directory, DiskGuard disk, PeerNetwork peers) {
+    void register(NodeDirectory directory, DiskGuard disk, PeerNetwork peers, ControllerService controller) {
+        registerReleaseDelay();
         ofView(
                 "next_release_due_timestamp_seconds",
                 "The end of the first unpublished minute that this node knows of",
@@ -27,6 +34,19 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
         gauge("disk_free_bytes", "Free space for the data directory", disk::freeBytes);
         gauge("disk_nearly_full", "1 if the node refuses events for lack of space", () -> disk.hasRoom() ? 0 : 1);
         gauge("peer_connections", "Connections that other nodes hold to this one", peers::connections);
+        CounterWithCallback.builder()
+                .name("hushcount_peer_calls_total")
+                .help("Calls to other nodes, by the method's number")
+                .labelNames("method")
+                .callback(
+                        counter -> peers.countCalls((method, calls) -> counter.call((double) calls, method.toString())))
+                .register(registry);
+        CounterWithCallback.builder()
+                .name("hushcount_controller_cpu_seconds_total")
+                .help("Processor time of the thread that makes the controller's decisions")
+                .callback(counter -> counter.call(controller.cpuTime().toNanos() / 1e9))
+                .register(registry);
+        gauge("threads", "The JVM's platform threads", ManagementFactory.getThreadMXBean()::getThreadCount);
         gauge(
                 "heap_used_bytes",
                 "The JVM's heap in use",
@@ -35,6 +55,21 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
                 "certificate_expiry_timestamp_seconds",
                 "When the node's certificate expires; 0 if it cannot be read",
                 () -> expirySeconds(directory));
+    }
+
+    private void registerReleaseDelay() {
+        Gauge delay = Gauge.builder()
+                .name("hushcount_release_delay_seconds")
+                .help("From the end of the newest published minute until this node learned of it")
+                .register(registry);
+        AtomicInteger known = new AtomicInteger();
+        views.onChange(() -> {
+            int next = Objects.requireNonNull(views.current()).progress().nextMinute();
+            int before = known.getAndSet(next);
+            if (before != 0 && next > before) {
+                delay.set(Minutes.secondsSinceEnd(next - 1, System.currentTimeMillis()));
+            }
+        });
     }
 
     private static long expirySeconds(NodeDirectory directory) {

@@ -17,6 +17,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -35,6 +37,7 @@ public final class PeerNetwork implements Peers, AutoCloseable {
     private final Map<Integer, RpcHandler> handlers = new ConcurrentHashMap<>();
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private final ExecutorService localCalls = Executors.newVirtualThreadPerTaskExecutor();
+    private final Map<Integer, LongAdder> callsByMethod = new ConcurrentHashMap<>();
     private volatile Set<String> members = Set.of();
 
     public PeerNetwork(String self, InetSocketAddress listenOn, SSLContext tls) throws IOException {
@@ -73,6 +76,7 @@ public final class PeerNetwork implements Peers, AutoCloseable {
             return CompletableFuture.failedFuture(
                     new RpcException(RpcException.Kind.UNREACHABLE, node + " is not a known node"));
         }
+        callsByMethod.computeIfAbsent(method, _ -> new LongAdder()).increment();
         return route.lanes()
                 .computeIfAbsent(lane, _ -> new RpcConnection(route.address(), tls))
                 .call(method, request, timeout);
@@ -92,6 +96,11 @@ public final class PeerNetwork implements Peers, AutoCloseable {
     public void registerForAnyCertificate(int method, RpcHandler handler) {
         server.register(method, handler);
         handlers.put(method, handler);
+    }
+
+    /** Tells how often this node has called each method on other nodes. */
+    public void countCalls(BiConsumer<Integer, Long> methodAndCalls) {
+        callsByMethod.forEach((method, calls) -> methodAndCalls.accept(method, calls.sum()));
     }
 
     /** The connections that other nodes hold to this one. */

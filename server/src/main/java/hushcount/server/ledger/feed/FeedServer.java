@@ -15,6 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,8 @@ public final class FeedServer implements AutoCloseable {
     private static final int BACKLOG_CHUNKS = 16;
     /** A node's shards seal within a few milliseconds of each other, and one answer should carry them all. */
     private static final long SEAL_GATHERING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** The more there are to answer, the more a second answer to each would cost. */
+    private static final long GATHERING_NANOS_PER_POLL = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** One of this node's replicas. */
     public interface Source {
@@ -41,7 +44,8 @@ public final class FeedServer implements AutoCloseable {
     private final BlockingQueue<Held> arrivals = new LinkedBlockingQueue<>(MOST_POLLS);
     private final List<Held> held = new ArrayList<>();
     private final ByteWriter answer = new ByteWriter();
-    private final Worker worker = new Worker("ledger-feed-server", this::step);
+    private final Worker worker = Worker.urgent("ledger-feed-server", this::step);
+    private final AtomicBoolean grown = new AtomicBoolean();
 
     /** Serves the replicas that the map holds, by shard, at the time of each poll. */
     public FeedServer(Peers peers, Map<Integer, ? extends Source> sources) {
@@ -52,6 +56,7 @@ public final class FeedServer implements AutoCloseable {
 
     /** To be called when an outbox has grown. */
     public void wake() {
+        grown.set(true);
         worker.wake();
     }
 
@@ -68,10 +73,16 @@ public final class FeedServer implements AutoCloseable {
     }
 
     private Duration step() {
+        int firstNew = held.size();
         arrivals.drainTo(held, MOST_POLLS - held.size());
+        long gatheringNanos = SEAL_GATHERING_NANOS + held.size() * GATHERING_NANOS_PER_POLL;
+        long now = System.nanoTime();
+        for (Held poll : held.subList(grown.getAndSet(false) ? 0 : firstNew, held.size())) {
+            poll.review(now, gatheringNanos);
+        }
         long rest = TimeUnit.SECONDS.toNanos(1);
         for (Held poll : held) {
-            long untilDue = poll.untilDue(System.nanoTime());
+            long untilDue = poll.dueNanos - now;
             if (untilDue <= 0) {
                 answer(poll);
             } else {
@@ -79,7 +90,7 @@ public final class FeedServer implements AutoCloseable {
             }
         }
         held.removeIf(poll -> poll.answer.isDone());
-        return Duration.ofNanos(rest);
+        return Duration.ofNanos(now + rest - System.nanoTime());
     }
 
     private void answer(Held poll) {
@@ -123,20 +134,21 @@ public final class FeedServer implements AutoCloseable {
             dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(poll.waitMillis());
         }
 
-        long untilDue(long now) {
+        /** Brings the answer forward, if the outboxes have something that should not wait. */
+        void review(long now, long gatheringNanos) {
             int sealed = 0;
             for (Poll.Ask ask : asks) {
                 Source source = sources.get(ask.from().shard());
                 Cursor end = source == null ? null : source.outbox().end();
                 if (end == null || end.seq() - ask.from().seq() >= BACKLOG_CHUNKS) {
-                    return 0;
+                    dueNanos = now;
+                    return;
                 }
                 sealed += end.sealedMinute() > ask.from().sealedMinute() ? 1 : 0;
             }
-            if (sealed > 0 && dueNanos - now > SEAL_GATHERING_NANOS) {
-                dueNanos = now + SEAL_GATHERING_NANOS;
+            if (sealed > 0) {
+                dueNanos = now + Math.min(dueNanos - now, sealed == asks.size() ? 0 : gatheringNanos);
             }
-            return sealed == asks.size() ? 0 : dueNanos - now;
         }
     }
 }

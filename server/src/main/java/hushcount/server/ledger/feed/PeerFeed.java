@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -25,31 +26,38 @@ import org.jspecify.annotations.Nullable;
  * polls, so a wrong one costs time and messages, never rows.
  */
 public final class PeerFeed implements DeltaFeed, AutoCloseable {
-    /** The last poll before the seal returns this long before the minute ends, just after the ledgers' last cut. */
-    private static final int LAST_POLL_MILLIS = 400;
-
-    private static final int SHORTEST_PACE_MILLIS = 1_000;
-    private static final int LONGEST_PACE_MILLIS = 10_000;
-    /** Keeps a node at about 80 polls a second, however many nodes there are. */
-    private static final int PACE_MILLIS_PER_NODE = 12;
-
-    private static final int SHORTEST_WAIT_MILLIS = 50;
     private static final int GRACE_MILLIS = 3_000;
     private static final int SUSPICION_MILLIS = 5_000;
     private static final int TICK_MILLIS = 100;
+    /** About what a poll and its rows take on a busy core. While many seals are still to come, none is late. */
+    private static final int MILLIS_PER_OVERDUE_PULL = 1;
 
     private final Peers peers;
     private final ClusterView cluster;
     /** Holds a task for each open pull and each poll at most. */
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
 
-    private final Worker worker = new Worker("ledger-feed", this::step);
+    private final Worker worker = Worker.urgent("ledger-feed", this::step);
     private final List<Pull> pulls = new ArrayList<>();
+    private final Map<String, Draft> drafts = new HashMap<>();
     private final Map<Integer, String> leaders = new HashMap<>();
     private final Map<String, Long> suspectUntil = new HashMap<>();
     private final Map<Integer, List<String>> holders = new HashMap<>();
     private long topologyVersion = -1;
+    private long startedAt;
     private int newestSeal;
+
+    /** A poll that pulls may still join. */
+    private record Draft(List<Pull> pulls, Rhythm rhythm, long earliestAt, long latestAt) {
+        long dueAt(int lastOver) {
+            for (Pull pull : pulls) {
+                if (pull.ask.from().openMinute() <= lastOver) {
+                    return earliestAt;
+                }
+            }
+            return latestAt;
+        }
+    }
 
     public PeerFeed(Peers peers, ClusterView cluster) {
         this.peers = peers;
@@ -59,7 +67,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
 
     @Override
     public CompletableFuture<Outcome> pull(Cursor from, int[] counterShards) {
-        Pull pull = new Pull(new Poll.Ask(from, counterShards), steadyMillis());
+        Pull pull = new Pull(new Poll.Ask(from, counterShards));
         post(() -> pulls.add(pull));
         return pull.outcome;
     }
@@ -86,25 +94,21 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         }
         pulls.removeIf(pull -> pull.outcome.isDone());
         View view = cluster.current();
-        long now = steadyMillis();
-        long next = now + TICK_MILLIS;
-        if (view != null) {
-            follow(view);
-            for (Map.Entry<String, List<Pull>> poll : gather(view, now).entrySet()) {
-                if (poll.getValue().stream().anyMatch(pull -> pull.dueAt() <= now)) {
-                    send(poll.getKey(), poll.getValue(), waitMillis(view), now);
-                }
-            }
-            for (Pull pull : pulls) {
-                next = Math.min(next, pull.dueAt());
-            }
+        if (view == null) {
+            return Duration.ofMillis(TICK_MILLIS);
         }
+        long now = steadyMillis();
+        follow(view, now);
+        long testMillis = view.progress().testClockMillis();
+        int lastOver = Math.max(newestSeal, Minutes.of(testMillis == 0 ? System.currentTimeMillis() : testMillis) - 1);
+        long next = Math.min(draft(view, lastOver, now), sendDue(view, lastOver, now));
         return Duration.ofMillis(Math.max(1, next - now));
     }
 
     /** A child is on its parent's nodes, and may seal before the controller lists it. */
-    private void follow(View view) {
+    private void follow(View view, long now) {
         if (view.topology().version() != topologyVersion) {
+            startedAt = topologyVersion < 0 ? now : startedAt;
             topologyVersion = view.topology().version();
             holders.clear();
             for (LedgerShard shard : view.topology().ledgers()) {
@@ -115,21 +119,57 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         }
     }
 
-    private Map<String, List<Pull>> gather(View view, long now) {
-        long testMillis = view.progress().testClockMillis();
-        int lastOver = Math.max(newestSeal, Minutes.of(testMillis == 0 ? System.currentTimeMillis() : testMillis) - 1);
-        Map<String, List<Pull>> byNode = new HashMap<>();
+    /** Adds each pull that is ready to a draft, and returns when to look again. */
+    private long draft(View view, int lastOver, long now) {
+        int crowdMillis = 0;
         for (Pull pull : pulls) {
             if (pull.ask.from().openMinute() <= lastOver) {
                 pull.fallOverdue(now);
-            }
-            String node =
-                    pull.readyAt() <= now ? pull.choose(ranked(pull.ask.from().shard(), now), now) : null;
-            if (node != null) {
-                byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(pull);
+                crowdMillis += MILLIS_PER_OVERDUE_PULL;
             }
         }
-        return byNode;
+        long next = now + TICK_MILLIS;
+        for (Pull pull : pulls) {
+            String node = pull.readyAt(crowdMillis) <= now
+                    ? pull.choose(ranked(pull.ask.from().shard(), now), now, crowdMillis)
+                    : null;
+            if (node != null) {
+                pull.sentTo(node, now);
+                drafts.computeIfAbsent(node, _ -> newDraft(view, node, now))
+                        .pulls()
+                        .add(pull);
+            }
+            next = Math.min(next, pull.readyAt(crowdMillis));
+        }
+        return next;
+    }
+
+    private Draft newDraft(View view, String node, long now) {
+        Rhythm rhythm = Rhythm.between(
+                peers.self(), node, view.topology().roster().nodes().size());
+        int pause = onTestClock(view) ? Rhythm.SHORTEST_PAUSE_MILLIS : rhythm.pauseMillis(untilMinuteEnds());
+        long earliest = Math.max(now + 1, startedAt + rhythm.startMillis());
+        return new Draft(new ArrayList<>(), rhythm, earliest, Math.max(earliest, now + pause));
+    }
+
+    /** Returns when the next draft is due. */
+    private long sendDue(View view, int lastOver, long now) {
+        long next = Long.MAX_VALUE;
+        for (Iterator<Map.Entry<String, Draft>> all = drafts.entrySet().iterator(); all.hasNext(); ) {
+            Map.Entry<String, Draft> entry = all.next();
+            Draft draft = entry.getValue();
+            if (draft.dueAt(lastOver) > now) {
+                next = Math.min(next, draft.dueAt(lastOver));
+            } else {
+                Rhythm rhythm = draft.rhythm();
+                send(
+                        entry.getKey(),
+                        draft.pulls(),
+                        onTestClock(view) ? rhythm.paceMillis() : rhythm.waitMillis(untilMinuteEnds()));
+                all.remove();
+            }
+        }
+        return next;
     }
 
     /** A shard's replicas, the best to ask first. */
@@ -140,25 +180,14 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         return nodes;
     }
 
-    /** Polls end at fixed points of the minute, so that those to one node fall back into step. */
-    private static int waitMillis(View view) {
-        long untilLast = Minutes.MILLIS - System.currentTimeMillis() % Minutes.MILLIS - LAST_POLL_MILLIS;
-        if (view.progress().testClockMillis() != 0 || untilLast < SHORTEST_WAIT_MILLIS) {
-            return SHORTEST_PACE_MILLIS;
+    private void send(String node, List<Pull> drafted, int waitMillis) {
+        List<Pull> sharing =
+                drafted.stream().filter(pull -> !pull.outcome.isDone()).toList();
+        if (!sharing.isEmpty()) {
+            Poll poll =
+                    new Poll(waitMillis, sharing.stream().map(pull -> pull.ask).toList());
+            var _ = call(node, poll).whenComplete((replies, _) -> post(() -> receive(node, sharing, replies)));
         }
-        int nodes = view.topology().roster().nodes().size();
-        int pace = Math.clamp((long) nodes * PACE_MILLIS_PER_NODE, SHORTEST_PACE_MILLIS, LONGEST_PACE_MILLIS);
-        return (int) ((untilLast - SHORTEST_WAIT_MILLIS) % pace) + SHORTEST_WAIT_MILLIS;
-    }
-
-    private void send(String node, List<Pull> sharing, int waitMillis, long now) {
-        sharing.forEach(pull -> pull.sentTo(node, now));
-        var _ = call(
-                        node,
-                        new Poll(
-                                waitMillis,
-                                sharing.stream().map(pull -> pull.ask).toList()))
-                .whenComplete((replies, _) -> post(() -> receive(node, sharing, replies)));
     }
 
     private CompletableFuture<List<Reply>> call(String node, Poll poll) {
@@ -181,7 +210,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
             } else if (!pull.outcome.isDone()) {
                 take(pull, node, replies.get(index), now);
             }
-            pull.heardFrom(node, now);
+            pull.heardFrom(node);
         }
     }
 
@@ -204,6 +233,14 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
             case DIVERGED -> pull.avoid(node, DeadEnd.DIVERGED);
             case AT_END, AHEAD -> {}
         }
+    }
+
+    private static boolean onTestClock(View view) {
+        return view.progress().testClockMillis() != 0;
+    }
+
+    private static int untilMinuteEnds() {
+        return (int) (Minutes.MILLIS - System.currentTimeMillis() % Minutes.MILLIS);
     }
 
     private static long steadyMillis() {

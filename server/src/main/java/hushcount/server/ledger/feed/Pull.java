@@ -10,27 +10,24 @@ import org.jspecify.annotations.Nullable;
 /** One open {@link DeltaFeed#pull}, and which replicas it has tried. Times are milliseconds of a steady clock. */
 final class Pull {
     /** A seal that is this late is asked of one more replica, in case the first is paused or cut off. */
-    private static final int HEDGE_MILLIS = 300;
+    private static final int HEDGE_MILLIS = 250;
 
     private static final int PAUSE_MILLIS = 50;
-    /** Lets the pulls that one answer satisfied come back, and share a poll again. */
-    private static final int GATHERING_MILLIS = 15;
 
     final Poll.Ask ask;
     final CompletableFuture<DeltaFeed.Outcome> outcome = new CompletableFuture<>();
-    /** The nodes with a poll open, oldest first. */
+    /** The nodes with a poll open or drafted, oldest first. */
     final List<String> asking = new ArrayList<>();
 
     private final Set<String> unhelpful = new HashSet<>();
     private DeltaFeed.@Nullable DeadEnd deadEnd;
-    private long idleSince;
+
     private long pausedUntil = Long.MIN_VALUE;
     private long hedgeFrom;
     private boolean overdue;
 
-    Pull(Poll.Ask ask, long now) {
+    Pull(Poll.Ask ask) {
         this.ask = ask;
-        this.idleSince = now;
     }
 
     /** Notes that the minute being pulled is over. */
@@ -41,17 +38,12 @@ final class Pull {
         }
     }
 
-    /** From when it may join a poll. */
-    long readyAt() {
+    /** From when it may join a poll. It is more patient by the time that the other pulls may take. */
+    long readyAt(int crowdMillis) {
         if (asking.isEmpty()) {
             return pausedUntil;
         }
-        return overdue ? Math.max(pausedUntil, hedgeFrom + HEDGE_MILLIS) : Long.MAX_VALUE;
-    }
-
-    /** From when it should wait no longer for others to share a poll. */
-    long dueAt() {
-        return Math.max(readyAt(), idleSince + (overdue ? 1 : GATHERING_MILLIS));
+        return overdue ? Math.max(pausedUntil, hedgeFrom + HEDGE_MILLIS + crowdMillis) : Long.MAX_VALUE;
     }
 
     /**
@@ -59,7 +51,7 @@ final class Pull {
      * can, and otherwise starts again after a pause.
      */
     @Nullable
-    String choose(List<String> replicas, long now) {
+    String choose(List<String> replicas, long now, int crowdMillis) {
         for (String node : replicas) {
             if (!asking.contains(node) && !unhelpful.contains(node)) {
                 return node;
@@ -70,7 +62,7 @@ final class Pull {
         } else if (asking.isEmpty()) {
             outcome.complete(deadEnd);
         }
-        pausedUntil = now + PAUSE_MILLIS;
+        pausedUntil = now + PAUSE_MILLIS + crowdMillis;
         return null;
     }
 
@@ -79,9 +71,8 @@ final class Pull {
         hedgeFrom = now;
     }
 
-    void heardFrom(String node, long now) {
+    void heardFrom(String node) {
         asking.remove(node);
-        idleSince = now;
     }
 
     void avoid(String node) {
