@@ -6,6 +6,8 @@ import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
 import hushcount.bench.counter.CounterBenchmark;
 import hushcount.bench.faults.FaultsBenchmark;
+import hushcount.bench.fleet.DayBenchmark;
+import hushcount.bench.fleet.FleetBenchmark;
 import hushcount.bench.interfaces.InterfacesBenchmark;
 import hushcount.bench.scale.ScaleBenchmark;
 import hushcount.bench.speed.MainBenchmark;
@@ -28,7 +30,9 @@ import picocli.CommandLine.ScopeType;
             ClientBenchmark.class,
             AccuracyBenchmark.class,
             AuditBenchmark.class,
+            DayBenchmark.class,
             FaultsBenchmark.class,
+            FleetBenchmark.class,
             GeneratorBenchmark.class,
             InterfacesBenchmark.class,
             LedgerBenchmark.class,

@@ -41,4 +41,9 @@ public final class Event {
     public long timeMillis() {
         return timeMillis;
     }
+
+    /** For a sender that has fallen behind a fast clock. */
+    public void makeNoOlderThan(long earliestMillis) {
+        timeMillis = Math.max(timeMillis, earliestMillis);
+    }
 }

@@ -14,8 +14,7 @@ import java.util.Map;
  * @param rankSpread the deviation of the natural logarithm of the chosen rank
  * @param favouriteShare the mean share of choices that come from a listener's own favourites
  * @param botShare the share of events that bots make
- * @param withinCaps listeners take turns at sessions of at most 32 different tracks (9 on average), so caps refuse
- *     nothing until the turns come round again
+ * @param turns how sessions are dealt to listeners
  */
 public record Shape(
         int listeners,
@@ -27,26 +26,41 @@ public record Shape(
         double rankSpread,
         double favouriteShare,
         double botShare,
-        boolean withinCaps) {
+        Turns turns) {
+
+    /** How sessions are dealt to listeners. */
+    public enum Turns {
+        /** At random, by each listener's activity and clock. */
+        NATURAL,
+        /** In turn, at most 32 different tracks each, so caps refuse nothing until the turns come round again. */
+        SINGLE,
+        /** In turn and all alike, so that a long run stays within the caps: see {@link EvenTurns}. */
+        EVEN
+    }
 
     /** A large on-demand service: 2 billion events on about 300 million keys. */
     public static final Shape REALISTIC =
-            new Shape(40_000_000, 50, 0.9, Regions.COUNT, 100_000_000, 60_000, 3.9, 0.35, 0.02, false);
+            new Shape(40_000_000, 50, 0.9, Regions.COUNT, 100_000_000, 60_000, 3.9, 0.35, 0.02, Turns.NATURAL);
 
     /** A service of lighter listeners in fewer countries, who keep to the charts and repeat themselves more. */
-    public static final Shape CASUAL = new Shape(40_000_000, 24, 1.2, 60, 30_000_000, 15_000, 3.5, 0.5, 0.01, false);
+    public static final Shape CASUAL =
+            new Shape(40_000_000, 24, 1.2, 60, 30_000_000, 15_000, 3.5, 0.5, 0.01, Turns.NATURAL);
 
     /** 1.5 million events a second all day, on about 300 million keys. */
     public static final Shape FULL_RATE =
-            new Shape(40_000_000, 3240, 0.5, Regions.COUNT, 1_800_000, 20_000, 3.5, 0.35, 0.02, false);
+            new Shape(40_000_000, 3240, 0.5, Regions.COUNT, 1_800_000, 20_000, 3.5, 0.35, 0.02, Turns.NATURAL);
 
     /** The realistic catalogue and regions with no event refused: the hard case for speed. */
     public static final Shape COUNTED =
-            new Shape(40_000_000, 50, 0.9, Regions.COUNT, 100_000_000, 60_000, 3.9, 0, 0, true);
+            new Shape(40_000_000, 50, 0.9, Regions.COUNT, 100_000_000, 60_000, 3.9, 0, 0, Turns.SINGLE);
+
+    /** Like {@link #COUNTED}, for runs with tens of events a listener. */
+    public static final Shape EVEN =
+            new Shape(40_000_000, 50, 0.9, Regions.COUNT, 100_000_000, 60_000, 3.9, 0, 0, Turns.EVEN);
 
     /** The shapes by the names that commands use. */
     public static final Map<String, Shape> NAMED =
-            Map.of("realistic", REALISTIC, "casual", CASUAL, "full-rate", FULL_RATE, "counted", COUNTED);
+            Map.of("realistic", REALISTIC, "casual", CASUAL, "full-rate", FULL_RATE, "counted", COUNTED, "even", EVEN);
 
     public Shape {
         if (listeners < 1) {
@@ -66,6 +80,11 @@ public record Shape(
                 rankSpread,
                 favouriteShare,
                 botShare,
-                withinCaps);
+                turns);
+    }
+
+    /** Whether listeners take turns, with no repeats within a session. */
+    public boolean withinCaps() {
+        return turns != Turns.NATURAL;
     }
 }

@@ -1,6 +1,7 @@
 package hushcount.generator;
 
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A model's events in the order they are sent. Each is a function of its index alone, so any number of threads and
@@ -24,6 +25,7 @@ public final class Traffic {
     private final long quirkSeed;
     private final long idSeed;
     private final long delaySpanMillis;
+    private final @Nullable EvenTurns evenTurns;
 
     /** Runs that differ in their seed or their start share no event id. */
     public Traffic(Model model, Pace pace, Quirks quirks, long startMillis) {
@@ -41,6 +43,7 @@ public final class Traffic {
         quirkSeed = Dice.roll(seed, 1);
         idSeed = Dice.roll(Dice.roll(seed, 2), startMillis);
         delaySpanMillis = quirks.longestDelay().minusMinutes(1).toMillis();
+        evenTurns = model.shape().turns() == Shape.Turns.EVEN ? new EvenTurns(model) : null;
     }
 
     public Model model() {
@@ -71,12 +74,18 @@ public final class Traffic {
         event.resent = original != index;
         event.id = Dice.roll(idSeed, original);
         event.timeMillis = dueMillis(original);
-        readSession(original, event);
+        boolean hot;
+        if (evenTurns == null) {
+            readSession(original, event);
+            hot = quirks.hotShare() > 0 && Dice.unit(Dice.roll(quirk, 1)) < quirks.hotShare();
+        } else {
+            hot = evenTurns.read(original, quirks.hotShare(), event);
+        }
         if (Dice.spare(quirk) < quirks.lateShare()) {
             double unit = Dice.unit(Dice.roll(quirk, 0));
             event.timeMillis -= 60_000 + (long) (unit * unit * delaySpanMillis);
         }
-        if (quirks.hotShare() > 0 && Dice.unit(Dice.roll(quirk, 1)) < quirks.hotShare()) {
+        if (hot) {
             event.track = hotTrack();
             event.region = 0;
         }

@@ -28,7 +28,7 @@ public final class CountCheck {
     private record Key(String track, String region) {}
 
     /** One published value beside its tally. */
-    record Reading(String name, long acknowledged, long published, double stddev) {
+    public record Reading(String name, long acknowledged, long published, double stddev) {
         double tolerance() {
             return Math.floor(DEVIATIONS * stddev + ROUNDING);
         }
@@ -68,7 +68,7 @@ public final class CountCheck {
     }
 
     /** Returns the least share of the events whose loss, spread evenly, would have been outside a tolerance. */
-    static double judge(List<Reading> readings) {
+    public static double judge(List<Reading> readings) {
         readings.forEach(Reading::require);
         List<Reading> largestFirst = readings.stream()
                 .sorted(Comparator.comparingLong(Reading::acknowledged).reversed())

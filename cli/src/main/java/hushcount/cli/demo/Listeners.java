@@ -20,7 +20,7 @@ final class Listeners {
     static final Duration LIFE = Duration.ofDays(365);
 
     /** Few enough for a laptop to play a day in seconds, and fond enough of the charts that hits stand out. */
-    static final Shape SHAPE = new Shape(80_000, 16, 0.7, 6, Titles.TRACKS, 12, 1.5, 0.1, 0.01, false);
+    static final Shape SHAPE = new Shape(80_000, 16, 0.7, 6, Titles.TRACKS, 12, 1.5, 0.1, 0.01, Shape.Turns.NATURAL);
 
     private static final long SEED = 1;
     private static final int BATCH_EVENTS = 4096;

@@ -56,7 +56,7 @@ public final class Amounts {
         }
     }
 
-    static final class Stage implements ITypeConverter<Pace.Stage> {
+    public static final class Stage implements ITypeConverter<Pace.Stage> {
         @Override
         public Pace.Stage convert(String text) {
             String[] parts = text.split(":", -1);
@@ -71,7 +71,7 @@ public final class Amounts {
         }
     }
 
-    static final class Producer implements ITypeConverter<Share> {
+    public static final class Producer implements ITypeConverter<Share> {
         @Override
         public Share convert(String text) {
             Matcher parts = PRODUCER.matcher(text.strip());

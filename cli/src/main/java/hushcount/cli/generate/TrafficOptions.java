@@ -29,8 +29,8 @@ final class TrafficOptions {
             order = 10,
             paramLabel = "NAME",
             converter = Amounts.ShapeName.class,
-            description = "realistic (the default: 50 events a listener and day), casual (24), full-rate (3,240), or"
-                    + " counted (listeners take turns and stay within the caps).")
+            description = "realistic (the default: 50 events a listener and day), casual (24), full-rate (3,240),"
+                    + " counted (listeners take turns and stay within the caps), or even (the same, for long runs).")
     Shape shape = Shape.REALISTIC;
 
     @Option(

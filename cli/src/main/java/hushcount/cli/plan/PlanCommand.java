@@ -206,7 +206,7 @@ public final class PlanCommand implements Callable<Integer> {
                 base.rankSpread(),
                 base.favouriteShare(),
                 base.botShare(),
-                base.withinCaps());
+                base.turns());
     }
 
     private Audience read(Parameters given) {

@@ -57,6 +57,7 @@ public final class CounterService implements AutoCloseable {
                 "missing_days",
                 "Closed days of a shard that this node should hold and does not",
                 this::missingDays);
+        gauge(metrics, "unarchived_days", "Closed days of a shard that are still in memory", this::unarchivedDays);
         gauge(metrics, "keys", "Keys of open days in this node's copies", ShardStore::keyCount);
         gauge(metrics, "off_heap_bytes", "Memory of open days, without mapped files", ShardStore::offHeapBytes);
         gauge(metrics, "unsaved_bytes", "Closed minutes that wait for a checkpoint", ShardStore::unsavedBytes);
@@ -107,6 +108,11 @@ public final class CounterService implements AutoCloseable {
     private long missingDays(ShardStore store) {
         View view = views.current();
         return view == null ? 0 : store.missingDays(view).size();
+    }
+
+    private long unarchivedDays(ShardStore store) {
+        View view = views.current();
+        return view == null ? 0 : store.unarchivedDays(view);
     }
 
     private void gauge(PrometheusRegistry metrics, String name, String help, ToLongFunction<ShardStore> ofShard) {

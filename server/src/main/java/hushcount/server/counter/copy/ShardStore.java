@@ -114,6 +114,10 @@ public final class ShardStore implements AutoCloseable {
                 .sum();
     }
 
+    public int unarchivedDays(View view) {
+        return live.headMap(Minutes.day(view.progress().nextMinute())).size();
+    }
+
     public long keyCount() {
         return live.values().stream()
                 .mapToLong(day -> day.get(DayTally::keyCount))

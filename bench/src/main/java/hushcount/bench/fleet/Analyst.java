@@ -1,0 +1,94 @@
+package hushcount.bench.fleet;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/** Reads the sample in each release of a span, in order, and again at the end. For one thread. */
+final class Analyst {
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final Duration POLL_PAUSE = Duration.ofMillis(25);
+
+    private final Nodes nodes;
+    private final Sample sample;
+    private final Span span;
+    private final List<Release> releases = new ArrayList<>();
+    private long reread;
+    private long changed;
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Release(long[] values, double stddev) {}
+
+    Analyst(Nodes nodes, Sample sample, Span span) {
+        this.nodes = nodes;
+        this.sample = sample;
+        this.span = span;
+    }
+
+    /** Waits until a minute is published. */
+    static void await(Nodes nodes, Instant minute) {
+        Deadline deadline = Deadline.after(PATIENCE);
+        while (!isPublished(nodes.ask(api -> api.get("/v1/releases/latest")), minute)) {
+            if (deadline.passed()) {
+                throw new Failure(minute + " was not published within " + PATIENCE.toMinutes() + " minutes");
+            }
+            Deadline.sleep(POLL_PAUSE);
+        }
+    }
+
+    static boolean isPublished(Api.Response latest, Instant minute) {
+        return latest.status() == 200
+                && !Instant.parse(latest.json().required("minute").asString()).isBefore(minute);
+    }
+
+    /** Reads the next release, which must be published. */
+    void readNext() {
+        releases.add(read(releases.size()));
+    }
+
+    void readAllAgain() {
+        for (int number = 0; number < releases.size(); number++) {
+            long[] first = releases.get(number).values;
+            long[] again = read(number).values;
+            reread += first.length;
+            changed += IntStream.range(0, first.length)
+                    .filter(key -> first[key] != again[key])
+                    .count();
+        }
+    }
+
+    private Release read(int number) {
+        List<Sample.Key> keys = span.checkpoints().contains(number) ? sample.keys() : sample.head();
+        Map<String, Object> question = Map.of("minute", span.minute(number).toString(), "keys", keys);
+        JsonNode rows =
+                nodes.ask(api -> api.post("/v1/counts", question)).require().required("rows");
+        return new Release(
+                rows.valueStream()
+                        .mapToLong(row -> row.required("count").asLong())
+                        .toArray(),
+                Math.ceil(10 * rows.required(0).required("stddev").asDouble()) / 10);
+    }
+
+    Published published() {
+        return new Published(
+                releases.stream()
+                        .mapToLong(release ->
+                                Arrays.stream(release.values).limit(Sample.HEAD).sum())
+                        .toArray(),
+                releases.stream().mapToDouble(Release::stddev).toArray(),
+                span.checkpoints().stream()
+                        .filter(number -> number < releases.size())
+                        .map(number -> releases.get(number).values)
+                        .toList(),
+                reread,
+                changed);
+    }
+}

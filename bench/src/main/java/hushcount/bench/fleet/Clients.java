@@ -1,0 +1,25 @@
+package hushcount.bench.fleet;
+
+import hushcount.cli.api.Connection;
+import hushcount.client.HushcountClient;
+import hushcount.generator.load.Share;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Connects producers. */
+final class Clients {
+    /** Several seconds of the fastest producer's events. */
+    private static final int MEMORY_BYTES = 256 << 20;
+
+    private Clients() {}
+
+    /** Each producer asks another node for its routes. */
+    static HushcountClient connect(Connection connection, Share share) throws IOException, InterruptedException {
+        List<URI> urls = new ArrayList<>(connection.urls());
+        Collections.rotate(urls, -share.part());
+        return connection.client().urls(urls).memoryBytes(MEMORY_BYTES).connect();
+    }
+}

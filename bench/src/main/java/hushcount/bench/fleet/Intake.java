@@ -1,0 +1,71 @@
+package hushcount.bench.fleet;
+
+import hushcount.cli.api.Deadline;
+import hushcount.generator.Pace;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+
+/** Tells the conductor how far the producers are, from the cluster's totals of verdicts. */
+final class Intake {
+    private static final Duration PAUSE = Duration.ofMillis(500);
+    /** Totals that stand still for this long lack only what a lost node took with it. */
+    private static final Duration QUIET = Duration.ofSeconds(10);
+
+    private static final Duration START_PATIENCE = Duration.ofMinutes(3);
+
+    private final Nodes nodes;
+    private final Pace pace;
+    private long answered;
+    private long lost;
+
+    Intake(Nodes nodes, Pace pace) {
+        this.nodes = nodes;
+        this.pace = pace;
+    }
+
+    /** Waits until about as many events have verdicts as the run's first minutes hold. */
+    void awaitMinutes(int minutes) {
+        if (answered + lost < due(minutes)) {
+            awaitRest(due(minutes));
+        }
+    }
+
+    /** Waits until no more verdicts come. */
+    void awaitEnd() {
+        awaitRest(Long.MAX_VALUE);
+    }
+
+    private void awaitRest(long due) {
+        Deadline quiet = Deadline.after(answered == 0 ? START_PATIENCE : QUIET);
+        while (true) {
+            long before = answered;
+            answered = total(0) + total(1);
+            if (answered + lost >= due) {
+                return;
+            }
+            if (answered != before) {
+                quiet = Deadline.after(QUIET);
+            } else if (quiet.passed()) {
+                lost = due - answered;
+                return;
+            }
+            Deadline.sleep(PAUSE);
+        }
+    }
+
+    private long due(int minutes) {
+        return minutes <= 0 ? 0 : pace.dueBefore(Duration.ofMinutes(minutes).toNanos());
+    }
+
+    private long total(int day) {
+        LocalDate date = LocalDate.ofInstant(DayLoad.MIDNIGHT, ZoneOffset.UTC).plusDays(day);
+        return nodes.ask(api -> api.get("/v1/verdicts?day=" + date))
+                .require()
+                .required("rows")
+                .valueStream()
+                .flatMap(row -> row.valueStream())
+                .mapToLong(cell -> cell.isNumber() ? cell.asLong() : 0)
+                .sum();
+    }
+}

@@ -1,0 +1,89 @@
+package hushcount.bench.fleet;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Connection;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.server.config.Role;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** A cluster's nodes over HTTP, of which any may be dead or hang at any time. */
+final class Nodes {
+    private static final ExecutorService THREADS = Executors.newVirtualThreadPerTaskExecutor();
+    private static final Duration ONE_TRY = Duration.ofSeconds(5);
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    private final List<Api> apis;
+    private volatile int current;
+
+    /** Questions go to the node at {@code preferred}, counted round, until it fails. */
+    Nodes(Connection connection, Role role, int preferred) throws IOException {
+        HttpClient http = Api.httpClient(connection.ca());
+        String token = connection.token(role);
+        List<URI> urls = connection.urls();
+        apis = urls.stream().map(url -> new Api(http, List.of(url), token)).toList();
+        current = Math.floorMod(preferred, apis.size());
+    }
+
+    List<Api> all() {
+        return apis;
+    }
+
+    /** At most this many nodes, evenly spread. */
+    List<Api> some(int most) {
+        int count = Math.min(most, apis.size());
+        return IntStream.range(0, count)
+                .mapToObj(n -> apis.get((2 * n + 1) * apis.size() / (2 * count)))
+                .toList();
+    }
+
+    /** One node's answer of any status, if it gives one in time. */
+    static Optional<Api.Response> tryOnce(Api node, Function<Api, Api.Response> question) {
+        try {
+            return Optional.of(
+                    THREADS.invokeAny(List.of(() -> question.apply(node)), ONE_TRY.toMillis(), TimeUnit.MILLISECONDS));
+        } catch (ExecutionException | TimeoutException e) {
+            return Optional.empty();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new Failure("interrupted");
+        }
+    }
+
+    static <T> CompletableFuture<T> async(Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, THREADS);
+    }
+
+    /** Goes round the nodes until one answers with more than "ask again". */
+    Api.Response ask(Function<Api, Api.Response> question) {
+        Deadline deadline = Deadline.after(PATIENCE);
+        while (true) {
+            int index = current;
+            Optional<Api.Response> answer = tryOnce(apis.get(index), question);
+            if (answer.filter(given -> given.status() != 503 && given.status() != 429)
+                    .isPresent()) {
+                return answer.orElseThrow();
+            }
+            if (deadline.passed()) {
+                throw new Failure("no node answered for " + PATIENCE.toMinutes() + " minutes: "
+                        + answer.map(Api.Response::body).orElse("no connection"));
+            }
+            current = (index + 1) % apis.size();
+            Deadline.sleep(Duration.ofMillis(100));
+        }
+    }
+}
