@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
                 + " scaled-down day on a local cluster and destroys a node at noon. The subcommands run it on any.",
         subcommands = {DayProducer.class, DayConductor.class, DayReport.class})
 public final class DayBenchmark implements Callable<Integer> {
-    @Option(names = "--scale", description = "The share of the full day's listeners.")
+    @Option(names = "--scale", description = "The share of the full listeners and tracks.")
     private double scale = 0.01;
 
     @Option(names = "--nodes", description = "Node processes.")

@@ -25,7 +25,7 @@ final class DayLoad {
     @Option(
             names = "--scale",
             converter = Amounts.Quantity.class,
-            description = "The share of the full day's listeners.")
+            description = "The share of the full listeners and tracks.")
     private double scale = 1;
 
     Traffic traffic() {
@@ -36,8 +36,8 @@ final class DayLoad {
                         EVENTS_PER_LISTENER,
                         usual.activitySpread(),
                         usual.regions(),
-                        usual.tracks(),
-                        usual.medianRank(),
+                        (int) Math.round(scale * usual.tracks()),
+                        scale * usual.medianRank(),
                         usual.rankSpread(),
                         usual.favouriteShare(),
                         usual.botShare(),

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class AdviceTest {
     @Test
     void aSampleForecastsItsWholeAudience() {
-        Shape shape = new Shape(40_000, 30, 0.9, 3, 100_000, 300, 3, 0.35, 0, false);
+        Shape shape = new Shape(40_000, 30, 0.9, 3, 100_000, 300, 3, 0.35, 0, Shape.Turns.NATURAL);
         List<Parameters> setting = List.of(Parameters.DEFAULT.withEpsilon(16));
         Forecast whole = Forecast.of(
                         Audience.generated(shape, Integer.MAX_VALUE).sample(), 1, setting, 1)
@@ -30,7 +30,7 @@ class AdviceTest {
 
     @Test
     void heavyListenersGetCapsThatLastIntoTheEvening() {
-        Shape shape = new Shape(4_000_000, 1000, 0.5, 2, 2000, 20, 1.5, 0, 0, false);
+        Shape shape = new Shape(4_000_000, 1000, 0.5, 2, 2000, 20, 1.5, 0, 0, Shape.Turns.NATURAL);
 
         Advice advice = Advice.search(Audience.generated(shape, 60_000), Parameters.DEFAULT, _ -> {});
 
