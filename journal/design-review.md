@@ -31,5 +31,5 @@ that all of them use.
 | `plan.EventSample` and `replay.Intake` each keep a count of the records read and refused. | It is a dozen lines. A third such reader should bring a shared one. |
 | A day's 1,440 minutes are defined in `privacy`, `server` and the fault checker, and are a literal in `generator`. | `privacy` has no dependencies, and the checker should not share the server's arithmetic. |
 | 28 class names are used in more than one package, such as `Catalogue`, `Releases`, `Judge`, `Segment` and `Standing`. | Each is clear in its package, but a search by name finds both. The worst are `Segment`, `Standing` and `Release`, whose pairs are both in the server. |
-| Setting `caps.points`, even to its default, switches `repeats` to `"squared"` and turns estimates off. | It keeps explicit caps checkable by hand, but it surprises. Changing it would change the noise of existing settings. The manual warns of it. |
+| Setting `caps.points`, even to its default, switches `repeats` to `"squared"` and turns estimates off. | It kept explicit caps checkable by hand, but it surprised. It was [changed later](estimates.md#the-default). |
 | `--format` takes different values from command to command, and `--dir` is a node's folder for `node` and a cluster's elsewhere. | Each is explained in its command's help. |

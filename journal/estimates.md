@@ -86,8 +86,9 @@ casual day went from 1.88 to 1.89. The other figures in this file, seed 3 among 
 120 is the round figure at which estimates pass twice the baseline while counts alone still beat it. It is a compromise
 that the target shaped: a reader of `count` alone is a quarter worse off than with 192 points.
 
-A file that sets `caps.points` gets no estimates and the n² rule unless it asks. Its noise and verdicts are then those of
-the plain design, which can be checked by hand.
+At first a file that set `caps.points` got no estimates and the n² rule, so that its verdicts could be checked by hand. But
+then changing one cap silently dropped a column. Now estimates never depend on the caps, and the n² rule is the default only
+where a file gives both `points` and `per_key`. That form is the fixed interface's, and programs work out verdicts from it.
 
 ## Proof obligations
 

@@ -16,8 +16,8 @@ orthogonal, so n² points overcharges. A listener's favourites come back all day
 The gain is 5%. With estimates it is 1 to 2%, because they already make up for refused events. I had expected more.
 Replays within minutes stay at nearly full price, and `per_key` refuses the longest runs under either rule.
 
-Under the spaced rule a verdict depends on where minutes fall in the tree, which nobody can work out by hand. So it is the
-default only when a file sets neither `points` nor `per_key`.
+Under the spaced rule a verdict depends on where minutes fall in the tree, which nobody can work out by hand. So it is not the
+default for a file that sets both `points` and `per_key`.
 
 The obligation is that the charges never fall below the true squared norm, also when minutes come out of order (an early
 event counts in a future minute) and when two keys share a fingerprint. `CapRuleTest` checks random listeners against the

@@ -28,7 +28,7 @@ export function showBudget({ privacy, view }, spent) {
     epsilon > LARGEST_REAL_EPSILON
       ? "A budget this large protects nobody. It is for tests only."
       : `No listener can make a day's results more than ${rounded(Math.exp(epsilon))} times as likely as they would be without them, but for a chance of 1 in ${odds}.`;
-  const overDays = spent.days > 1 ? ` Over the ${spent.days} days kept, ε adds up to ${rounded(spent.epsilon)}.` : "";
+  const overDays = spent.days > 1 ? ` Over the ${spent.days} days so far, ε adds up to ${rounded(spent.epsilon)}.` : "";
   const hourly = caps.per_hour === null ? "" : ` At most ${formatNumber(caps.per_hour)} count in an hour.`;
   /** @type {(title: string, text: string) => Node} */
   const part = (title, text) => el("div", {}, el("dt", {}, title), el("dd", {}, text));

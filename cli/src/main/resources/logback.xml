@@ -12,6 +12,8 @@
   <!-- Only the connection's troubles are news. The rest ends in a failure, which the command reports. -->
   <logger name="org.apache.kafka" level="${hushcount.log.kafka:-OFF}"/>
   <logger name="org.apache.kafka.clients.NetworkClient" level="${hushcount.log.kafka:-WARN}"/>
+  <!-- Its only line at this level says that records were deleted before they were read. -->
+  <logger name="org.apache.kafka.clients.consumer.internals.FetchCollector" level="${hushcount.log.kafka:-INFO}"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -152,7 +152,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/risers:
     get:
-      summary: The listed keys that rose most since an earlier minute of the day (role analyst)
+      summary: The listed keys that rose most since an earlier minute (role analyst)
       parameters:
         - $ref: "#/components/parameters/minute"
         - {name: since, in: query, required: true, schema: {$ref: "#/components/schemas/Since"}, example: "2026-03-06T04:00:00Z"}

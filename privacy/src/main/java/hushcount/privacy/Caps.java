@@ -30,16 +30,16 @@ public record Caps(int points, int perKey, int perHour, Repeats repeats) {
     }
 
     /**
-     * The caps of a configuration file, with null for what it leaves out. Whoever sets {@code points} or {@code
-     * per_key} gets the n² rule, which can be worked out by hand, unless they ask for the other.
+     * The caps of a configuration file, with null for what it leaves out. One that gives both {@code points} and {@code
+     * per_key} states the whole n² rule, which is also the only rule for a large {@code per_key}.
      */
     public static Caps withDefaults(
             @Nullable Integer points, @Nullable Integer perKey, @Nullable Integer perHour, @Nullable Repeats repeats) {
+        boolean squared = perKey != null && (points != null || perKey > MAX_PER_KEY_SPACED);
         return new Caps(
                 Objects.requireNonNullElse(points, DEFAULT.points),
                 Objects.requireNonNullElse(perKey, DEFAULT.perKey),
                 Objects.requireNonNullElse(perHour, DEFAULT.perHour),
-                Objects.requireNonNullElse(
-                        repeats, points == null && perKey == null ? DEFAULT.repeats : Repeats.SQUARED));
+                Objects.requireNonNullElse(repeats, squared ? Repeats.SQUARED : DEFAULT.repeats));
     }
 }

@@ -21,14 +21,10 @@ public record Estimation(double share, List<String> by) {
         by = share == 0 ? List.of() : List.copyOf(by);
     }
 
-    /**
-     * The estimation of a configuration file, with null for what it leaves out. A file that sets {@code caps.points}
-     * spends the whole budget on counts unless it asks for estimates.
-     */
-    public static Estimation withDefaults(
-            @Nullable Double share, @Nullable List<String> by, List<String> key, boolean pointsAreSet) {
+    /** The estimation of a configuration file, with null for what it leaves out. */
+    public static Estimation withDefaults(@Nullable Double share, @Nullable List<String> by, List<String> key) {
         return new Estimation(
-                Objects.requireNonNullElse(share, pointsAreSet && by == null ? 0 : DEFAULT_SHARE),
+                Objects.requireNonNullElse(share, DEFAULT_SHARE),
                 Objects.requireNonNullElse(
                         by, key.size() > 1 && key.contains(DEFAULT_FIELD) ? List.of(DEFAULT_FIELD) : List.of()));
     }

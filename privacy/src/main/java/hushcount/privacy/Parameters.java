@@ -23,7 +23,7 @@ public record Parameters(
     private static final List<String> DEFAULT_KEY = List.of("track", "region");
 
     public static final Parameters DEFAULT = of(2, 1e-9, Lookups.ANY, Caps.DEFAULT, DEFAULT_KEY, List.of())
-            .withEstimation(Estimation.withDefaults(null, null, DEFAULT_KEY, false));
+            .withEstimation(Estimation.withDefaults(null, null, DEFAULT_KEY));
 
     public Parameters {
         Require.range("privacy.epsilon", epsilon, 0.01, 1e12);

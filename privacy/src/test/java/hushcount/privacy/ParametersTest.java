@@ -43,15 +43,16 @@ class ParametersTest {
     }
 
     @Test
-    void settingPointsGivesThePlainMechanism() {
+    void changingOneCapChangesNothingElse() {
         List<String> key = List.of("track", "region");
         assertThat(Caps.withDefaults(null, null, null, null)).isEqualTo(Caps.DEFAULT);
-        assertThat(Caps.withDefaults(256, null, null, null).repeats()).isEqualTo(Repeats.SQUARED);
-        assertThat(Caps.withDefaults(256, null, null, Repeats.SPACED).repeats()).isEqualTo(Repeats.SPACED);
-        assertThat(Estimation.withDefaults(null, null, key, true)).isEqualTo(Estimation.NONE);
-        assertThat(Estimation.withDefaults(0.1, null, key, true)).isEqualTo(new Estimation(0.1, List.of("region")));
-        assertThat(Estimation.withDefaults(null, null, List.of("page"), false).by())
-                .isEmpty();
+        assertThat(Caps.withDefaults(256, null, null, null)).isEqualTo(new Caps(256, 4, 0, Repeats.SPACED));
+        assertThat(Caps.withDefaults(null, 31, null, null)).isEqualTo(new Caps(120, 31, 0, Repeats.SPACED));
+        assertThat(Caps.withDefaults(null, 32, null, null).repeats()).isEqualTo(Repeats.SQUARED);
+        assertThat(Caps.withDefaults(256, 4, null, null).repeats()).isEqualTo(Repeats.SQUARED);
+        assertThat(Caps.withDefaults(256, 4, null, Repeats.SPACED).repeats()).isEqualTo(Repeats.SPACED);
+        assertThat(Estimation.withDefaults(0.1, null, key)).isEqualTo(new Estimation(0.1, List.of("region")));
+        assertThat(Estimation.withDefaults(null, null, List.of("page")).by()).isEmpty();
     }
 
     @Test

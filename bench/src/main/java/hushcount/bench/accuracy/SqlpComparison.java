@@ -32,7 +32,7 @@ public final class SqlpComparison {
     /** Adds the product's figures to {@code figures}, with others nested beside them. */
     static void run(int users, long seed, Figures figures) {
         Population population = new SqlpPopulation(users, seed);
-        Estimation estimation = Estimation.withDefaults(null, null, List.of("key"), false);
+        Estimation estimation = Estimation.withDefaults(null, null, List.of("key"));
         Trial listed = new Trial(parameters(Lookups.LISTED, WITH_ESTIMATES, estimation), population, seed);
         Trial any = new Trial(parameters(Lookups.ANY, WITH_ESTIMATES, estimation), population, seed);
         Trial counts = new Trial(parameters(Lookups.LISTED, FOR_COUNTS, estimation), population, seed);

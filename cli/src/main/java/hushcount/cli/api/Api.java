@@ -150,7 +150,7 @@ public final class Api {
     /** The same, line by line. */
     public void lines(String path, Consumer<String> reader) {
         HttpResponse<InputStream> response = openBody(path);
-        try (BufferedReader body = new BufferedReader(new InputStreamReader(response.body(), UTF_8))) {
+        try (BufferedReader body = new BufferedReader(new InputStreamReader(bodyOf(response), UTF_8))) {
             for (String line = body.readLine(); line != null; line = body.readLine()) {
                 reader.accept(line);
             }
@@ -169,10 +169,14 @@ public final class Api {
 
     private static int fill(byte[] buffer, HttpResponse<InputStream> response) {
         try {
-            return response.body().readNBytes(buffer, 0, buffer.length);
+            return bodyOf(response).readNBytes(buffer, 0, buffer.length);
         } catch (IOException e) {
             throw brokeOff(response, e);
         }
+    }
+
+    private static InputStream bodyOf(HttpResponse<InputStream> response) {
+        return new StallGuard(response.body(), ANSWER_TIMEOUT);
     }
 
     private static Failure brokeOff(HttpResponse<?> response, IOException cause) {
@@ -259,7 +263,7 @@ public final class Api {
     }
 
     private static Response whole(HttpResponse<InputStream> response) {
-        try (InputStream body = response.body()) {
+        try (InputStream body = bodyOf(response)) {
             return new Response(response.statusCode(), response.headers(), new String(body.readAllBytes(), UTF_8));
         } catch (IOException e) {
             throw brokeOff(response, e);

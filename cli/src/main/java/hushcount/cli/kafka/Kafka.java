@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes Kafka's clients. The user's properties override our defaults, but not what the guarantees rest on. */
 public final class Kafka {
     private static final Duration FIRST_CONTACT = Duration.ofSeconds(15);
+    private static final String FOR_EVER_MILLIS = Integer.toString(Integer.MAX_VALUE);
 
     private final String brokers;
     private final Map<String, Object> given;
@@ -47,11 +48,14 @@ public final class Kafka {
         return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
-    /** With an id, it writes in transactions. */
+    /** With an id, it writes in transactions. Without, it waits out any outage, where Kafka's default gives up in minutes. */
     public Producer<byte[], byte[]> producer(@Nullable String transactionalId) {
-        Map<String, Object> properties = merge(
-                Map.of("batch.size", "262144", "linger.ms", "20", "transaction.timeout.ms", "600000"),
-                Map.of("enable.idempotence", "true", "acks", "all"));
+        Map<String, String> defaults = new HashMap<>(Map.of("batch.size", "262144", "linger.ms", "20"));
+        defaults.putAll(
+                transactionalId == null
+                        ? Map.of("delivery.timeout.ms", FOR_EVER_MILLIS, "max.block.ms", FOR_EVER_MILLIS)
+                        : Map.of("transaction.timeout.ms", "600000"));
+        Map<String, Object> properties = merge(defaults, Map.of("enable.idempotence", "true", "acks", "all"));
         properties.compute("transactional.id", (_, _) -> transactionalId);
         return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
     }

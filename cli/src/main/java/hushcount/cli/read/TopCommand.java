@@ -35,7 +35,7 @@ public final class TopCommand implements Callable<Integer> {
     @Option(
             names = "--since",
             paramLabel = "MINUTE",
-            description = "Rank by the rise since this release, of the same day, or over a time such as 1h.")
+            description = "Rank by the rise since this release, or over a time such as 1h.")
     @Nullable
     String since;
 

@@ -11,8 +11,11 @@ import hushcount.server.ingest.ParsedEvent;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -67,7 +70,11 @@ final class TopicSource implements Source {
             }
             Offsets offsets = new Offsets(consumer, refusals);
             consumer.subscribe(List.of(options.topic()), offsets);
-            while (!stopping && !(options.untilEnd && offsets.isAssigned() && isAt(ends, consumer))) {
+            while (!stopping
+                    && !(options.untilEnd
+                            && offsets.isAssigned()
+                            && isAt(ends, consumer)
+                            && othersAreAt(ends, consumer))) {
                 ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
                 pass(records, destination);
                 requireFittingLayout();
@@ -100,6 +107,23 @@ final class TopicSource implements Source {
     private static boolean isAt(Map<TopicPartition, Long> ends, Consumer<?, ?> consumer) {
         Collection<TopicPartition> own = consumer.assignment();
         return own.stream().allMatch(partition -> consumer.position(partition) >= ends.getOrDefault(partition, 0L));
+    }
+
+    /** A member may be given no partitions at first, while another, perhaps a killed one, still holds them. */
+    private static boolean othersAreAt(Map<TopicPartition, Long> ends, Consumer<?, ?> consumer) {
+        Set<TopicPartition> others = new HashSet<>(ends.keySet());
+        others.removeAll(consumer.assignment());
+        if (others.isEmpty()) {
+            return true;
+        }
+        Map<TopicPartition, Long> reached = new HashMap<>(consumer.beginningOffsets(others));
+        consumer.committed(others).forEach((partition, committed) -> {
+            if (committed != null) {
+                reached.merge(partition, committed.offset(), Math::max);
+            }
+        });
+        return others.stream()
+                .allMatch(partition -> reached.getOrDefault(partition, 0L) >= ends.getOrDefault(partition, 0L));
     }
 
     private void pass(ConsumerRecords<byte[], byte[]> records, Destination destination) throws IOException {

@@ -29,6 +29,7 @@ class EstimatesIT {
             privacy.epsilon = 2000
             privacy.lookups = "listed"
             caps.points = 2
+            caps.repeats = "squared"
             estimate.share = 0.5
             """;
 

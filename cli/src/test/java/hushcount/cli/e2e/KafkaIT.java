@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -70,7 +71,7 @@ class KafkaIT {
                 .javaOptions(LocalCluster.QUICK_START)
                 .start();
         admin = Admin.create(broker.client(Map.of()));
-        join(admin.createTopics(Stream.of("plays", "refused", "releases")
+        join(admin.createTopics(Stream.of("plays", "refused", "releases", "held")
                         .map(name -> new NewTopic(name, PARTITIONS, (short) 1))
                         .toList())
                 .all());
@@ -78,6 +79,7 @@ class KafkaIT {
         writeProperties("usual", "secret", "group.instance.id=one");
         writeProperties("slow", "secret", "batch.size=0", "linger.ms=0", "max.in.flight.requests.per.connection=1");
         writeProperties("wrong", "guess");
+        writeProperties("newer", "secret", "group.protocol=consumer");
     }
 
     private void writeProperties(String name, String password, String... more) throws IOException {
@@ -192,6 +194,42 @@ class KafkaIT {
     void aWrongPasswordOrTopicIsNamed() {
         start("send --topic plays", "wrong").finish().failsWith("Authentication failed");
         start("export --topic releses").finish().failsWith("no topic 'releses'");
+    }
+
+    @Test
+    @Order(4)
+    void untilEndWaitsForPartitionsThatAnotherMemberHoldsAndDeletedRecordsAreReported() {
+        try (KafkaProducer<String, String> producer =
+                new KafkaProducer<>(broker.client(Map.of()), new StringSerializer(), new StringSerializer())) {
+            for (int record = 0; record < 3; record++) {
+                var _ = producer.send(new ProducerRecord<>("held", 0, null, "{broken"));
+            }
+        }
+        TopicPartition first = new TopicPartition("held", 0);
+        join(admin.deleteRecords(Map.of(first, RecordsToDelete.beforeOffset(2))).all());
+        Cli.Run run;
+        try (KafkaConsumer<String, String> holder = new KafkaConsumer<>(
+                broker.client(Map.of("group.id", "two", "group.protocol", "consumer", "enable.auto.commit", "false")),
+                new StringDeserializer(),
+                new StringDeserializer())) {
+            holder.subscribe(List.of("held"));
+            assertThat(Deadline.after(Cli.PATIENCE)
+                            .await(() -> holder.poll(ofMillis(50)).isEmpty()
+                                    && holder.assignment().size() == PARTITIONS))
+                    .isTrue();
+            holder.commitSync(Map.of(first, new OffsetAndMetadata(1)));
+            run = start("send --topic held --group two --until-end --refused-topic refused --json", "newer");
+            run.await(() -> join(admin.describeConsumerGroups(List.of("two")).all())
+                            .get("two")
+                            .members()
+                            .size()
+                    == 2);
+            // Long enough to find that it was given nothing.
+            Deadline.sleep(ofMillis(1500));
+        }
+        assertThat(Json.MAPPER.readTree(run.finish().exits(3)).get("invalid").asInt())
+                .isEqualTo(1);
+        assertThat(run.err()).contains("is out of range");
     }
 
     private Cli.Run start(String command) {

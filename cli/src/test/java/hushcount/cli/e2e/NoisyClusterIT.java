@@ -59,7 +59,7 @@ class NoisyClusterIT {
         dir = work.resolve("cluster");
         cli = Cli.in(work);
         cluster = LocalCluster.builder(dir)
-                .settings(SettingsToml.parse("caps.points = 16"))
+                .settings(SettingsToml.parse("caps.points = 16\ncaps.per_key = 4\nestimate.share = 0"))
                 .testClock(START)
                 .tls()
                 .javaOptions(LocalCluster.QUICK_START)

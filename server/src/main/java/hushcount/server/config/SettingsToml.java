@@ -116,8 +116,7 @@ public final class SettingsToml {
                         root.tables("rollups").stream()
                                 .map(SettingsToml::rollup)
                                 .toList())
-                .withEstimation(Estimation.withDefaults(
-                        estimate.number("share"), estimate.strings("by"), key, caps.positiveInteger("points") != null));
+                .withEstimation(Estimation.withDefaults(estimate.number("share"), estimate.strings("by"), key));
     }
 
     private static KeySpec rollup(TomlTable table) {

@@ -65,8 +65,8 @@ final class Calendar {
         Day day = new Day(plan, settings.lateness(), settings.earliness(), false, null);
         Schedule old = state.schedule();
         List<Day> days = Stream.concat(old.days().stream(), Stream.of(day)).toList();
-        return Optional.of(
-                state.with(new Schedule(old.version() + 1, old.firstMinute(), old.firstRetainedDay(), days)));
+        return Optional.of(state.with(
+                new Schedule(old.version() + 1, old.firstMinute(), old.firstRetainedDay(), days, old.expired())));
     }
 
     static Optional<ControllerState> publish(ControllerState state, Census census) {
@@ -108,8 +108,8 @@ final class Calendar {
         Roster roster = new Roster(version, lost.roster().nodes(), lost.roster().controller());
         Topology topology =
                 new Topology(version, roster, lost.origin(), lost.ledgers(), lost.counters(), lost.tokens());
-        Schedule schedule =
-                new Schedule(version, recreated ? 0 : days.firstMinute(), days.firstRetainedDay(), days.days());
+        Schedule schedule = new Schedule(
+                version, recreated ? 0 : days.firstMinute(), days.firstRetainedDay(), days.days(), days.expired());
         return Optional.of(
                 new ControllerState(new View(version, topology, schedule, progress), state.policy(), state.audit()));
     }
@@ -157,7 +157,8 @@ final class Calendar {
                 .filter(day -> day.number() >= firstRetained)
                 .map(day -> day.closed() || day.number() > lastDay ? day : close(day, state.view()))
                 .toList();
-        return state.with(new Schedule(old.version() + 1, old.firstMinute(), firstRetained, days));
+        return state.with(new Schedule(
+                old.version() + 1, old.firstMinute(), firstRetained, days, old.spendingBefore(firstRetained)));
     }
 
     private static Day close(Day day, View view) {

@@ -156,7 +156,7 @@ record ViewPatch(
         List<Day> changed = now.days().stream()
                 .filter(day -> !day.equals(before.get(day.number())))
                 .toList();
-        return new Schedule(now.version(), now.firstMinute(), now.firstRetainedDay(), changed);
+        return new Schedule(now.version(), now.firstMinute(), now.firstRetainedDay(), changed, now.expired());
     }
 
     private static Schedule merge(Schedule old, Schedule changes) {
@@ -164,6 +164,7 @@ record ViewPatch(
         Stream.concat(old.days().stream(), changes.days().stream()).forEach(day -> days.put(day.number(), day));
         List<Day> retained =
                 List.copyOf(days.tailMap(changes.firstRetainedDay()).values());
-        return new Schedule(changes.version(), changes.firstMinute(), changes.firstRetainedDay(), retained);
+        return new Schedule(
+                changes.version(), changes.firstMinute(), changes.firstRetainedDay(), retained, changes.expired());
     }
 }

@@ -5,7 +5,6 @@ import hushcount.server.config.Token;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
-import java.util.zip.GZIPInputStream;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
@@ -46,7 +45,7 @@ record Exchange(
             if (!encoding.equalsIgnoreCase("gzip")) {
                 throw new Refusal(415, "The only Content-Encoding taken is gzip.");
             }
-            in = new GZIPInputStream(new LimitedBody(this, in, mostMebibytes, 0), 16 << 10);
+            in = new GzipBody(new LimitedBody(this, in, mostMebibytes, 0));
         }
         return new LimitedBody(this, in, mostMebibytes, heapPerByte);
     }

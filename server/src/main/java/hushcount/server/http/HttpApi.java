@@ -33,7 +33,8 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
  */
 public final class HttpApi implements AutoCloseable {
     private static final int MOST_CONNECTIONS = 4096;
-    private static final int MOST_THREADS = 800;
+    /** The lanes take up to 736, and on a large machine Jetty keeps about 200 for itself. */
+    private static final int MOST_THREADS = 1024;
     /** The longest key, percent-encoded, fits in a request line. */
     private static final int MOST_HEADER_BYTES = 32 << 10;
 
@@ -97,6 +98,8 @@ public final class HttpApi implements AutoCloseable {
         http.setSendServerVersion(false);
         http.setRequestHeaderSize(MOST_HEADER_BYTES);
         http.setInputBufferSize(MOST_HEADER_BYTES);
+        // The cache takes 100 KB of heap for each connection, and matches tokens without regard to case.
+        http.setHeaderCacheSize(0);
         InetAddress address = InetAddress.getByName(config.self().host());
         SslContextFactory.Server ssl = null;
         if (!config.plainHttp()) {
@@ -114,6 +117,10 @@ public final class HttpApi implements AutoCloseable {
         connector.setIdleTimeout(IDLE.toMillis());
         connector.setAcceptQueueSize(1024);
         return connector;
+    }
+
+    ServerConnector connector() {
+        return (ServerConnector) server.getConnectors()[0];
     }
 
     List<Route> routes() {

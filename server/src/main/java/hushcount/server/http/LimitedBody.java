@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.concurrent.TimeoutException;
 
-/** A request's body, held to its size limit, to the lane's memory and to a time for the upload. */
+/** A request's body, held to its size limit, to the lane's memory and to a time for the upload. Failures are refusals. */
 final class LimitedBody extends InputStream {
     private static final Duration FOR_UPLOAD = Duration.ofMinutes(2);
+    private static final Duration FOR_EACH_MEBIBYTE = Duration.ofSeconds(1);
     private static final long STEP_BYTES = 256 << 10;
 
     private final Exchange exchange;
@@ -40,10 +42,18 @@ final class LimitedBody extends InputStream {
 
     @Override
     public int read(byte[] into, int from, int most) throws IOException {
-        if (System.nanoTime() - exchange.request().getHeadersNanoTime() > FOR_UPLOAD.toNanos()) {
-            throw new Refusal(408, "The body took more than 2 minutes to arrive, and none of it was taken.");
+        long allowedNanos = FOR_UPLOAD.toNanos() + (readBytes >> 20) * FOR_EACH_MEBIBYTE.toNanos();
+        if (System.nanoTime() - exchange.request().getHeadersNanoTime() > allowedNanos) {
+            throw tooSlow();
         }
-        int count = in.read(into, from, most);
+        int count;
+        try {
+            count = in.read(into, from, most);
+        } catch (IOException e) {
+            throw e.getCause() instanceof TimeoutException
+                    ? tooSlow()
+                    : new Refusal(400, "The request broke off or is damaged: " + e.getMessage());
+        }
         readBytes += Math.max(count, 0);
         try {
             reserveThrough(readBytes, STEP_BYTES);
@@ -58,5 +68,13 @@ final class LimitedBody extends InputStream {
     public int read() throws IOException {
         byte[] one = new byte[1];
         return readNBytes(one, 0, 1) == 1 ? one[0] & 0xFF : -1;
+    }
+
+    long readBytes() {
+        return readBytes;
+    }
+
+    private static Refusal tooSlow() {
+        return new Refusal(408, "The body arrived too slowly, and none of it was taken. Send it again.");
     }
 }

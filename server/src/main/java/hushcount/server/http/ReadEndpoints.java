@@ -157,8 +157,8 @@ final class ReadEndpoints {
         Release release = release(exchange, query.option("minute"));
         int since = Objects.requireNonNull(Query.since(given, release));
         exchange.reply().takeTurn();
-        // A panel of the last hour's risers should go on working in the hour after midnight.
-        Table rows = Query.isLength(given) && since < release.firstOfDay()
+        // A panel of the last hour's risers should work in a cluster's first hour too.
+        Table rows = Query.isLength(given) && !(release.view().standing(since) instanceof View.Published)
                 ? listings.risersOfDay(release, query.selection(), n)
                 : listings.risers(release, since, query.selection(), n);
         send(exchange, rows, format);
@@ -174,8 +174,7 @@ final class ReadEndpoints {
     private void budget(Exchange exchange) {
         Query query = new Query(exchange, Set.of());
         int to = Objects.requireNonNullElseGet(query.day("to"), privacy::today);
-        int from = Objects.requireNonNullElse(
-                query.day("from"), Math.min(to, releases.view().schedule().firstRetainedDay()));
+        Integer from = query.day("from");
         query.requireNoMore();
         exchange.reply().json(privacy.ofDays(from, to));
     }
@@ -188,6 +187,9 @@ final class ReadEndpoints {
     }
 
     private static void send(Exchange exchange, Table table, RowFormat format) throws IOException {
+        if (format == RowFormat.CSV || format == RowFormat.NDJSON) {
+            exchange.reply().requireChunksIfLarge();
+        }
         table.writeTo(exchange.reply().start(200, format.mediaType()), format);
     }
 }

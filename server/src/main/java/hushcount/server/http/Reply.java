@@ -39,6 +39,7 @@ final class Reply extends OutputStream {
     private final ByteWriter held = new ByteWriter(512);
     private boolean hasTurn;
     private boolean broken;
+    private boolean needsChunksIfLarge;
 
     /** All bulk reads share the turns, and so leave some cores to ingest and releases */
     Reply(Request request, Response response, boolean testCluster, Semaphore turns) {
@@ -97,6 +98,11 @@ final class Reply extends OutputStream {
         }
     }
 
+    /** The same for an answer that is usually small enough to be sent with its length. */
+    void requireChunksIfLarge() {
+        needsChunksIfLarge = true;
+    }
+
     /** Waits for a turn at bulk work. It is given up whenever the reader's connection is waited for. */
     void takeTurn() throws InterruptedException {
         hasTurn = turns.tryAcquire(FOR_TURN.toNanos(), TimeUnit.NANOSECONDS);
@@ -132,6 +138,9 @@ final class Reply extends OutputStream {
 
     /** Sends what was written so far. */
     void push() throws IOException {
+        if (needsChunksIfLarge) {
+            requireChunks();
+        }
         if (!response.isCommitted() && request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1) {
             // Without this, Jetty ends the answer to a "Connection: close" by closing, as a crash would.
             response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
@@ -159,11 +168,15 @@ final class Reply extends OutputStream {
     void finish(Callback callback) {
         if (broken) {
             callback.failed(new QuietException.Exception("the answer cannot be completed"));
-        } else if (response.getStatus() < 400 || request.getHeaders().contains(HttpHeader.EXPECT)) {
+        } else if (response.getStatus() < 400 || awaitsContinue()) {
             send(callback);
         } else {
             send(Callback.from(() -> discardBody(callback), callback::failed));
         }
+    }
+
+    private boolean awaitsContinue() {
+        return request.getHeaders().contains(HttpHeader.EXPECT) && Request.getContentBytesRead(request) == 0;
     }
 
     /** Many clients read no answer until they have sent everything, and closing on them would hide the refusal. */

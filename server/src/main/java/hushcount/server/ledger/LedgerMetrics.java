@@ -5,6 +5,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** The ledgers' figures for operators. */
@@ -17,6 +18,8 @@ final class LedgerMetrics {
                 .help("Producers' batches that reached this node, by outcome")
                 .labelNames("outcome")
                 .register(registry);
+        // An alert on a rate misses the first rise of a series that did not exist.
+        List.of("judged", "not_leader", "stale_route", "busy").forEach(parts::initLabelValues);
         sum(
                 registry,
                 copies,

@@ -8,11 +8,16 @@ import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
 import hushcount.server.counter.query.Row;
 import hushcount.server.read.RowLayout.Extra;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers that name keys, and so hold listed keys only. */
 public final class Listings {
+    private static final int CANDIDATES_PER_ROW = 4;
+    private static final int LEAST_CANDIDATES = 200;
+
     private final CounterReader counters;
 
     public Listings(CounterReader counters) {
@@ -66,9 +74,7 @@ public final class Listings {
         KeyFilter filter = selection.in(release.keys());
         Span.requireBefore(since, release);
         if (Minutes.day(since) != Minutes.day(release.minute())) {
-            throw new Refusal(
-                    400,
-                    "since must be on the minute's own day, as keys are listed by the day. For the rise since midnight, ask /v1/top.");
+            return table(release, filter, Set.of(Extra.CHANGE), risersOverDays(release, since, filter, n));
         }
         Release start = Releases.in(release.view(), since);
         List<Row> rows = largest(
@@ -80,6 +86,30 @@ public final class Listings {
                 filter,
                 Set.of(Extra.CHANGE),
                 readings(release, filter, rows, release.stddevSince(filter.keyIndex(), since)).stream());
+    }
+
+    /** Keys are listed by the day, so each day names its own risers, and these are ranked by their whole change. */
+    private Stream<Reading> risersOverDays(Release release, int since, KeyFilter filter, int n) {
+        int each = Math.clamp(CANDIDATES_PER_ROW * (long) n, LEAST_CANDIDATES, CounterReader.MOST_TOP_ROWS);
+        SortedSet<byte[]> candidates = new TreeSet<>(Arrays::compareUnsigned);
+        List<Span> spans = Span.between(since, release);
+        for (Span span : spans) {
+            Release end = span.end();
+            Integer start = span.since();
+            largest(
+                            n,
+                            _ -> start == null
+                                    ? counters.top(end.topology(), end.day(), end.minute(), filter, each)
+                                    : counters.risers(end.topology(), end.day(), start, end.minute(), filter, each))
+                    .forEach(row -> candidates.add(row.key()));
+            LookUps.requireRoom(candidates.size(), spans);
+        }
+        return new LookUps(counters)
+                .readings(release, since, List.copyOf(candidates))
+                .filter(reading -> reading.change() != null)
+                .sorted(Comparator.comparingLong(
+                        reading -> -Objects.requireNonNull(reading.change()).count()))
+                .limit(n);
     }
 
     /** Any n will do, as long as the answer stays within the limit. */

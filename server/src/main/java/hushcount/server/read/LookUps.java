@@ -60,6 +60,20 @@ public final class LookUps {
                 groups.entrySet().stream().map(group -> group.getValue().cells(group.getKey())));
     }
 
+    Stream<Reading> readings(Release release, int since, List<byte[]> keys) {
+        return new Found(release, since, keys).readings();
+    }
+
+    static void requireRoom(int keys, List<Span> spans) {
+        if ((long) keys * valuesPerKey(spans) > MOST_VALUES) {
+            throw new Refusal(413, "The request needs more than 750,000 counts. Ask for fewer keys or days.");
+        }
+    }
+
+    private static int valuesPerKey(List<Span> spans) {
+        return spans.stream().mapToInt(span -> span.minutes().length).sum();
+    }
+
     /** The counters' answers, made into readings one at a time so that a large catalogue stays small. */
     private final class Found {
         private final Release release;
@@ -74,11 +88,8 @@ public final class LookUps {
             this.release = release;
             this.keys = keys;
             spans = since == null ? List.of(new Span(null, release)) : Span.between(since, release);
-            int values = spans.stream().mapToInt(span -> span.minutes().length).sum();
-            if ((long) values * keys.size() > MOST_VALUES) {
-                throw new Refusal(413, "The request needs more than 750,000 counts. Ask for fewer keys or days.");
-            }
-            roundingsOfChange = since == null ? 0 : values;
+            requireRoom(keys.size(), spans);
+            roundingsOfChange = since == null ? 0 : valuesPerKey(spans);
             stddevs = forEachKey(release::stddev);
             changeVariances = forEachKey(index ->
                     spans.stream().mapToDouble(span -> span.variance(index)).sum());

@@ -8,6 +8,7 @@ import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Day;
 import hushcount.server.cluster.Refusal;
+import hushcount.server.cluster.Schedule;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.View.Unreadable;
 import hushcount.server.config.Minutes;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,14 +59,21 @@ public final class PrivacyReport {
         return report;
     }
 
-    /** What the days from one to another add up to, for a listener who was active on each. */
-    public Map<String, Object> ofDays(int from, int to) {
-        if (to < from) {
+    /** What the days from one to another add up to, deleted ones too, for a listener who was active on each. */
+    public Map<String, Object> ofDays(@Nullable Integer from, int to) {
+        if (from != null && to < from) {
             throw new Refusal(400, "from must not be after to.");
         }
-        int first = Math.max(from, Minutes.day(releases.view().schedule().firstMinute()));
-        List<Parameters> days = IntStream.rangeClosed(Math.min(first, to), to)
-                .mapToObj(number -> day(number).plan().calibration().parameters())
+        Schedule schedule = releases.view().schedule();
+        if (to < Minutes.day(schedule.firstMinute()) || to >= today()) {
+            var _ = day(to); // Refuses a day before the cluster, or one without a plan yet.
+            schedule = releases.view().schedule();
+        }
+        int first = Math.max(Objects.requireNonNullElse(from, 0), Minutes.day(schedule.firstMinute()));
+        List<Parameters> days = schedule.spendingBefore(to + 1).stream()
+                .flatMap(
+                        spent -> IntStream.rangeClosed(Math.max(first, spent.firstDay()), Math.min(to, spent.lastDay()))
+                                .mapToObj(_ -> spent.parameters()))
                 .toList();
         Map<String, Object> report = new LinkedHashMap<>();
         report.put("from", Minutes.formatDay(first));

@@ -28,6 +28,8 @@ class SettingsTomlTest {
             points = 100
             per_key = 3
             per_hour = 40
+            [estimate]
+            share = 0
             [time]
             lateness = "1h30m"
             earliness = "0s"
@@ -41,6 +43,7 @@ class SettingsTomlTest {
     @Test
     void anEmptyFileGivesTheDefaults() {
         assertThat(SettingsToml.parse("")).isEqualTo(Settings.DEFAULT);
+        assertThat(SettingsToml.parse("caps.points = 120")).isEqualTo(Settings.DEFAULT);
     }
 
     @Test

@@ -10,6 +10,7 @@ import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.Day;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.Publication;
+import hushcount.server.cluster.Schedule;
 import hushcount.server.cluster.Status;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.View.Unreadable;
@@ -93,6 +94,11 @@ class CalendarTest {
         }
         assertThat(cluster.state.schedule().days()).hasSize(2);
         assertThat(cluster.state.view().standing(FIRST_MINUTE)).isEqualTo(Unreadable.PAST_RETENTION);
+        int first = Minutes.day(FIRST_MINUTE);
+        assertThat(cluster.state.schedule().spendingBefore(first + 3))
+                .containsExactly(
+                        new Schedule.Spending(first, first + 1, Settings.DEFAULT.privacy()),
+                        new Schedule.Spending(first + 2, first + 2, changed.privacy()));
     }
 
     @Test

@@ -99,6 +99,10 @@ class DownloadTest extends WithStagedNode {
                 .contains("Transfer-Encoding: chunked")
                 .endsWith("\r\n0\r\n\r\n");
         assertThat(raw("GET " + RELEASE + " HTTP/1.0")).startsWith("HTTP/1.1 505");
+        assertThat(raw("GET /v1/top?n=4000&format=csv HTTP/1.0")).startsWith("HTTP/1.1 505");
+        assertThat(raw("GET /v1/top?n=10&format=csv HTTP/1.0"))
+                .startsWith("HTTP/1.1 200")
+                .contains("Content-Length");
         node.counters.callsUntilFailure.set(3);
         assertThat(raw("GET " + RELEASE + " HTTP/1.1"))
                 .contains("Transfer-Encoding: chunked")

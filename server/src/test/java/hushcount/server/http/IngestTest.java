@@ -15,6 +15,7 @@ import java.io.ByteArrayOutputStream;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -41,9 +42,7 @@ class IngestTest extends WithStagedNode {
         try (GZIPOutputStream gzip = new GZIPOutputStream(bytes)) {
             gzip.write(body.getBytes(UTF_8));
         }
-        return node.send(node.request("ingest", "/v1/events")
-                .headers("Content-Type", NDJSON, "Content-Encoding", "gzip")
-                .POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(bytes.toByteArray()))));
+        return postCompressed(bytes.toByteArray());
     }
 
     private static List<String> statuses(StagedNode.Answer answer) {
@@ -172,5 +171,77 @@ class IngestTest extends WithStagedNode {
 
     private StagedNode.Answer admin(String action, String body) throws Exception {
         return node.post("operator", "/v1/admin/" + action, "application/json", body);
+    }
+
+    private String exchangeRaw(Socket socket, String headers, byte[] body) throws Exception {
+        socket.getOutputStream()
+                .write(("POST /v1/events HTTP/1.1\r\nHost: n1\r\nContent-Type: " + NDJSON + "\r\n" + headers + "\r\n")
+                        .getBytes(UTF_8));
+        socket.getOutputStream().write(body);
+        return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+
+    @Test
+    void aTokenInAnotherCaseIsRefusedOnAConnectionThatHasShownTheRightOne() throws Exception {
+        try (Socket socket = new Socket(node.address.host(), node.address.port())) {
+            socket.getOutputStream()
+                    .write("GET /v1/privacy HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer analyst\r\n\r\n"
+                            .getBytes(UTF_8));
+            assertThat(exchangeRaw(socket, "Authorization: Bearer ANALYST\r\nConnection: close\r\n", new byte[0]))
+                    .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 401");
+        }
+    }
+
+    @Test
+    void aRefusalAfterContinueReachesAClientThatIsStillSending() throws Exception {
+        String headers = """
+                Authorization: Bearer ingest\r
+                Connection: close\r
+                Expect: 100-continue\r
+                Transfer-Encoding: chunked\r
+                """;
+        byte[] body = ("3000000\r\n" + "\n".repeat(0x3000000) + "\r\n0\r\n\r\n").getBytes(UTF_8);
+        try (Socket socket = new Socket(node.address.host(), node.address.port())) {
+            assertThat(exchangeRaw(socket, headers, body)).contains("HTTP/1.1 413");
+        }
+    }
+
+    @Test
+    void gzipMembersAreAllReadOrTheBodyIsRefused() throws Exception {
+        ByteArrayOutputStream members = new ByteArrayOutputStream();
+        int first = 0;
+        for (String id : List.of("1", "2")) {
+            first = members.size();
+            try (GZIPOutputStream member = new GZIPOutputStream(members)) {
+                member.write(event(id).getBytes(UTF_8));
+            }
+        }
+        byte[] both = members.toByteArray();
+        for (int length = first + 1; length < both.length; length++) {
+            assertThat(postCompressed(Arrays.copyOf(both, length)).status())
+                    .as("cut at " + length)
+                    .isEqualTo(400);
+        }
+        assertThat(postCompressed(Arrays.copyOf(both, both.length + 20)).status())
+                .isEqualTo(400);
+        assertThat(node.countedIds).isEmpty();
+        assertThat(postCompressed(both).json().get("results")).hasSize(2);
+    }
+
+    private StagedNode.Answer postCompressed(byte[] body) throws Exception {
+        return node.send(node.request("ingest", "/v1/events")
+                .header("Content-Type", NDJSON)
+                .header("Content-Encoding", "gzip")
+                .POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body))));
+    }
+
+    @Test
+    void anUploadThatStallsIsToBeSentAgain() throws Exception {
+        node.api.connector().setIdleTimeout(300);
+        try (Socket socket = new Socket(node.address.host(), node.address.port())) {
+            String headers = "Authorization: Bearer ingest\r\nContent-Length: 9999\r\n";
+            assertThat(exchangeRaw(socket, headers, event("1").getBytes(UTF_8))).startsWith("HTTP/1.1 408");
+        }
+        assertThat(node.countedIds).isEmpty();
     }
 }

@@ -129,7 +129,6 @@ class ReadTest extends WithStagedNode {
                 /v1/top?region= -> must not be empty
                 /v1/top?format=xml -> format must be
                 /v1/risers -> need since
-                /v1/risers?since=2026-03-05T23:30:00Z -> own day
                 /v1/series?track=a&day=2026-02-30 -> must be a date
                 /v1/series?track=a&step=30s -> step must be
                 /v1/series?track=a&from=2020-01-01T00:00:00Z -> at most 400 days
@@ -244,12 +243,20 @@ class ReadTest extends WithStagedNode {
     }
 
     @Test
-    void sinceMayBeALengthOfTimeWhichRisersCutAtMidnight() throws Exception {
+    void sinceMayBeALengthOfTimeAndRisersSpanMidnight() throws Exception {
         assertThat(row("latest", HIT + "&since=6h")).isEqualTo(row("latest", HIT + "&since=2026-03-05T23:00:00Z"));
         assertThat(node.get("/v1/risers?since=300m").json())
                 .isEqualTo(node.get("/v1/risers?since=2026-03-06T00:00:00Z").json());
         assertThat(node.get("/v1/risers?since=301m").json().at("/rows/0"))
                 .isEqualTo(row("latest", HIT + "&since=301m").asObject().without(List.of("minute", "listed")));
+        assertThat(node.get("/v1/risers?since=330m&n=2").json().get("rows"))
+                .containsExactly(
+                        row("latest", HIT + "&since=330m").asObject().without(List.of("minute", "listed")),
+                        row("latest", "track=hit&region=DE&since=330m")
+                                .asObject()
+                                .without(List.of("minute", "listed")));
+        assertThat(node.get("/v1/risers?since=7d").json())
+                .isEqualTo(node.get("/v1/risers?since=301m").json());
         assertThat(node.get("/v1/risers?since=60").status()).isEqualTo(400);
     }
 
@@ -317,5 +324,25 @@ class ReadTest extends WithStagedNode {
                 Json.MAPPER.valueToTree(node.controller.plans.getLast().secret());
         assertThat(secret.valueStream().map(JsonNode::asString)).isNotEmpty().noneMatch(answer.text()::contains);
         assertThat(node.get("/v1/privacy/budget").json().get("days").asInt()).isEqualTo(2);
+    }
+
+    @Test
+    void deletingADayGivesNoBudgetBack() throws Exception {
+        JsonNode before = node.get("/v1/privacy/budget").json();
+        node.controller.firstRetainedDay = Minutes.day(StagedController.LATEST);
+        node.controller.announce();
+        assertThat(node.get("/v1/privacy?day=2026-03-05").status()).isEqualTo(410);
+        assertThat(node.get("/v1/privacy/budget").json()).isEqualTo(before);
+        assertThat(node.get("/v1/privacy/budget?to=2026-03-05")
+                        .json()
+                        .get("days")
+                        .asInt())
+                .isEqualTo(1);
+        assertThat(node.get("/v1/privacy/budget?from=2026-03-06")
+                        .json()
+                        .get("days")
+                        .asInt())
+                .isEqualTo(1);
+        assertThat(node.get("/v1/privacy/budget?to=2026-03-07").status()).isEqualTo(404);
     }
 }

@@ -84,7 +84,14 @@ final class StagedController extends StagedViews implements ControllerClient {
                         List.of(new LedgerShard(1, HashRange.ALL, here, 0, 0, null)),
                         List.of(here),
                         List.copyOf(tokens)),
-                new Schedule(version, FIRST, firstRetainedDay, days),
+                new Schedule(
+                        version,
+                        FIRST,
+                        firstRetainedDay,
+                        days.stream()
+                                .filter(day -> day.number() >= firstRetainedDay)
+                                .toList(),
+                        new Schedule(version, FIRST, 0, days).spendingBefore(firstRetainedDay)),
                 new Progress(
                         published < FIRST ? null : new Publication(published, List.of()),
                         published + 1,

@@ -1,0 +1,42 @@
+package hushcount.cli.api;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Fails a read of a body that has gone silent. The JDK's HTTP client times a request only until its headers come. */
+final class StallGuard extends FilterInputStream {
+    private final Duration patience;
+
+    StallGuard(InputStream body, Duration patience) {
+        super(body);
+        this.patience = patience;
+    }
+
+    @Override
+    public int read(byte[] into, int from, int most) throws IOException {
+        if (in.available() > 0) {
+            return in.read(into, from, most);
+        }
+        FutureTask<Integer> read = new FutureTask<>(() -> in.read(into, from, most));
+        Thread.startVirtualThread(read);
+        try {
+            return read.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+            throw new IOException("nothing came for " + patience.toSeconds() + " s", e);
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        } finally {
+            read.cancel(true);
+        }
+    }
+}
