@@ -58,7 +58,7 @@ public class Stability {
                 ? Parameters.DEFAULT
                 : Parameters.DEFAULT.withCaps(new Caps(Integer.getInteger("points"), 4, 0, Repeats.SPACED));
         // The demo's kind of day: a small catalogue, so that even a small audience makes large keys.
-        Shape shape = Boolean.getBoolean("hits") ? new Shape(1, 50, 0.9, 6, 2000, 12, 1.5, 0.1, 0.01, false) : Shape.REALISTIC;
+        Shape shape = Boolean.getBoolean("hits") ? new Shape(1, 50, 0.9, 6, 2000, 12, 1.5, 0.1, 0.01, Shape.Turns.NATURAL) : Shape.REALISTIC;
         for (String size : List.of(args).subList(1, args.length)) {
             Population day = new GeneratedPopulation(new Model(shape.withListeners(Integer.parseInt(size)), seed));
             List<Trial> trials = new ArrayList<>();
