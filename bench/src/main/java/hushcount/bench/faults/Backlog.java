@@ -2,7 +2,6 @@ package hushcount.bench.faults;
 
 import hushcount.bench.faults.History.Exchange;
 import hushcount.bench.faults.History.Play;
-import hushcount.bench.faults.History.Status;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -69,7 +68,7 @@ final class Backlog {
     synchronized void settle(Exchange exchange) {
         inFlight -= exchange.plays().size();
         for (int i = 0; i < exchange.plays().size(); i++) {
-            if (exchange.results().get(i).status() == Status.RETRY) {
+            if (exchange.results().get(i).status().leavesDoubt()) {
                 retries.add(new Due(
                         exchange.answered().nanos() + random.nextLong(2 * SECOND),
                         exchange.plays().get(i)));

@@ -5,6 +5,7 @@ import hushcount.cli.local.LocalNode;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Copies, restores and damages the data directories of local nodes. */
 final class Disks {
@@ -89,9 +91,17 @@ final class Disks {
     }
 
     private static void copy(Path from, Path to) throws IOException {
-        Process copying = new ProcessBuilder("cp", "-a", from.toString(), to.toString()).start();
-        if (copying.onExit().join().exitValue() != 0) {
-            throw new Failure("could not copy " + from + " to " + to);
+        run("cp", "-a", from, to);
+    }
+
+    static void run(Object... words) throws IOException {
+        List<String> command = Stream.of(words).map(Object::toString).toList();
+        Process process = new ProcessBuilder(command)
+                .redirectOutput(Redirect.DISCARD)
+                .redirectError(Redirect.INHERIT)
+                .start();
+        if (process.onExit().join().exitValue() != 0) {
+            throw new Failure("could not " + String.join(" ", command));
         }
     }
 }

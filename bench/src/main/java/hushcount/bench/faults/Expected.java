@@ -12,9 +12,11 @@ final class Expected {
     private final Map<KeyDay, int[]> arrivals = new HashMap<>();
     private int events;
 
-    void add(int key, int minute) {
-        arrivals.computeIfAbsent(new KeyDay(key, minute / DAY_MINUTES), _ -> new int[DAY_MINUTES])[
-                minute % DAY_MINUTES]++;
+    void add(int[] keys, int minute) {
+        for (int key : keys) {
+            arrivals.computeIfAbsent(new KeyDay(key, minute / DAY_MINUTES), _ -> new int[DAY_MINUTES])[
+                    minute % DAY_MINUTES]++;
+        }
         events++;
     }
 

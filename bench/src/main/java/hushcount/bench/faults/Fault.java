@@ -1,6 +1,6 @@
 package hushcount.bench.faults;
 
-/** What can be done to a local cluster. No fault takes data from more than one node. */
+/** What can be done to a local cluster. No fault takes synced data from more than one node. */
 enum Fault {
     KILL,
     PAUSE,
@@ -10,6 +10,10 @@ enum Fault {
     PAUSE_CONTROLLER,
     KILL_TWO,
     KILL_ALL,
+    /** Some nodes lose every write that they had not synced. This and the next take root, to mount a volume. */
+    POWER_LOSS,
+    /** All nodes do, at one instant. */
+    BLACKOUT,
     EMPTY_DISK,
     OLD_DISK,
     DAMAGED_FILES,
@@ -30,6 +34,10 @@ enum Fault {
     CRASH_DURING_MOVE,
     /** A node dies, and its copies must be rebuilt elsewhere unasked. */
     GONE_FOR_GOOD;
+
+    boolean isPossibleHere() {
+        return (this != POWER_LOSS && this != BLACKOUT) || Volume.isAvailable();
+    }
 
     /** Whether the targets for the loss of one node apply. */
     boolean hasTargets() {

@@ -43,6 +43,16 @@ final class FaultOptions {
     @Option(names = "--patience", converter = Amounts.Length.class, description = "How long a recovery may take.")
     Duration patience = Duration.ofMinutes(5);
 
+    @Option(
+            names = "--kafka",
+            description = "A broker without a login. Some events then go through 'send --kafka', and releases come back"
+                    + " through 'export --kafka'. The checker runs both, and kills them now and then.")
+    @Nullable
+    String kafka;
+
+    @Option(names = "--config", description = "Without --dir: the cluster's settings.")
+    Path config = Path.of(System.getProperty("hushcount.root", ""), "bench/faults/spaced.toml");
+
     @Option(names = "--mode", description = "Without --dir: exact or noisy, on a test clock, or real.")
     Mode mode = Mode.EXACT;
 

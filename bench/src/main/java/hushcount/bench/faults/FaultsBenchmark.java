@@ -23,12 +23,6 @@ import picocli.CommandLine.Mixin;
         description = "Records what clients see while faults strike, and judges it against the promises."
                 + " Exits with 1 on a violation.")
 public final class FaultsBenchmark implements Callable<Integer> {
-    /** Small caps and a short memory, so that a run of minutes meets all of them. */
-    private static final String SETTINGS = """
-            caps = {points = 40, per_key = 3, per_hour = 24}
-            time = {lateness = "15m", earliness = "2m"}
-            """;
-
     private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
     private static final int MOST_MINUTES_TO_MIDNIGHT = 12;
     private static final Duration LOAD_AFTER_SAVING = Duration.ofSeconds(3);
@@ -49,6 +43,7 @@ public final class FaultsBenchmark implements Callable<Integer> {
                 trial.finish();
             }
             new Scorecard(trial).printDisturbances();
+            new Scorecard(trial).printLags();
             return report(trial, List.of());
         }
     }
@@ -77,11 +72,12 @@ public final class FaultsBenchmark implements Callable<Integer> {
         return passed;
     }
 
-    private LocalCluster.Builder localCluster(Path dir) {
+    private LocalCluster.Builder localCluster(Path dir) throws IOException {
         LocalCluster.Builder builder = LocalCluster.builder(dir)
                 .nodes(options.nodes)
                 .javaOptions(LocalCluster.QUICK_START)
-                .settings(SettingsToml.parse(SETTINGS + (options.mode == Mode.EXACT ? "privacy.epsilon = 1e7" : "")));
+                .settings(SettingsToml.parse((options.mode == Mode.EXACT ? "privacy.epsilon = 1e7\n" : "")
+                        + Files.readString(options.config)));
         if (options.mode != Mode.REAL) {
             int minutesToMidnight = 2 + Math.floorMod(options.seed, MOST_MINUTES_TO_MIDNIGHT - 1);
             builder.testClock(MIDNIGHT.minus(Duration.ofMinutes(minutesToMidnight)));
@@ -108,7 +104,7 @@ public final class FaultsBenchmark implements Callable<Integer> {
     }
 
     private static boolean report(Trial trial, List<Outage> outages) {
-        Ruling ruling = Judge.judge(trial.history, trial.rules);
+        Ruling ruling = Judge.judge(trial.history, trial.rules, trial.keys);
         ruling.findings().examples().forEach(example -> System.err.println("VIOLATION " + example));
         new Scorecard(trial).figures(ruling, outages).print();
         return ruling.findings().counts().isEmpty();

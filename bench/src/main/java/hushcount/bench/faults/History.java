@@ -3,11 +3,13 @@ package hushcount.bench.faults;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** All that the clients sent and got back. Minutes are counted from 1970, and keys and users are numbered. */
 final class History {
@@ -15,7 +17,7 @@ final class History {
     static final int MINUTE_MILLIS = 60_000;
     static final int DAY_MINUTES = 1440;
 
-    /** An event. One that is not well formed is sent with an empty track. */
+    /** An event on one of {@link Keys#CHOICES}. One that is not well formed is sent with empty fields. */
     record Play(int id, int user, int key, long timeMillis, boolean wellFormed) {}
 
     enum Status {
@@ -25,8 +27,19 @@ final class History {
         EARLY,
         CAPPED,
         INVALID,
+        /** Acknowledged to the Kafka connector, which does not pass on the minute. */
+        COMMITTED,
         /** Also an answer that never came: the event may be counted, even much later. */
         RETRY;
+
+        static Status named(String name) {
+            return valueOf(name.toUpperCase(Locale.ROOT));
+        }
+
+        /** Whether it takes another attempt to learn if and when the event was counted. */
+        boolean leavesDoubt() {
+            return this == RETRY || this == COMMITTED;
+        }
 
         boolean acknowledges() {
             return this == COUNTED || this == DUPLICATE;
@@ -51,12 +64,47 @@ final class History {
     /** What an answer said about whether a minute is published. */
     record Read(String via, Moment sent, Moment answered, Reply reply, int minute) {}
 
-    record Row(int minute, int key, long count, double stddev, boolean listed) {}
+    record Row(int minute, int key, long count, double stddev, long low, long high, long estimate, boolean listed) {
+        /** A number that the answer left out. */
+        static final long NONE = Long.MIN_VALUE;
 
-    /** The keys of a download, or of a top with a limit, in their order. */
-    record Listing(int minute, int limit, List<Integer> keys) {
-        static final int WHOLE = Integer.MAX_VALUE;
+        static Row of(int minute, int key, JsonNode row, boolean listed) {
+            return new Row(
+                    minute,
+                    key,
+                    number(row, "count"),
+                    row.hasNonNull("stddev") ? row.required("stddev").asDouble() : NONE,
+                    number(row, "low"),
+                    number(row, "high"),
+                    number(row, "estimate"),
+                    listed);
+        }
+
+        private static long number(JsonNode row, String column) {
+            return row.hasNonNull(column) ? row.required(column).asLong() : NONE;
+        }
     }
+
+    record Change(Row row, int since, long by) {}
+
+    enum Order {
+        BY_COUNT,
+        BY_CHANGE,
+        /** The same in every answer. */
+        FIXED,
+        ANY
+    }
+
+    /** The listed keys that a download, a stream, a top or a request for risers asks for. */
+    record Selection(int minute, Keys.Scope scope, Order order, int since, int limit) implements Question.Wanted {
+        static final int WHOLE = Integer.MAX_VALUE;
+
+        static Selection whole(int minute, Keys.Scope scope, Order order) {
+            return new Selection(minute, scope, order, NO_MINUTE, WHOLE);
+        }
+    }
+
+    record Listing(Selection selection, List<Integer> keys) {}
 
     /** Every disk was rolled back when no minute after this one had ended. */
     record Rollback(int lastMinute, boolean statusExplains) {}
@@ -64,10 +112,14 @@ final class History {
     final Queue<Exchange> exchanges = new ConcurrentLinkedQueue<>();
     final Queue<Read> reads = new ConcurrentLinkedQueue<>();
 
-    /** Each distinct row and listing, with where it was first seen. */
+    /** Each distinct row, change and listing, with where it was first seen. */
     final Map<Row, String> rows = new ConcurrentHashMap<>();
 
+    final Map<Change, String> changes = new ConcurrentHashMap<>();
     final Map<Listing, String> listings = new ConcurrentHashMap<>();
+
+    /** Where a stream or a topic skipped or repeated a minute, or a marker did not fit its rows. */
+    final Queue<String> brokenFeeds = new ConcurrentLinkedQueue<>();
 
     /** Answers that the documented interface does not allow. */
     final Queue<String> malformed = new ConcurrentLinkedQueue<>();

@@ -16,16 +16,17 @@ final class Judge {
 
     private Judge() {}
 
-    static Ruling judge(History history, Rules rules) {
+    static Ruling judge(History history, Rules rules, Keys keys) {
         Findings findings = new Findings();
-        VerdictJudge verdicts = new VerdictJudge(rules, findings);
+        VerdictJudge verdicts = new VerdictJudge(rules, keys, findings);
         Fate.byUser(history.exchanges).forEach(verdicts::judgeListener);
-        new ReleaseJudge(history, rules, verdicts.certain, verdicts.doubtful, findings).judge();
+        new ReleaseJudge(history, rules, keys, verdicts, findings).judge();
         history.reads.forEach(read -> judgeOrder(read, findings));
         Rollback rollback = history.rollback;
         if (rollback != null) {
             judgeRollback(history, rollback, findings);
         }
+        history.brokenFeeds.forEach(how -> findings.add(P3_WHOLE_AND_IN_ORDER, how));
         history.malformed.forEach(answer -> findings.add(DOCUMENTED_ANSWERS, answer));
         history.stalls.forEach(stall -> findings.add(RECOVERY, stall));
         return new Ruling(findings, verdicts.certain.events(), verdicts.doubtful.events());

@@ -2,6 +2,7 @@ package hushcount.bench.faults;
 
 import hushcount.cli.api.Access;
 import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
 import hushcount.client.HushcountClient;
 import hushcount.server.config.Role;
 import java.io.IOException;
@@ -9,17 +10,29 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Flow;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -28,9 +41,14 @@ import tools.jackson.databind.json.JsonMapper;
 final class Nodes implements AutoCloseable {
     static final Duration READ_PATIENCE = Duration.ofSeconds(5);
 
-    record Answer(int status, String body, boolean testCluster) {
+    @SuppressWarnings("ArrayRecordComponent")
+    record Answer(int status, byte[] body, boolean testCluster) {
         /** The connection failed, broke or timed out. */
-        static final Answer NONE = new Answer(0, "", false);
+        static final Answer NONE = new Answer(0, new byte[0], false);
+
+        String text() {
+            return new String(body, StandardCharsets.UTF_8);
+        }
 
         JsonNode json() {
             return JsonMapper.shared().readTree(body);
@@ -42,14 +60,16 @@ final class Nodes implements AutoCloseable {
 
         @Override
         public String toString() {
-            return status + " " + body.substring(0, Math.min(body.length(), 400));
+            return status + " " + text().substring(0, Math.min(text().length(), 400));
         }
     }
 
     private final Path dir;
     private final Access.Tokens tokens;
     private final HttpClient http;
+    private final Set<URI> everUp = ConcurrentHashMap.newKeySet();
     private volatile List<URI> urls;
+    private volatile boolean closing;
 
     Nodes(Path dir) throws IOException {
         Access access = Access.read(dir);
@@ -74,7 +94,15 @@ final class Nodes implements AutoCloseable {
         return HushcountClient.builder().urls(urls).token(tokens.ingest()).trust(Access.caFile(dir));
     }
 
-    /** Asks one node for the status, and from then on uses the nodes that it names. */
+    /** What one of the product's commands needs to reach the cluster. */
+    Map<String, String> environment(Role role) {
+        return Map.of(
+                "HUSHCOUNT_URL", shuffled().stream().map(URI::toString).collect(Collectors.joining(",")),
+                "HUSHCOUNT_TOKEN", tokens.of(role),
+                "HUSHCOUNT_CA", Access.caFile(dir).toString());
+    }
+
+    /** Asks one node for the status, and from then on uses those of its nodes that have ever been up. */
     Optional<JsonNode> status() {
         URI node = any();
         Answer answer = ask(node, Role.OPERATOR, "/v1/status", null, Duration.ofSeconds(2));
@@ -82,31 +110,84 @@ final class Nodes implements AutoCloseable {
             return Optional.empty();
         }
         JsonNode status = answer.json();
-        List<URI> members = status.required("nodes")
-                .valueStream()
-                .map(member -> URI.create("%s://%s:%d"
-                        .formatted(
-                                node.getScheme(),
-                                member.required("host").asString(),
-                                member.required("port").asInt())))
-                .toList();
+        List<URI> members = new ArrayList<>();
+        for (JsonNode member : status.required("nodes")) {
+            URI url = URI.create("%s://%s:%d"
+                    .formatted(
+                            node.getScheme(),
+                            member.required("host").asString(),
+                            member.required("port").asInt()));
+            if (member.required("state").asString().equals("up")) {
+                everUp.add(url);
+            }
+            if (everUp.contains(url)) {
+                members.add(url);
+            }
+        }
         if (!members.isEmpty()) {
-            urls = members;
+            urls = List.copyOf(members);
         }
         return Optional.of(status);
     }
 
     /** A POST if there is a body, which is JSON. */
     Answer ask(URI node, Role role, String path, @Nullable String body, Duration patience) {
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(node.resolve(path)).header("Authorization", "Bearer " + tokens.of(role));
+        HttpRequest.Builder request = request(node, role, path);
         if (body != null) {
             request.header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofString(body));
         }
-        CompletableFuture<HttpResponse<String>> pending =
-                http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+        return await(http.sendAsync(request.build(), BodyHandlers.ofByteArray()), patience);
+    }
+
+    /** Passes on each line of an endless answer, until it breaks or the time is up. */
+    Answer follow(URI node, String path, Duration stay, Consumer<String> reader) {
+        BlockingQueue<String> lines = new LinkedBlockingQueue<>();
+        BodyHandler<byte[]> handler = head -> head.statusCode() == 200
+                ? BodySubscribers.fromLineSubscriber(new Lines(lines), _ -> new byte[0], StandardCharsets.UTF_8, "\n")
+                : BodySubscribers.ofByteArray();
+        var pending = http.sendAsync(request(node, Role.ANALYST, path).build(), handler);
+        Deadline.after(stay).await(() -> {
+            boolean ended = pending.isDone();
+            for (String line = lines.poll(); line != null; line = lines.poll()) {
+                reader.accept(line);
+            }
+            return ended || closing;
+        });
+        return await(pending, Duration.ZERO);
+    }
+
+    private record Lines(BlockingQueue<String> lines) implements Flow.Subscriber<String> {
+        @Override
+        public void onSubscribe(Flow.Subscription subscription) {
+            subscription.request(Long.MAX_VALUE);
+        }
+
+        @Override
+        public void onNext(String line) {
+            if (!line.isBlank()) {
+                lines.add(line);
+            }
+        }
+
+        @Override
+        public void onError(Throwable failure) {}
+
+        @Override
+        public void onComplete() {}
+    }
+
+    /** Makes {@link #follow} return at once. */
+    void stopFollowing() {
+        closing = true;
+    }
+
+    private HttpRequest.Builder request(URI node, Role role, String path) {
+        return HttpRequest.newBuilder(node.resolve(path)).header("Authorization", "Bearer " + tokens.of(role));
+    }
+
+    private static Answer await(CompletableFuture<HttpResponse<byte[]>> pending, Duration patience) {
         try {
-            HttpResponse<String> response = pending.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+            HttpResponse<byte[]> response = pending.get(patience.toMillis(), TimeUnit.MILLISECONDS);
             return new Answer(
                     response.statusCode(),
                     response.body(),

@@ -1,56 +1,72 @@
 package hushcount.bench.faults;
 
+import static hushcount.bench.faults.History.NO_MINUTE;
 import static hushcount.bench.faults.History.startOf;
 
-import hushcount.bench.faults.History.Listing;
+import hushcount.bench.faults.History.Order;
+import hushcount.bench.faults.History.Selection;
+import hushcount.bench.faults.Keys.Scope;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
-/**
- * A request for rows, of which the last belongs to {@code minute}. A listing has a limit; any other question names
- * the rows that must come back, in order.
- */
-record Question(String name, String path, @Nullable String body, int minute, int limit, List<Cell> cells) {
+/** A request for rows of one kind of key, of which the last belongs to {@code minute}. */
+record Question(String name, String path, @Nullable String body, Format format, int kind, int minute, Wanted wanted) {
+    /** The rows that must come back. */
+    sealed interface Wanted permits Cells, Selection {}
+
+    record Cells(List<Cell> inOrder) implements Wanted {}
+
     record Cell(int minute, int key) {}
 
-    boolean isListing() {
-        return cells.isEmpty();
+    static Question everyKey(Keys keys, int kind, int minute) {
+        List<Integer> all = keys.whole(kind).keys();
+        String body = JsonMapper.shared()
+                .writeValueAsString(Map.of(
+                        "minute", startOf(minute).toString(),
+                        "keys", all.stream().map(keys::fields).toList()));
+        Cells cells = new Cells(all.stream().map(key -> new Cell(minute, key)).toList());
+        return new Question("a look-up of every key", "/v1/counts", body, Format.JSON, kind, minute, cells);
     }
 
-    static Question everyKey(String region, int minute) {
-        String keys = IntStream.range(0, Workload.KEYS)
-                .mapToObj(key -> "{\"track\":\"" + Workload.track(key) + "\",\"region\":\"" + region + "\"}")
-                .collect(Collectors.joining(","));
-        String body = "{\"minute\":\"" + startOf(minute) + "\",\"keys\":[" + keys + "]}";
-        List<Cell> cells = IntStream.range(0, Workload.KEYS)
-                .mapToObj(key -> new Cell(minute, key))
-                .toList();
-        return new Question("a look-up of every key", "/v1/counts", body, minute, 0, cells);
+    static Question oneKey(Keys keys, int key, int minute) {
+        String path = "/v1/counts?minute=%s&%s".formatted(startOf(minute), query(keys, key));
+        Cells cells = new Cells(List.of(new Cell(minute, key)));
+        return new Question("a look-up", path, null, Format.JSON, keys.kindOf(key), minute, cells);
     }
 
-    static Question oneKey(String region, int minute, int key) {
-        String path = "/v1/counts?minute=%s&track=%s&region=%s".formatted(startOf(minute), Workload.track(key), region);
-        return new Question("a look-up", path, null, minute, 0, List.of(new Cell(minute, key)));
-    }
-
-    static Question series(String region, int from, int to, int key) {
-        String path = "/v1/series?from=%s&to=%s&track=%s&region=%s"
-                .formatted(startOf(from), startOf(to), Workload.track(key), region);
-        List<Cell> cells = IntStream.rangeClosed(from, to)
+    static Question series(Keys keys, int key, int from, int to, Format format) {
+        String path = "/v1/series?from=%s&to=%s&%s&%s"
+                .formatted(startOf(from), startOf(to), query(keys, key), format.parameter());
+        Cells cells = new Cells(IntStream.rangeClosed(from, to)
                 .mapToObj(minute -> new Cell(minute, key))
-                .toList();
-        return new Question("a series", path, null, to, 0, cells);
+                .toList());
+        return new Question("a series as " + format, path, null, format, keys.kindOf(key), to, cells);
     }
 
-    static Question top(String region, int minute, int n) {
-        String path = "/v1/top?minute=%s&n=%d&region=%s".formatted(startOf(minute), n, region);
-        return new Question("a top", path, null, minute, n, List.of());
+    static Question top(Scope scope, int minute, int n) {
+        String path = "/v1/top?minute=%s&n=%d&%s".formatted(startOf(minute), n, scope.query());
+        Selection top = new Selection(minute, scope, Order.BY_COUNT, NO_MINUTE, n);
+        return new Question("a top", path, null, Format.JSON, scope.kind(), minute, top);
     }
 
-    static Question download(String region, int minute) {
-        String path = "/v1/releases/%s/counts?format=json&region=%s".formatted(startOf(minute), region);
-        return new Question("a download", path, null, minute, Listing.WHOLE, List.of());
+    static Question risers(Scope scope, int since, int minute, int n) {
+        String path =
+                "/v1/risers?minute=%s&since=%s&n=%d&%s".formatted(startOf(minute), startOf(since), n, scope.query());
+        Selection risers = new Selection(minute, scope, Order.BY_CHANGE, since, n);
+        return new Question("risers", path, null, Format.JSON, scope.kind(), minute, risers);
+    }
+
+    static Question download(Scope scope, int minute, Format format) {
+        String path = "/v1/releases/%s/counts?%s&%s".formatted(startOf(minute), scope.query(), format.parameter());
+        Selection all = Selection.whole(minute, scope, Order.FIXED);
+        return new Question("a download as " + format, path, null, format, scope.kind(), minute, all);
+    }
+
+    private static String query(Keys keys, int key) {
+        return keys.fields(key).entrySet().stream().map(Object::toString).collect(Collectors.joining("&"));
     }
 }

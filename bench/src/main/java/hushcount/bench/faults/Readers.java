@@ -1,63 +1,92 @@
 package hushcount.bench.faults;
 
+import static hushcount.bench.faults.History.DAY_MINUTES;
+
+import hushcount.bench.faults.History.Change;
 import hushcount.bench.faults.History.Listing;
 import hushcount.bench.faults.History.Moment;
+import hushcount.bench.faults.History.Order;
 import hushcount.bench.faults.History.Read;
 import hushcount.bench.faults.History.Reply;
 import hushcount.bench.faults.History.Row;
+import hushcount.bench.faults.History.Selection;
+import hushcount.bench.faults.Keys.Scope;
 import hushcount.bench.faults.Nodes.Answer;
 import hushcount.bench.faults.Question.Cell;
+import hushcount.bench.faults.Question.Cells;
 import hushcount.cli.api.Deadline;
 import hushcount.server.config.Role;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Reads old, new and unpublished minutes in every way, through random nodes, and records the answers. */
 final class Readers {
     private static final int NODES_TRIED = 3;
     private static final int READS_AT_ONCE = 4;
     private static final int LONGEST_SERIES = 90;
+    private static final int LONGEST_TOP = 30;
+    private static final int LONGEST_STREAM_MILLIS = 30_000;
 
     /** A read of a published minute that failed on every node tried. */
     record Unmended(long fromNanos, long toNanos) {}
 
+    final ReleaseFeed streamed;
+
     private final Nodes nodes;
     private final Timekeeper time;
-    private final String region;
+    private final Keys keys;
+    private final int kinds;
     private final History history;
     private final Queue<Unmended> unmended = new ConcurrentLinkedQueue<>();
+    private final Map<String, Integer> answered = new ConcurrentHashMap<>();
 
-    Readers(Nodes nodes, Timekeeper time, String region, History history) {
+    Readers(Nodes nodes, Timekeeper time, Rules rules, Keys keys, History history) {
         this.nodes = nodes;
         this.time = time;
-        this.region = region;
+        this.keys = keys;
+        this.kinds = rules.kinds().size();
         this.history = history;
+        this.streamed = new ReleaseFeed(keys.whole(0), 1, keys, time, history);
     }
 
     void start(Chores chores) {
         chores.every(Duration.ofMillis(100), 60, this::readLatest);
         chores.every(Duration.ofMillis(150), 60, this::readPublished);
         chores.every(Duration.ofMillis(250), 30, this::readAhead);
+        chores.every(Duration.ofMillis(250), 1, this::followStream);
     }
 
     List<Unmended> unmended() {
         return List.copyOf(unmended);
     }
 
+    /** How many questions of each sort got their rows. */
+    Map<String, Integer> answered() {
+        return new TreeMap<>(answered);
+    }
+
     /** Reads every key of every minute once more, and each release whole. */
     void readEverything(int lastMinute, Duration patience) {
         IntStream.rangeClosed(time.firstMinute(), lastMinute)
                 .boxed()
-                .flatMap(minute -> Stream.of(Question.everyKey(region, minute), Question.download(region, minute)))
+                .flatMap(minute -> IntStream.range(0, kinds)
+                        .boxed()
+                        .flatMap(kind -> Stream.of(
+                                Question.everyKey(keys, kind, minute),
+                                Question.download(keys.whole(kind), minute, anyFormat()))))
                 .gather(Gatherers.mapConcurrent(
                         READS_AT_ONCE,
                         question -> Optional.of(question)
@@ -89,26 +118,66 @@ final class Readers {
             return;
         }
         ThreadLocalRandom random = ThreadLocalRandom.current();
-        int minute =
-                random.nextBoolean() ? start.published() : random.nextInt(time.firstMinute(), start.published() + 1);
-        int key = random.nextInt(Workload.KEYS);
-        Question question = switch (random.nextInt(5)) {
-            case 0 -> Question.everyKey(region, minute);
-            case 1 -> Question.oneKey(region, minute, key);
-            case 2 -> Question.series(region, Math.max(time.firstMinute(), minute - LONGEST_SERIES), minute, key);
-            case 3 -> Question.top(region, minute, random.nextInt(1, 30));
-            default -> Question.download(region, minute);
-        };
+        Question question = anyQuestion(
+                random.nextBoolean() ? start.published() : random.nextInt(time.firstMinute(), start.published() + 1));
         if (nodes.shuffled().stream().limit(NODES_TRIED).noneMatch(node -> ask(node, question))) {
             unmended.add(new Unmended(start.nanos(), System.nanoTime()));
         }
     }
 
+    private Question anyQuestion(int minute) {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        int key = random.nextInt(keys.count());
+        int n = random.nextInt(1, LONGEST_TOP);
+        int seriesStart = Math.max(time.firstMinute(), minute - LONGEST_SERIES);
+        int dayStart = Math.max(time.firstMinute(), minute - minute % DAY_MINUTES);
+        return switch (random.nextInt(minute > dayStart ? 7 : 6)) {
+            case 0 -> Question.everyKey(keys, keys.kindOf(key), minute);
+            case 1 -> Question.oneKey(keys, key, minute);
+            case 2 -> Question.series(keys, key, seriesStart, minute, anyFormat());
+            case 3 -> Question.top(anyScope(), minute, n);
+            case 4, 5 -> Question.download(anyScope(), minute, anyFormat());
+            default -> Question.risers(anyScope(), random.nextInt(dayStart, minute), minute, n);
+        };
+    }
+
+    private Scope anyScope() {
+        return keys.scopes()
+                .get(ThreadLocalRandom.current().nextInt(keys.scopes().size()));
+    }
+
+    private static Format anyFormat() {
+        return anyOf(List.of(Format.values()));
+    }
+
+    private static <T> T anyOf(List<T> all) {
+        return all.get(ThreadLocalRandom.current().nextInt(all.size()));
+    }
+
     /** Races the publication of the next minute, which is when a partial release would show. */
     private void readAhead() {
         int next = Math.max(time.firstMinute(), time.now().published() + 1);
-        boolean lookUp = ThreadLocalRandom.current().nextBoolean();
-        ask(nodes.any(), lookUp ? Question.everyKey(region, next) : Question.download(region, next));
+        Scope scope = anyScope();
+        ask(
+                nodes.any(),
+                ThreadLocalRandom.current().nextBoolean()
+                        ? Question.everyKey(keys, scope.kind(), next)
+                        : Question.download(scope, next, anyFormat()));
+    }
+
+    /** Follows the stream on one node until it breaks, or for a while. */
+    private void followStream() {
+        URI node = nodes.any();
+        String via = "the stream from " + node;
+        String path = "/v1/releases/stream?rows=true&from=%s&%s"
+                .formatted(History.startOf(streamed.next()), streamed.scope().query());
+        Duration stay = Duration.ofMillis(ThreadLocalRandom.current().nextInt(LONGEST_STREAM_MILLIS));
+        streamed.dropUnmarkedRows();
+        Answer end = nodes.follow(
+                node, path, stay, line -> streamed.accept(0, JsonMapper.shared().readTree(line), via));
+        if (!end.meansTryAgain()) {
+            history.malformed.add(via + " (" + path + ") ended with " + end);
+        }
     }
 
     /** Tells whether the node gave a definite answer. */
@@ -121,9 +190,11 @@ final class Readers {
         }
         if (answer.status() == 404) {
             history.reads.add(new Read(via, sent, time.now(), Reply.NOT_FOUND, question.minute()));
-        } else if (answer.status() == 200 && recordRows(question, answer.json(), via)) {
+        } else if (answer.status() == 200
+                && recordRows(question, question.format().rows(answer), via)) {
             history.reads.add(new Read(via, sent, time.now(), Reply.FOUND, question.minute()));
             time.sawPublished(question.minute());
+            answered.merge(question.name(), 1, Integer::sum);
         } else {
             history.malformed.add(via + " (" + question.path() + ") gave " + answer);
         }
@@ -131,29 +202,34 @@ final class Readers {
     }
 
     /** Tells whether these are the rows that were asked for. */
-    private boolean recordRows(Question question, JsonNode json, String via) {
-        List<Row> rows = (json.has("rows") ? json.required("rows").valueStream() : Stream.of(json))
-                .map(row -> new Row(
+    private boolean recordRows(Question question, List<JsonNode> answer, String via) {
+        List<Row> rows = answer.stream()
+                .map(row -> Row.of(
                         row.has("minute")
                                 ? History.minuteOf(row.required("minute").asString())
                                 : question.minute(),
-                        Workload.keyOf(row.required("track").asString()),
-                        row.required("count").asLong(),
-                        row.required("stddev").asDouble(),
-                        question.isListing() || row.required("listed").asBoolean()))
+                        keys.of(question.kind(), row),
+                        row,
+                        question.wanted() instanceof Selection
+                                || row.required("listed").asBoolean()))
                 .toList();
         history.saw(rows, via);
-        if (!question.isListing()) {
-            return rows.stream()
-                    .map(row -> new Cell(row.minute(), row.key()))
-                    .toList()
-                    .equals(question.cells());
-        }
-        if (rows.size() > question.limit() || rows.stream().anyMatch(row -> row.minute() != question.minute())) {
-            return false;
-        }
-        List<Integer> keys = rows.stream().map(Row::key).toList();
-        history.listings.putIfAbsent(new Listing(question.minute(), question.limit(), keys), via);
-        return true;
+        return switch (question.wanted()) {
+            case Cells cells ->
+                rows.stream()
+                        .map(row -> new Cell(row.minute(), row.key()))
+                        .toList()
+                        .equals(cells.inOrder());
+            case Selection selection -> {
+                for (int i = 0; selection.order() == Order.BY_CHANGE && i < rows.size(); i++) {
+                    long change = answer.get(i).required("change").asLong();
+                    history.changes.putIfAbsent(new Change(rows.get(i), selection.since(), change), via);
+                }
+                history.listings.putIfAbsent(
+                        new Listing(selection, rows.stream().map(Row::key).toList()), via);
+                yield rows.size() <= selection.limit()
+                        && rows.stream().allMatch(row -> row.minute() == question.minute());
+            }
+        };
     }
 }

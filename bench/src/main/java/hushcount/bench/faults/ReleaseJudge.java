@@ -1,20 +1,28 @@
 package hushcount.bench.faults;
 
+import static hushcount.bench.faults.Findings.Promise.DOCUMENTED_ANSWERS;
 import static hushcount.bench.faults.Findings.Promise.P1_ONE_VALUE;
 import static hushcount.bench.faults.Findings.Promise.P2_EXACTLY_ONCE;
 import static hushcount.bench.faults.Findings.Promise.P3_WHOLE_AND_IN_ORDER;
 import static hushcount.bench.faults.Findings.Promise.P5_BUDGET;
 import static hushcount.bench.faults.History.DAY_MINUTES;
 
+import hushcount.bench.faults.History.Change;
 import hushcount.bench.faults.History.Listing;
+import hushcount.bench.faults.History.Order;
 import hushcount.bench.faults.History.Row;
+import hushcount.bench.faults.History.Selection;
+import hushcount.bench.faults.Rules.Kind;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Judges the published rows against each other and against the counts that the verdicts allow. */
 final class ReleaseJudge {
@@ -26,16 +34,18 @@ final class ReleaseJudge {
 
     private final History history;
     private final Rules rules;
+    private final Keys keys;
     private final Expected certain;
     private final Expected doubtful;
     private final Findings findings;
     private final NavigableMap<Integer, Map<Integer, Row>> releases = new TreeMap<>();
 
-    ReleaseJudge(History history, Rules rules, Expected certain, Expected doubtful, Findings findings) {
+    ReleaseJudge(History history, Rules rules, Keys keys, VerdictJudge verdicts, Findings findings) {
         this.history = history;
         this.rules = rules;
-        this.certain = certain;
-        this.doubtful = doubtful;
+        this.keys = keys;
+        this.certain = verdicts.certain;
+        this.doubtful = verdicts.doubtful;
         this.findings = findings;
     }
 
@@ -51,38 +61,52 @@ final class ReleaseJudge {
             rows.values().forEach(this::judgeRow);
             judgeNoise(minute, rows);
         });
-        Map<Integer, Listing> downloads = new HashMap<>();
+        history.changes.forEach(this::judgeChange);
+        Set<Selection> seen = new HashSet<>();
         history.listings.forEach((listing, via) -> {
             judgeListing(listing, via);
-            if (listing.limit() == Listing.WHOLE && downloads.put(listing.minute(), listing) != null) {
-                findings.add(P1_ONE_VALUE, "downloads of " + History.startOf(listing.minute()) + " differ: " + via);
+            if (listing.selection().order() != Order.ANY && !seen.add(listing.selection())) {
+                findings.add(P1_ONE_VALUE, via + " differs from another of " + listing.selection());
             }
         });
     }
 
     private void judgeRow(Row row) {
+        Kind kind = rules.kinds().get(keys.kindOf(row.key()));
         long least = certain.count(row.key(), row.minute());
         long most = least + doubtful.count(row.key(), row.minute());
-        double noise = rules.exact() ? 0 : MOST_STDDEVS * row.stddev() + 1;
-        if (row.count() < least - noise || row.count() > most + noise) {
-            findings.add(P2_EXACTLY_ONCE, describe(row) + ", but the verdicts give " + least + " to " + most);
+        boolean shown = row.count() != Row.NONE;
+        if (shown != (row.listed() || !rules.hidesUnlisted())) {
+            findings.add(shown ? P5_BUDGET : DOCUMENTED_ANSWERS, "against the rule for look-ups: " + describe(row));
         }
-        if (row.listed() && (most == 0 || (rules.exact() && row.count() < rules.threshold()))) {
+        double noise = rules.exact() ? 0 : MOST_STDDEVS * (shown ? row.stddev() : kind.mostStddev()) + 1;
+        if (shown) {
+            if (row.count() < least - noise || row.count() > most + noise) {
+                findings.add(P2_EXACTLY_ONCE, describe(row) + ", but the verdicts give " + least + " to " + most);
+            }
+            if (row.stddev() < kind.leastStddev() || row.stddev() > kind.mostStddev()) {
+                findings.add(P5_BUDGET, "a stddev that the day's plan does not have: " + describe(row));
+            }
+            if (rules.estimates() == (row.estimate() == Row.NONE)) {
+                findings.add(DOCUMENTED_ANSWERS, "against the rule for estimates: " + describe(row));
+            }
+        }
+        boolean opensDay = row.minute() % DAY_MINUTES == 0;
+        Row before = opensDay ? null : find(row.minute() - 1, row.key());
+        boolean newlyListed = row.listed() && (opensDay || (before != null && !before.listed()));
+        if ((row.listed() && most < kind.floor()) || (newlyListed && row.count() < kind.leastThreshold())) {
             findings.add(P5_BUDGET, "listed though too small: " + describe(row));
         }
-        if (rules.exact() && !row.listed() && row.count() >= rules.threshold()) {
+        if (!row.listed() && least >= kind.floor() && (shown ? row.count() : least - noise) >= kind.mostThreshold()) {
             findings.add(P3_WHOLE_AND_IN_ORDER, "not listed though large enough: " + describe(row));
         }
-        Row before = row.minute() % DAY_MINUTES == 0
-                ? null
-                : releases.getOrDefault(row.minute() - 1, Map.of()).get(row.key());
         if (before != null && before.listed() && !row.listed()) {
             findings.add(P3_WHOLE_AND_IN_ORDER, "no longer listed: " + describe(row));
         }
     }
 
     private void judgeNoise(int minute, Map<Integer, Row> rows) {
-        if (rules.exact() || rows.size() < KEYS_TO_JUDGE_NOISE) {
+        if (rules.exact() || rules.hidesUnlisted() || rows.size() < KEYS_TO_JUDGE_NOISE) {
             return;
         }
         double size = Math.sqrt(rows.values().stream()
@@ -94,32 +118,58 @@ final class ReleaseJudge {
         }
     }
 
-    /** No listed key may be left out, unless a full top's rows are all at least as large. */
+    private void judgeChange(Change change, String via) {
+        Row before = find(change.since(), change.row().key());
+        if (before != null && before.count() != Row.NONE && change.row().count() - before.count() != change.by()) {
+            findings.add(P1_ONE_VALUE, via + " gave " + change + ", but " + describe(before));
+        }
+    }
+
+    /** No listed key may be left out, unless a full ranking's rows are all at least as large. */
     private void judgeListing(Listing listing, String via) {
-        Map<Integer, Row> release = releases.getOrDefault(listing.minute(), Map.of());
-        Set<Integer> keys = Set.copyOf(listing.keys());
-        List<Long> counts =
-                listing.keys().stream().map(release::get).map(Row::count).toList();
-        long bar = counts.size() < listing.limit() ? Long.MIN_VALUE : counts.getLast();
-        release.values().stream()
-                .filter(row -> row.listed() && row.count() > bar && !keys.contains(row.key()))
-                .findAny()
-                .ifPresent(row -> findings.add(P3_WHOLE_AND_IN_ORDER, via + " leaves out " + describe(row)));
-        boolean ordered = listing.limit() == Listing.WHOLE
-                || counts.equals(
-                        counts.stream().sorted(Comparator.reverseOrder()).toList());
-        if (keys.size() < counts.size() || !ordered) {
+        Selection selection = listing.selection();
+        Set<Integer> given = Set.copyOf(listing.keys());
+        List<Long> scores = listing.keys().stream()
+                .map(key -> score(selection, key))
+                .filter(Objects::nonNull)
+                .toList();
+        long bar = listing.keys().size() < selection.limit()
+                ? Long.MIN_VALUE
+                : scores.size() < listing.keys().size() ? Long.MAX_VALUE : scores.getLast();
+        for (int key : selection.scope().keys()) {
+            Row row = find(selection.minute(), key);
+            Long score = score(selection, key);
+            if (row != null && row.listed() && !given.contains(key) && score != null && score > bar) {
+                findings.add(P3_WHOLE_AND_IN_ORDER, via + " leaves out " + describe(row));
+                break;
+            }
+        }
+        boolean ordered = selection.limit() == Selection.WHOLE
+                || scores.equals(
+                        scores.stream().sorted(Comparator.reverseOrder()).toList());
+        if (given.size() < listing.keys().size()
+                || !ordered
+                || !Set.copyOf(selection.scope().keys()).containsAll(given)) {
             findings.add(P3_WHOLE_AND_IN_ORDER, via + " repeats or misplaces a key: " + listing);
         }
     }
 
+    /** What the key is ranked by, if that was seen. */
+    private @Nullable Long score(Selection selection, int key) {
+        Row row = find(selection.minute(), key);
+        if (row == null || selection.order() != Order.BY_CHANGE) {
+            return row == null ? null : row.count();
+        }
+        Row before = find(selection.since(), key);
+        return before == null || before.count() == Row.NONE ? null : row.count() - before.count();
+    }
+
+    private @Nullable Row find(int minute, int key) {
+        return releases.getOrDefault(minute, Map.of()).get(key);
+    }
+
     private String describe(Row row) {
-        return "key %d in %s is %d (%s, by %s)"
-                .formatted(
-                        row.key(),
-                        History.startOf(row.minute()),
-                        row.count(),
-                        row.listed() ? "listed" : "unlisted",
-                        history.rows.get(row));
+        return "%s in %s is %s (by %s)"
+                .formatted(keys.fields(row.key()), History.startOf(row.minute()), row, history.rows.get(row));
     }
 }

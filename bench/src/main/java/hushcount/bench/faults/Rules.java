@@ -1,30 +1,122 @@
 package hushcount.bench.faults;
 
-import hushcount.cli.api.Failure;
+import static hushcount.bench.faults.History.DAY_MINUTES;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Estimation;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Lookups;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** The cluster's public parameters. In an exact cluster the noise rounds to zero. */
+/**
+ * The cluster's public parameters.
+ *
+ * @param overlaps for each level of the tree, the least that two events on one key overlap if their minutes part there
+ * @param kinds the main key, and then each rollup
+ */
 record Rules(
-        int points, int perKey, int perHour, long latenessMillis, long earlinessMillis, boolean exact, long threshold) {
+        int points,
+        int perKey,
+        int perHour,
+        List<Double> overlaps,
+        long latenessMillis,
+        long earlinessMillis,
+        boolean hidesUnlisted,
+        boolean estimates,
+        List<Kind> kinds) {
+    static final int LEVELS = 12;
+    static final List<Double> SQUARED = Collections.nCopies(LEVELS, 1.0);
+
     private static final double NEGLIGIBLE_STDDEV = 0.05;
+
+    record Kind(
+            List<String> fields,
+            double share,
+            long floor,
+            double leastStddev,
+            double mostStddev,
+            long leastThreshold,
+            long mostThreshold) {
+        static Kind of(JsonNode key) {
+            return new Kind(
+                    texts(key.required("key")),
+                    key.required("share").asDouble(),
+                    key.required("floor").asLong(),
+                    key.required("min_stddev").asDouble(),
+                    key.required("max_stddev").asDouble(),
+                    key.required("min_threshold").asLong(),
+                    key.required("max_threshold").asLong());
+        }
+    }
 
     /** Reads the answer to {@code GET /v1/privacy}. */
     static Rules of(JsonNode privacy) {
         JsonNode caps = privacy.required("caps");
-        if (!privacy.required("key").toString().equals("[\"track\",\"region\"]")
-                || !privacy.required("rollups").isEmpty()
-                || !privacy.required("lookups").asString().equals("any")
-                || !caps.required("repeats").asString().equals("squared")) {
-            throw new Failure("the checker needs the default key and look-ups, no rollups, and"
-                    + " caps.repeats = \"squared\", but the cluster has " + privacy);
-        }
+        JsonNode estimate = privacy.required("estimate");
+        List<Kind> kinds = Stream.concat(
+                        Stream.of(privacy), privacy.required("rollups").valueStream())
+                .map(Kind::of)
+                .toList();
+        Parameters parameters = new Parameters(
+                privacy.required("epsilon").asDouble(),
+                privacy.required("delta").asDouble(),
+                Lookups.valueOf(privacy.required("lookups").asString().toUpperCase(Locale.ROOT)),
+                Caps.withDefaults(
+                        caps.required("points").asInt(),
+                        caps.required("per_key").asInt(),
+                        null,
+                        Repeats.valueOf(caps.required("repeats").asString().toUpperCase(Locale.ROOT))),
+                kinds.stream()
+                        .map(kind -> new KeySpec(kind.fields(), kind.share()))
+                        .toList(),
+                new Estimation(estimate.required("share").asDouble(), texts(estimate.required("by"))));
         return new Rules(
-                caps.required("points").asInt(),
-                caps.required("per_key").asInt(),
+                parameters.caps().points(),
+                parameters.caps().perKey(),
                 caps.path("per_hour").isNumber() ? caps.path("per_hour").asInt() : Integer.MAX_VALUE,
+                // The levels' shares are the one parameter that a cluster does not show.
+                parameters.caps().repeats() == Repeats.SPACED
+                        ? spaced(Calibration.of(parameters).levelShares())
+                        : SQUARED,
                 privacy.required("lateness_seconds").asLong() * 1000,
                 privacy.required("earliness_seconds").asLong() * 1000,
-                privacy.required("max_stddev").asDouble() < NEGLIGIBLE_STDDEV,
-                privacy.required("min_threshold").asLong());
+                parameters.lookups() == Lookups.LISTED,
+                parameters.estimation().enabled(),
+                kinds);
+    }
+
+    /** b(l), from step 2 of the proof in docs/privacy.md. */
+    static List<Double> spaced(List<Double> levelShares) {
+        List<Double> overlaps = new ArrayList<>();
+        double above = 0;
+        double largest = 0;
+        for (double share : levelShares) {
+            largest = Math.max(largest, above - share);
+            overlaps.add(largest);
+            above += share;
+        }
+        return overlaps;
+    }
+
+    /** Whether the noise rounds to zero. */
+    boolean exact() {
+        return kinds.stream().allMatch(kind -> kind.mostStddev() < NEGLIGIBLE_STDDEV);
+    }
+
+    double overlap(int minute, int other) {
+        int differing = (minute % DAY_MINUTES) ^ (other % DAY_MINUTES);
+        return differing == 0 ? 1 : overlaps.get(LEVELS - (Integer.SIZE - Integer.numberOfLeadingZeros(differing)));
+    }
+
+    private static List<String> texts(JsonNode array) {
+        return array.valueStream().map(JsonNode::asString).toList();
     }
 }

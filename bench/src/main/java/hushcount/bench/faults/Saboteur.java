@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Causes faults in a local cluster, one after another, and undoes each. */
 final class Saboteur {
@@ -41,7 +42,7 @@ final class Saboteur {
     /** Every kind of fault comes once before any comes again. */
     Fault draw() {
         if (deck.isEmpty()) {
-            deck.addAll(List.of(Fault.values()));
+            Stream.of(Fault.values()).filter(Fault::isPossibleHere).forEach(deck::add);
             Collections.shuffle(deck, random);
         }
         return deck.removeLast();
@@ -114,6 +115,8 @@ final class Saboteur {
                 sleep(random.nextInt(3_000));
             }
             case KILL_ALL -> killAtOnce(nodes);
+            case POWER_LOSS -> cutPower(nodes.subList(0, 1 + random.nextInt(nodes.size() - 1)));
+            case BLACKOUT -> cutPower(nodes);
             case EMPTY_DISK -> {
                 victim.kill();
                 victim.wipe();
@@ -159,6 +162,29 @@ final class Saboteur {
             }
         }
         return this::startStopped;
+    }
+
+    private void cutPower(List<LocalNode> victims) throws IOException {
+        List<Volume> volumes = new ArrayList<>();
+        killAtOnce(victims);
+        try {
+            for (LocalNode node : victims) {
+                volumes.add(new Volume(node.directory().data()));
+            }
+            startStopped();
+            fleet.awaitSettled();
+            sleep(OUTAGE_MILLIS + random.nextInt(OUTAGE_MILLIS));
+        } finally {
+            killAtOnce(victims);
+            trial.say("cutting the power of "
+                    + victims.stream().map(LocalNode::id).toList());
+            for (Volume volume : volumes) {
+                volume.cutPower();
+            }
+            for (Volume volume : volumes) {
+                volume.remove();
+            }
+        }
     }
 
     private void crashDuringMove(LocalNode leaver) {

@@ -64,6 +64,15 @@ final class Scorecard {
                 .put("events_in_doubt", ruling.doubtfulEvents())
                 .put("minutes", Math.max(0, trial.time.now().published() - trial.time.firstMinute() + 1))
                 .put("reads", history.reads.size())
+                .put("answers", trial.readers.answered())
+                .put(
+                        "listed_values",
+                        history.rows.keySet().stream()
+                                .filter(History.Row::listed)
+                                .count())
+                .put("connector_starts", trial.connectorStarts())
+                .put("size_at_first", trial.sizeAt(trial.time.firstMinute() + 1))
+                .put("size_at_last", trial.sizeAt(trial.time.openMinute()))
                 .put("values_checked", history.rows.size())
                 .put("worst_release_lag_seconds", trial.time.worstLagNanos(Long.MIN_VALUE, Long.MAX_VALUE) / SECOND)
                 .put("unmended_reads", trial.readers.unmended().size());
@@ -72,6 +81,22 @@ final class Scorecard {
                 : figures.put("faults", outages.size())
                         .put("rollback_tried", history.rollback != null)
                         .put("one_node_lost", targets(outages));
+    }
+
+    /** A table of each minute's release lag beside the cluster's size. */
+    void printLags() {
+        System.err.println("minute\tlag_seconds\tnodes\tnodes_up\tledger_shards_led\tmoving_shards");
+        for (int minute = trial.time.firstMinute(); minute <= trial.time.now().published(); minute++) {
+            Trial.Size size = trial.sizeAt(minute);
+            System.err.printf(
+                    "%s\t%.2f\t%d\t%d\t%d\t%d%n",
+                    History.startOf(minute),
+                    trial.time.lagNanos(minute) / SECOND,
+                    size.nodes(),
+                    size.nodesUp(),
+                    size.ledgerShards(),
+                    size.movingShards());
+        }
     }
 
     /** For faults that came from outside: when they were felt, to be held against their own log. */

@@ -14,15 +14,17 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
-/** Sends the backlog over HTTP, through random nodes, and through the Java client, and records every attempt. */
+/** Sends the backlog over HTTP, through random nodes, through the Java client and through Kafka, and records every attempt. */
 final class Senders implements AutoCloseable {
     static final String JAVA_CLIENT = "the Java client";
 
@@ -57,6 +59,15 @@ final class Senders implements AutoCloseable {
         });
     }
 
+    void start(Chores chores, Topics topics) {
+        chores.every(
+                PERIOD.multipliedBy(2),
+                MOST_AT_ONCE / 4,
+                () -> send(
+                        "Kafka",
+                        plays -> topics.send(plays.stream().map(this::json).toList())));
+    }
+
     /** Sends events that the history knows nothing of. */
     void sendUnrecorded(int events) {
         List<Play> plays = IntStream.range(0, events)
@@ -86,7 +97,7 @@ final class Senders implements AutoCloseable {
             Verdicts verdicts =
                     client.send(plays.stream().map(workload::event).toList()).join();
             return IntStream.range(0, plays.size())
-                    .mapToObj(i -> new Result(status(verdicts.verdict(i).status()), verdicts.minute(i)))
+                    .mapToObj(i -> new Result(Status.named(verdicts.verdict(i).status()), verdicts.minute(i)))
                     .toList();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -104,7 +115,7 @@ final class Senders implements AutoCloseable {
         }
         List<Result> results = listed.valueStream()
                 .map(result -> new Result(
-                        status(result.required("status").asString()),
+                        Status.named(result.required("status").asString()),
                         result.has("minute")
                                 ? History.minuteOf(result.required("minute").asString())
                                 : History.NO_MINUTE))
@@ -125,17 +136,20 @@ final class Senders implements AutoCloseable {
     }
 
     private String json(List<Play> plays) {
-        return plays.stream().map(workload::event).map(Senders::json).collect(Collectors.joining(",", "[", "]"));
+        return plays.stream().map(this::json).collect(Collectors.joining(",", "[", "]"));
     }
 
-    private static String json(Event event) {
-        return "{\"event_id\":\"" + event.eventId() + "\",\"user\":\"" + event.user() + "\",\"time\":\"" + event.time()
-                + "\",\"track\":\"" + event.fields().get("track") + "\",\"region\":\""
-                + event.fields().get("region") + "\"}";
-    }
-
-    private static Status status(String name) {
-        return Status.valueOf(name.toUpperCase(Locale.ROOT));
+    private String json(Play play) {
+        Event event = workload.event(play);
+        Map<String, String> all = new HashMap<>(event.fields());
+        all.putAll(Map.of(
+                "event_id",
+                event.eventId(),
+                "user",
+                event.user(),
+                "time",
+                event.time().toString()));
+        return JsonMapper.shared().writeValueAsString(all);
     }
 
     private static List<Result> unknown(List<Play> plays) {

@@ -63,9 +63,13 @@ final class Timekeeper {
 
     Moment now() {
         long millis = millis();
-        return testClock
-                ? new Moment(System.nanoTime(), millis, requested.get(), published.get())
-                : new Moment(System.nanoTime(), millis - SKEW_MILLIS, millis + SKEW_MILLIS, published.get());
+        int newest = published.get();
+        if (testClock) {
+            return new Moment(System.nanoTime(), millis, requested.get(), newest);
+        }
+        // With one clock wrong and another away, a shard's time stands still. Only a release shows that it has moved.
+        long proven = History.startOf(Math.max(firstMinute - 1, newest + 1)).toEpochMilli();
+        return new Moment(System.nanoTime(), Math.min(proven, millis - SKEW_MILLIS), millis + SKEW_MILLIS, newest);
     }
 
     /** The minute whose end comes next. */
@@ -89,9 +93,15 @@ final class Timekeeper {
     long worstLagNanos(long fromNanos, long toNanos) {
         return endedNanos.entrySet().stream()
                 .filter(end -> end.getValue() >= fromNanos && end.getValue() <= toNanos)
-                .mapToLong(end -> readNanos.getOrDefault(end.getKey(), end.getValue()) - end.getValue())
+                .mapToLong(end -> lagNanos(end.getKey()))
                 .max()
                 .orElse(0);
+    }
+
+    /** From the end of a published minute until the checker first heard of its release. */
+    long lagNanos(int minute) {
+        Long ended = endedNanos.get(minute);
+        return ended == null ? 0 : readNanos.getOrDefault(minute, ended) - ended;
     }
 
     /** Stops or resumes a test clock's own steps. */

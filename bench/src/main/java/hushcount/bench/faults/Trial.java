@@ -11,9 +11,15 @@ import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Clients at work on a running cluster, and the history that they write. */
@@ -24,10 +30,18 @@ final class Trial implements AutoCloseable {
     final History history = new History();
     final Nodes nodes;
     final Rules rules;
+    final Keys keys;
     final Timekeeper time;
     final Backlog backlog;
     final Readers readers;
 
+    /** The cluster's size, as its status last showed it while each minute was open. */
+    private final NavigableMap<Integer, Size> sizes = new ConcurrentSkipListMap<>();
+
+    record Size(long nodes, long nodesUp, int ledgerShards, int movingShards) {}
+
+    private final @Nullable Topics topics;
+    private final List<ReleaseFeed> feeds = new ArrayList<>();
     private final Duration patience;
     private final Senders senders;
     private final Chores chores = new Chores(failure -> history.malformed.add("a client failed: " + failure));
@@ -41,17 +55,62 @@ final class Trial implements AutoCloseable {
                 obtain(() -> Optional.of(nodes.ask(nodes.any(), Role.ANALYST, today, null, Nodes.READ_PATIENCE))
                         .filter(answer -> answer.status() == 200));
         this.rules = Rules.of(privacy.json());
-        this.time = new Timekeeper(nodes, privacy.testCluster(), start.toEpochMilli());
-        Workload workload = new Workload(rules, "check" + Long.toString(System.currentTimeMillis(), 36), options.seed);
+        this.time = new Timekeeper(
+                nodes,
+                privacy.testCluster(),
+                privacy.testCluster() ? start.toEpochMilli() : System.currentTimeMillis());
+        this.keys = new Keys(rules.kinds(), "check" + Long.toString(System.currentTimeMillis(), 36));
+        Workload workload = new Workload(rules, keys, options.seed);
         this.backlog = new Backlog(workload, options.rate, options.seed);
-        this.readers = new Readers(nodes, time, workload.region(), history);
+        this.readers = new Readers(nodes, time, rules, keys, history);
+        feeds.add(readers.streamed);
         this.senders = new Senders(nodes, time, workload, backlog, history);
-        say("checking region " + workload.region() + " under " + rules);
+        say("checking " + keys.run() + " under " + rules);
+        if (options.kafka == null) {
+            this.topics = null;
+        } else {
+            feeds.add(new ReleaseFeed(keys.whole(rules.kinds().size() - 1), Topics.PARTITIONS, keys, time, history));
+            this.topics = new Topics(options.kafka, keys.run(), nodes, feeds.getLast());
+            topics.start(chores);
+            senders.start(chores, topics);
+        }
         time.start(chores, options.testMinute);
         senders.start(chores);
         readers.start(chores);
-        chores.every(Duration.ofSeconds(2), 1, nodes::status);
-        chores.every(Duration.ofSeconds(30), 1, () -> say(history.exchanges.size() + " batches so far"));
+        chores.every(Duration.ofSeconds(2), 1, () -> nodes.status().ifPresent(this::noteSize));
+        chores.every(
+                Duration.ofSeconds(30),
+                1,
+                () -> say("%d batches so far; the last lag was %.1f s; %s"
+                        .formatted(
+                                history.exchanges.size(),
+                                time.lagNanos(time.now().published()) / 1e9,
+                                sizeAt(time.openMinute()))));
+    }
+
+    private void noteSize(JsonNode status) {
+        List<JsonNode> members = status.required("nodes").valueStream().toList();
+        sizes.put(
+                time.openMinute(),
+                new Size(
+                        members.size(),
+                        members.stream()
+                                .filter(node ->
+                                        node.required("state").asString().equals("up"))
+                                .count(),
+                        members.stream()
+                                .mapToInt(node -> node.required("ledgers_led").asInt())
+                                .sum(),
+                        status.required("moving_shards").asInt()));
+    }
+
+    Size sizeAt(int minute) {
+        Map.Entry<Integer, Size> known = sizes.floorEntry(minute);
+        return known == null ? new Size(0, 0, 0, 0) : known.getValue();
+    }
+
+    int connectorStarts() {
+        return topics == null ? 0 : topics.connectorStarts();
     }
 
     /** Prints a line of progress, with the time as nodes' logs have it and the cluster's own. */
@@ -91,6 +150,9 @@ final class Trial implements AutoCloseable {
         if (answered) {
             endMinute(last);
             expect("the last minute is published", () -> time.now().published() >= last);
+            expect(
+                    "the stream and any export have the last minute",
+                    () -> feeds.stream().allMatch(feed -> feed.next() > last));
         }
         readers.readEverything(time.now().published(), history.stalls.isEmpty() ? patience : Nodes.READ_PATIENCE);
         return history.stalls.isEmpty();
@@ -138,7 +200,11 @@ final class Trial implements AutoCloseable {
     @Override
     public void close() {
         backlog.end();
+        nodes.stopFollowing();
         chores.close();
+        if (topics != null) {
+            topics.close();
+        }
         senders.close();
     }
 }

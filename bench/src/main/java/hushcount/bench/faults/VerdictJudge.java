@@ -9,13 +9,17 @@ import static hushcount.bench.faults.History.DAY_MINUTES;
 import hushcount.bench.faults.Fate.Attempt;
 import hushcount.bench.faults.History.Play;
 import hushcount.bench.faults.History.Status;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Judges the verdicts, one listener at a time, and works out which counts they allow. */
 final class VerdictJudge {
+    private static final Set<Status> UNKNOWN_TO_THE_LEDGER = EnumSet.of(Status.COUNTED, Status.CAPPED, Status.EARLY);
+
     /** The acknowledged events. */
     final Expected certain = new Expected();
 
@@ -23,11 +27,13 @@ final class VerdictJudge {
     final Expected doubtful = new Expected();
 
     private final Rules rules;
+    private final Keys keys;
     private final Findings findings;
     private final Map<Integer, Spending> spent = new HashMap<>();
     private final Map<Integer, Spending> perhapsSpent = new HashMap<>();
 
-    VerdictJudge(Rules rules, Findings findings) {
+    VerdictJudge(Rules rules, Keys keys, Findings findings) {
+        this.keys = keys;
         this.rules = rules;
         this.findings = findings;
     }
@@ -47,6 +53,9 @@ final class VerdictJudge {
             if (fate.attempts().stream().allMatch(attempt -> attempt.status() == Status.RETRY)) {
                 findings.add(RECOVERY, "never got a verdict: " + fate);
             }
+            if (wasForgotten(fate)) {
+                findings.add(P2_EXACTLY_ONCE, "acknowledged, then forgotten: " + fate);
+            }
             if (!fate.attempts().stream().allMatch(attempt -> isJustified(fate, attempt))) {
                 findings.add(REFUSALS_ARE_JUSTIFIED, "refused without cause: " + fate);
             }
@@ -65,11 +74,6 @@ final class VerdictJudge {
                 .anyMatch(each -> each.status().acknowledges() && each.result().minute() != minute)) {
             findings.add(P2_EXACTLY_ONCE, "acknowledged in two minutes: " + fate);
         }
-        if (fate.attempts().stream()
-                .anyMatch(each -> each.sent().nanos() > first.answered().nanos()
-                        && (each.status() == Status.CAPPED || each.status() == Status.EARLY))) {
-            findings.add(P2_EXACTLY_ONCE, "acknowledged, then forgotten: " + fate);
-        }
         if (minute < fate.firstPossibleMinute() || minute > Math.max(fate.ownMinute(), History.minuteOf(clock))) {
             findings.add(P2_EXACTLY_ONCE, "counted in an impossible minute: " + fate);
         }
@@ -80,34 +84,45 @@ final class VerdictJudge {
         }
     }
 
+    /** Once an event is acknowledged, it is a duplicate until it is late. */
+    private static boolean wasForgotten(Fate fate) {
+        long acknowledged = fate.attempts().stream()
+                .filter(each -> each.status().acknowledges() || each.status() == Status.COMMITTED)
+                .mapToLong(each -> each.answered().nanos())
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return fate.attempts().stream()
+                .anyMatch(each -> each.sent().nanos() > acknowledged && UNKNOWN_TO_THE_LEDGER.contains(each.status()));
+    }
+
     private void charge(Fate fate, int minute) {
-        int key = fate.play().key();
-        if (!on(spent, minute).hasRoomFor(key, minute)) {
+        int[] played = keys.of(fate.play());
+        if (!on(spent, minute).mayHaveRoomFor(played, minute)) {
             findings.add(P4_CAPS, "acknowledged beyond the caps: " + fate);
         }
-        on(spent, minute).add(key, minute);
-        on(perhapsSpent, minute).add(key, minute);
-        certain.add(key, minute);
+        on(spent, minute).add(played, minute);
+        on(perhapsSpent, minute).add(played, minute);
+        certain.add(played, minute);
     }
 
     private boolean isInDoubt(Fate fate) {
         return fate.play().wellFormed()
-                && fate.attempts().stream().anyMatch(attempt -> attempt.status() == Status.RETRY)
+                && fate.attempts().stream().anyMatch(attempt -> attempt.status().leavesDoubt())
                 && fate.acknowledgement() == null
                 && !fate.wasLateFromTheStart(rules);
     }
 
     /** An event that the caps had no room for is not allowed for, so counting it shows as a wrong count. */
     private void allowFor(Fate fate) {
-        int key = fate.play().key();
-        int allowedDay = -1;
-        for (int minute : oneInEachHour(fate.firstPossibleMinute(), fate.lastPossibleMinute(rules))) {
-            if (on(spent, minute).hasRoomFor(key, minute)) {
-                on(perhapsSpent, minute).add(key, minute);
-                if (minute / DAY_MINUTES != allowedDay) {
-                    allowedDay = minute / DAY_MINUTES;
-                    doubtful.add(key, minute);
+        int[] played = keys.of(fate.play());
+        int allowed = History.NO_MINUTE;
+        for (int minute = fate.firstPossibleMinute(); minute <= fate.lastPossibleMinute(rules); minute++) {
+            if (minute / 60 != allowed / 60 && on(spent, minute).mayHaveRoomFor(played, minute)) {
+                on(perhapsSpent, minute).add(played, minute);
+                if (minute / DAY_MINUTES != allowed / DAY_MINUTES) {
+                    doubtful.add(played, minute);
                 }
+                allowed = minute;
             }
         }
     }
@@ -116,6 +131,7 @@ final class VerdictJudge {
         Play play = fate.play();
         return switch (attempt.status()) {
             case COUNTED, DUPLICATE, RETRY -> true;
+            case COMMITTED -> play.wellFormed();
             case INVALID -> !play.wellFormed();
             case LATE -> play.timeMillis() < attempt.answered().clockAtMost() - rules.latenessMillis();
             case EARLY -> play.timeMillis() > attempt.sent().clockAtLeast() + rules.earlinessMillis();
@@ -123,7 +139,7 @@ final class VerdictJudge {
                 int first = Math.max(fate.ownMinute(), attempt.sent().published() + 1);
                 int last = Math.max(first, History.minuteOf(attempt.answered().clockAtMost()));
                 yield IntStream.of(oneInEachHour(first, last))
-                        .anyMatch(minute -> !on(perhapsSpent, minute).hasRoomFor(play.key(), minute));
+                        .anyMatch(minute -> !on(perhapsSpent, minute).surelyHasRoomFor(keys.of(play), minute));
             }
         };
     }

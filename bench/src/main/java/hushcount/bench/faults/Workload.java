@@ -8,30 +8,26 @@ import java.util.SplittableRandom;
 
 /** Makes up events: mostly ordinary ones, and enough at every edge that the promises have. */
 final class Workload {
-    /** Enough to put a key in nearly every counter shard. */
-    static final int KEYS = 400;
-
     private static final int UNPLAYED_KEYS = 16;
 
     /** Events at the edge of lateness keep to these, so that doubt about them blurs no other count. */
     private static final int EDGE_KEYS = 16;
 
-    private static final int ORDINARY_KEYS = KEYS - UNPLAYED_KEYS - EDGE_KEYS;
+    private static final int ORDINARY_KEYS = Keys.CHOICES - UNPLAYED_KEYS - EDGE_KEYS;
     private static final int EVENTS_OF_A_LIGHT_LISTENER = 8;
     private static final int LIGHT_LISTENERS_AT_ONCE = 2_000;
     private static final int HEAVY_LISTENERS_AT_ONCE = 40;
-    private static final int EDGE_MILLIS = 45_000;
+    private static final int EDGE_MILLIS = 90_000;
 
     private final Rules rules;
-    private final String region;
+    private final Keys keys;
     private final SplittableRandom random;
     private int made;
     private int madeHeavy;
 
-    /** The region names this run. It is part of every key and user, so other traffic does not disturb the check. */
-    Workload(Rules rules, String region, long seed) {
+    Workload(Rules rules, Keys keys, long seed) {
         this.rules = rules;
-        this.region = region;
+        this.keys = keys;
         this.random = new SplittableRandom(seed);
     }
 
@@ -64,23 +60,12 @@ final class Workload {
         return new Play(id, -1 - listener, (listener + random.nextInt(repertoire)) % ORDINARY_KEYS, now, true);
     }
 
-    String region() {
-        return region;
-    }
-
-    static String track(int key) {
-        return "t" + key;
-    }
-
-    static int keyOf(String track) {
-        return Integer.parseInt(track.substring(1));
-    }
-
     Event event(Play play) {
+        Map<String, String> fields = keys.fieldsOf(play);
+        if (!play.wellFormed()) {
+            fields.replaceAll((_, _) -> "");
+        }
         return new Event(
-                "e" + play.id(),
-                region + "/" + play.user(),
-                Instant.ofEpochMilli(play.timeMillis()),
-                Map.of("track", play.wellFormed() ? track(play.key()) : "", "region", region));
+                "e" + play.id(), keys.run() + "/" + play.user(), Instant.ofEpochMilli(play.timeMillis()), fields);
     }
 }

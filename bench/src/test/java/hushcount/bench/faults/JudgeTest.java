@@ -9,6 +9,7 @@ import static hushcount.bench.faults.Findings.Promise.P5_BUDGET;
 import static hushcount.bench.faults.Findings.Promise.RECOVERY;
 import static hushcount.bench.faults.Findings.Promise.REFUSALS_ARE_JUSTIFIED;
 import static hushcount.bench.faults.History.Status.CAPPED;
+import static hushcount.bench.faults.History.Status.COMMITTED;
 import static hushcount.bench.faults.History.Status.COUNTED;
 import static hushcount.bench.faults.History.Status.DUPLICATE;
 import static hushcount.bench.faults.History.Status.EARLY;
@@ -16,19 +17,25 @@ import static hushcount.bench.faults.History.Status.INVALID;
 import static hushcount.bench.faults.History.Status.LATE;
 import static hushcount.bench.faults.History.Status.RETRY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import hushcount.bench.faults.Findings.Promise;
+import hushcount.bench.faults.History.Change;
 import hushcount.bench.faults.History.Exchange;
 import hushcount.bench.faults.History.Listing;
 import hushcount.bench.faults.History.Moment;
+import hushcount.bench.faults.History.Order;
 import hushcount.bench.faults.History.Play;
 import hushcount.bench.faults.History.Read;
 import hushcount.bench.faults.History.Reply;
 import hushcount.bench.faults.History.Result;
 import hushcount.bench.faults.History.Rollback;
 import hushcount.bench.faults.History.Row;
+import hushcount.bench.faults.History.Selection;
 import hushcount.bench.faults.History.Status;
+import hushcount.bench.faults.Rules.Kind;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -44,8 +51,19 @@ import org.junit.jupiter.params.provider.MethodSource;
 class JudgeTest {
     private static final int BEFORE = History.minuteOf("2026-03-05T23:59:00Z");
     private static final int AFTER = BEFORE + 1;
-    private static final Rules EXACT = new Rules(6, 2, 5, 600_000, 120_000, true, 2);
-    private static final Rules NOISY = new Rules(6, 2, 5, 600_000, 120_000, false, 500);
+    private static final List<String> KEY = List.of("track", "region");
+    private static final Kind EXACT_KEY = new Kind(KEY, 1, 1, 0, 0, 2, 2);
+    private static final Rules EXACT = rules(Rules.SQUARED, EXACT_KEY);
+    private static final Rules NOISY = rules(Rules.SQUARED, new Kind(KEY, 1, 1, 0, 30, 500, 500));
+    private static final Keys KEYS = new Keys(EXACT.kinds(), "run");
+
+    private static Rules rules(List<Double> overlaps, Kind... kinds) {
+        return new Rules(6, 2, 5, overlaps, 600_000, 120_000, false, true, List.of(kinds));
+    }
+
+    private static Row row(int minute, int key, long count, double stddev, boolean listed) {
+        return new Row(minute, key, count, stddev, count, count, count, listed);
+    }
 
     /** The first event of user 1, who has reached the cap on key 1 before midnight. */
     private static final Play FIRST = new Play(0, 1, 1, History.startOf(BEFORE).toEpochMilli(), true);
@@ -62,7 +80,7 @@ class JudgeTest {
             send(play(2, 2), COUNTED).send(play(3, 2), COUNTED).send(play(4, 2), COUNTED);
             send(play(5, 3, -11), LATE).send(play(5, 3, 3), EARLY);
             row(BEFORE, 1, 2).row(BEFORE, 2, 3).row(BEFORE, 3, 0);
-            list(Listing.WHOLE, 1, 2).list(1, 2);
+            list(Selection.WHOLE, 1, 2).list(1, 2);
         }
 
         Story pastMidnight() {
@@ -97,7 +115,7 @@ class JudgeTest {
         }
 
         Story row(int minute, int key, long count) {
-            return row(new Row(minute, key, count, 0, count >= EXACT.threshold()));
+            return row(JudgeTest.row(minute, key, count, 0, count >= EXACT_KEY.mostThreshold()));
         }
 
         Story row(Row row) {
@@ -112,7 +130,17 @@ class JudgeTest {
         }
 
         Story list(int limit, Integer... keys) {
-            history.listings.put(new Listing(BEFORE, limit, List.of(keys)), "n1");
+            Order order = limit == Selection.WHOLE ? Order.FIXED : Order.BY_COUNT;
+            return list(new Selection(BEFORE, KEYS.whole(0), order, History.NO_MINUTE, limit), keys);
+        }
+
+        Story risers(Integer... keys) {
+            row(BEFORE - 1, 1, 0).row(BEFORE - 1, 2, 0);
+            return list(new Selection(BEFORE, KEYS.whole(0), Order.BY_CHANGE, BEFORE - 1, keys.length), keys);
+        }
+
+        Story list(Selection selection, Integer... keys) {
+            history.listings.put(new Listing(selection, List.of(keys)), "n1");
             return this;
         }
 
@@ -132,7 +160,10 @@ class JudgeTest {
         }
 
         Set<Promise> broken(Rules rules) {
-            return Judge.judge(history, rules).findings().counts().keySet();
+            return Judge.judge(history, rules, new Keys(rules.kinds(), "run"))
+                    .findings()
+                    .counts()
+                    .keySet();
         }
     }
 
@@ -140,6 +171,7 @@ class JudgeTest {
     void anHonestHistoryPasses() {
         Story story = new Story().pastMidnight().send(FIRST, DUPLICATE, BEFORE);
         story.send(story.play(1, 1), COUNTED).row(AFTER, 1, 1).row(AFTER, 2, 0);
+        story.send(story.play(6, 4), COMMITTED, DUPLICATE).risers(2, 1);
         story.read(Reply.LATEST, BEFORE).read(Reply.NOT_FOUND, AFTER);
 
         assertThat(story.broken(EXACT)).isEmpty();
@@ -160,11 +192,44 @@ class JudgeTest {
     void theNoiseMustBeOfItsStatedSize(double stddev, boolean allowed) {
         Story story = new Story();
         Random random = new Random(1);
-        for (int key = 0; key < Workload.KEYS; key++) {
-            story.row(new Row(AFTER, key, Math.round(random.nextGaussian(0, stddev)), 30, false));
+        for (int key = 0; key < Keys.CHOICES; key++) {
+            story.row(row(AFTER, key, Math.round(random.nextGaussian(0, stddev)), 30, false));
         }
 
         assertThat(story.broken(NOISY).contains(P5_BUDGET)).isEqualTo(!allowed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, true"})
+    void spacedRepeatsCostLessOnlyInAnotherMinute(int minutesApart, boolean allowed) {
+        Story story = new Story().pastMidnight().oneEach(6, 4);
+        story.clock += minutesApart;
+        story.send(story.play(6, 10), COUNTED);
+        Rules spaced = rules(List.of(0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.5), EXACT_KEY);
+
+        assertThat(story.broken(spaced).contains(P4_CAPS)).isEqualTo(!allowed);
+        assertThat(story.broken(EXACT)).contains(P4_CAPS);
+    }
+
+    @Test
+    void minutesOverlapByTheSharesAboveTheirPartingLessItsOwn() {
+        Rules spaced = rules(Rules.spaced(Collections.nCopies(Rules.LEVELS, 1.0 / 12)), EXACT_KEY);
+
+        assertThat(spaced.overlap(AFTER, AFTER + 1)).isCloseTo(10.0 / 12, within(1e-9));
+        assertThat(spaced.overlap(AFTER + 1023, AFTER + 1024)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "3, true"})
+    void aRollupHoldsTheEventsOfAllItsKeys(int count, boolean allowed) {
+        Rules rules =
+                rules(Rules.SQUARED, new Kind(KEY, 0.5, 1, 0, 0, 2, 2), new Kind(List.of("track"), 0.5, 1, 0, 0, 2, 2));
+        Story story = new Story().pastMidnight();
+        story.history.listings.clear();
+        story.send(story.play(6, 4), COUNTED).send(story.play(7, 4), COUNTED).send(story.play(7, 5), COUNTED);
+        story.row(AFTER, new Keys(rules.kinds(), "run").of(story.play(6, 4))[1], count);
+
+        assertThat(story.broken(rules).isEmpty()).isEqualTo(allowed);
     }
 
     @ParameterizedTest
@@ -179,7 +244,25 @@ class JudgeTest {
     static Stream<Arguments> aDoctoredHistoryFails() {
         return Stream.of(
                 lie("two values", P1_ONE_VALUE, s -> s.row(BEFORE, 2, 4)),
-                lie("two orders of a download", P1_ONE_VALUE, s -> s.list(Listing.WHOLE, 2, 1)),
+                lie("two estimates", P1_ONE_VALUE, s -> s.row(new Row(BEFORE, 2, 3, 0, 3, 3, 4, true))),
+                lie("listed in a release only", P1_ONE_VALUE, s -> s.row(row(BEFORE, 2, 3, 0, false))),
+                lie(
+                        "a wrong change",
+                        P1_ONE_VALUE,
+                        s -> s.risers(2)
+                                .history
+                                .changes
+                                .put(new Change(row(BEFORE, 2, 3, 0, true), BEFORE - 1, 2), "n1")),
+                lie("risers without the fastest", P3_WHOLE_AND_IN_ORDER, s -> s.risers(1)),
+                lie(
+                        "committed in Kafka but not counted",
+                        P2_EXACTLY_ONCE,
+                        s -> s.send(s.play(6, 4), COMMITTED, COUNTED)),
+                lie(
+                        "listed below the threshold",
+                        P5_BUDGET,
+                        s -> s.pastMidnight().send(s.play(6, 4), COUNTED).row(row(AFTER, 4, 1, 0, true))),
+                lie("two orders of a download", P1_ONE_VALUE, s -> s.list(Selection.WHOLE, 2, 1)),
                 lie("a lost event", P2_EXACTLY_ONCE, s -> s.replaceRows(2, 2)),
                 lie("an event too many", P2_EXACTLY_ONCE, s -> s.replaceRows(2, 4)),
                 lie("a capped event counted unanswered", P2_EXACTLY_ONCE, s -> s.replaceRows(1, 3)),
@@ -199,14 +282,17 @@ class JudgeTest {
                 lie("an early event counted", P2_EXACTLY_ONCE, s -> s.send(s.play(6, 4, 3), COUNTED, BEFORE + 3)),
                 lie("a gap", P3_WHOLE_AND_IN_ORDER, s -> s.read(Reply.NOT_FOUND, BEFORE - 1)),
                 lie("an open minute published", P3_WHOLE_AND_IN_ORDER, s -> s.read(Reply.FOUND, BEFORE)),
-                lie("a partial download", P3_WHOLE_AND_IN_ORDER, s -> s.list(Listing.WHOLE, 2)),
+                lie("a partial download", P3_WHOLE_AND_IN_ORDER, s -> s.list(Selection.WHOLE, 2)),
                 lie("a top without the largest", P3_WHOLE_AND_IN_ORDER, s -> s.list(1, 1)),
                 lie("a top out of order", P3_WHOLE_AND_IN_ORDER, s -> s.list(2, 1, 2)),
-                lie("a large key unlisted", P3_WHOLE_AND_IN_ORDER, s -> s.row(new Row(AFTER, 2, 3, 0, false))),
+                lie(
+                        "a large key unlisted",
+                        P3_WHOLE_AND_IN_ORDER,
+                        s -> s.replaceRows(1, 2).row(row(BEFORE, 2, 3, 0, false))),
                 lie("past the cap on a key", P4_CAPS, s -> s.send(s.play(1, 1), COUNTED)),
                 lie("past the points", P4_CAPS, s -> s.oneEach(1, 3)),
                 lie("past the cap on an hour", P4_CAPS, s -> s.oneEach(6, 6)),
-                lie("an unplayed key listed", P5_BUDGET, s -> s.row(new Row(BEFORE, 9, 0, 0, true))),
+                lie("an unplayed key listed", P5_BUDGET, s -> s.row(row(BEFORE, 9, 0, 0, true))),
                 lie(
                         "a release after a rollback",
                         P5_BUDGET,

@@ -1,0 +1,76 @@
+package hushcount.bench.faults;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import hushcount.cli.api.Failure;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** An ext4 file system in a file, put in the place of a folder, whose power can be cut. It takes root. */
+final class Volume {
+    private static final long SHUT_DOWN = 0x8004587DL;
+    private static final int WITHOUT_FLUSHING = 2;
+
+    private final Path folder;
+    private final Path image;
+
+    /** Nothing may have the folder open. Its files move to the volume, and are synced. */
+    Volume(Path folder) throws IOException {
+        this.folder = folder;
+        this.image = folder.resolveSibling(folder.getFileName() + ".ext4");
+        Disks.run("mkfs.ext4", "-q", "-d", folder, image, "8G");
+        Disks.run("mount", "-o", "loop", image, folder);
+    }
+
+    static boolean isAvailable() {
+        return Files.isWritable(Path.of("/dev/loop-control"));
+    }
+
+    /** Drops all that was not synced, as file systems' own crash tests do. Nothing may have the folder open. */
+    @SuppressWarnings("restricted")
+    void cutPower() throws IOException {
+        if (Files.getAttribute(folder, "unix:dev").equals(Files.getAttribute(image, "unix:dev"))) {
+            throw new Failure(folder + " is not mounted, and the machine's own disk must not be shut down");
+        }
+        Linker linker = Linker.nativeLinker();
+        MethodHandle open = linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("open"),
+                FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
+                Linker.Option.firstVariadicArg(2));
+        MethodHandle ioctl = linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("ioctl"),
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS),
+                Linker.Option.firstVariadicArg(2));
+        MethodHandle close =
+                linker.downcallHandle(linker.defaultLookup().findOrThrow("close"), FunctionDescriptor.ofVoid(JAVA_INT));
+        int result;
+        try (Arena arena = Arena.ofConfined()) {
+            int file = (int) open.invokeExact(arena.allocateFrom(folder.toString()), 0);
+            result = (int) ioctl.invokeExact(file, SHUT_DOWN, arena.allocateFrom(JAVA_INT, WITHOUT_FLUSHING));
+            close.invokeExact(file);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+        if (result != 0) {
+            throw new Failure("could not shut down the file system at " + folder);
+        }
+    }
+
+    /** Puts what is on the volume back into an ordinary folder. */
+    void remove() throws IOException {
+        Path survivors = folder.resolveSibling(folder.getFileName() + ".survivors");
+        Disks.run("umount", folder);
+        Disks.run("mount", "-o", "loop", image, folder);
+        Disks.run("cp", "-a", folder, survivors);
+        Disks.run("umount", folder);
+        Disks.run("rm", "-r", folder, image, survivors.resolve("lost+found"));
+        Files.move(survivors, folder);
+    }
+}
