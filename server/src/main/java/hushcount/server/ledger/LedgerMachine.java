@@ -13,6 +13,7 @@ import hushcount.server.store.ChecksummedInput;
 import hushcount.server.store.ChecksummedOutput;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
+import hushcount.server.store.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -193,6 +194,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
                 out.writeSized(piece);
             }
             out.commitUnsynced();
+            Manifest.vouch(snapshot.resolve(IMAGE_FILE), out.checksum());
         } finally {
             try (var _ = takeTurn()) {
                 image.close();

@@ -2,7 +2,6 @@ package hushcount.server.raft;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -25,11 +24,10 @@ final class Inbox {
     private final ReplicaParts parts;
     private final Health health;
     private final Supplier<TermIndex> last;
-    /** Ratis acknowledges a resent entry without waiting for the disk, and cannot take two batches at once. */
+    /** Ratis cannot take two batches at once. */
     private final Semaphore batchTurn = new Semaphore(1);
 
     private final Arrears arrears = new Arrears();
-    private final Map<?, ?> transactions;
 
     /** After a restart, the floor's term does this job. */
     private long borrowedVoteTerm;
@@ -37,7 +35,6 @@ final class Inbox {
     Inbox(RaftServer.Division division, ReplicaParts parts, Health health, Supplier<TermIndex> last) {
         this.last = last;
         this.division = division;
-        this.transactions = HeldTransactions.of(division);
         this.parts = parts;
         this.health = health;
     }
@@ -53,10 +50,7 @@ final class Inbox {
         try {
             return division.getRaftServer()
                     .appendEntriesAsync(request)
-                    .whenComplete((_, _) -> {
-                        transactions.clear();
-                        batchTurn.release();
-                    })
+                    .whenComplete((_, _) -> batchTurn.release())
                     .thenApply(reply -> confirmed(request, reply));
         } catch (IOException | RuntimeException e) {
             batchTurn.release();

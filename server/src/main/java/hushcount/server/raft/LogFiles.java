@@ -2,8 +2,6 @@ package hushcount.server.raft;
 
 import hushcount.server.store.Directories;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -16,10 +14,8 @@ import java.util.Properties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
-import org.jspecify.annotations.Nullable;
 
-/** Ratis's files. It refuses to start on a torn or damaged one, so they are checked and mended before every start. */
+/** The files of a log, term and vote, which are checked and mended before every start. Its monitor guards the writer. */
 final class LogFiles {
     private static final String VOTE_FILE = "raft-meta";
     private static final String MEMBERS_FILE = "raft-meta.conf";
@@ -32,7 +28,6 @@ final class LogFiles {
     }
 
     private final Path directory;
-    private volatile @Nullable Path preparedSegment;
 
     LogFiles(Path directory) {
         this.directory = directory;
@@ -51,9 +46,8 @@ final class LogFiles {
         if (readTerm() < leastTerm) {
             writeTerm(leastTerm);
         }
-        // After a kill, entries may be in the page cache only, and Ratis takes all that it finds for synced.
+        // After a kill, entries may be in the page cache only, and all that is found counts as synced.
         Directories.syncTree(directory);
-        preparedSegment = null;
         return last;
     }
 
@@ -70,41 +64,21 @@ final class LogFiles {
                 .build();
         writeTerm(term);
         Path draft = directory.resolve("segment.tmp");
-        var buffer = ByteBuffer.allocate(RatisSettings.MOST_RECORD_BYTES);
-        try (var output = new SegmentedRaftLogOutputStream(draft.toFile(), false, buffer.capacity(), 1, buffer)) {
-            output.write(entry);
+        try (var output = Files.newOutputStream(draft)) {
+            Segment.writeHeader(output);
+            Segment.writeRecord(entry, output);
         }
-        Directories.move(draft, Segment.closedName(directory, index, index));
+        Directories.sync(draft);
+        Directories.move(draft, Segment.closed(directory, index, index).file());
     }
 
-    /** Ratis renames and creates files without syncing their directory. */
+    LogWriter writer(int segmentBytes) {
+        return new LogWriter(directory, segmentBytes);
+    }
+
+    /** Ratis replaces the file of its term and vote without syncing the directory. */
     void syncNames() throws IOException {
         Directories.sync(directory);
-    }
-
-    /**
-     * Makes a new segment's name durable, and gives it its full length as a hole. Ratis writes zeros ahead of every
-     * entry that would lengthen the file, and has no setting against it.
-     */
-    synchronized void prepareOpenSegment(int segmentBytes) throws IOException {
-        Path known = preparedSegment;
-        if (known != null && Files.exists(known)) {
-            return;
-        }
-        syncNames();
-        for (Segment segment : segments()) {
-            if (segment.isOpen()) {
-                try (var file = new RandomAccessFile(segment.file().toFile(), "rw")) {
-                    file.setLength(Math.max(file.length(), segmentBytes));
-                }
-                preparedSegment = segment.file();
-            }
-        }
-    }
-
-    /** After a truncation, a new open segment can have the old one's name. */
-    void noteTruncation() {
-        preparedSegment = null;
     }
 
     private TermIndex keepWhatContinues(TermIndex snapshot, Quarantine quarantine) throws IOException {
@@ -122,7 +96,7 @@ final class LogFiles {
                 quarantine.setAside(segment.file(), "the entries before it are missing");
                 continue;
             }
-            Segment.Contents contents = segment.read();
+            Segment.Contents contents = segment.read((_, _, _) -> {});
             List<TermIndex> entries = contents.entries();
             if (entries.stream()
                     .anyMatch(entry -> entry.getIndex() == snapshot.getIndex() && !entry.equals(snapshot))) {
@@ -153,11 +127,11 @@ final class LogFiles {
         }
         Files.move(
                 segment.file(),
-                Segment.closedName(directory, segment.first(), lastIndex),
+                Segment.closed(directory, segment.first(), lastIndex).file(),
                 StandardCopyOption.ATOMIC_MOVE);
     }
 
-    private List<Segment> segments() throws IOException {
+    List<Segment> segments() throws IOException {
         return Directories.list(directory).stream()
                 .flatMap(file -> Segment.named(file).stream())
                 .sorted(Comparator.comparingLong(Segment::first))

@@ -10,19 +10,17 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
-/** Ratis's state machine: applies committed entries to a {@link ReplicatedMachine}, and watches the log for failure. */
+/** Ratis's state machine: applies committed entries to a {@link ReplicatedMachine}. */
 final class MachineDriver extends BaseStateMachine {
     private static final CompletableFuture<Message> DONE = CompletableFuture.completedFuture(Message.EMPTY);
     /** An entry costs about this much heap and replay time, however small it is. */
@@ -40,7 +38,6 @@ final class MachineDriver extends BaseStateMachine {
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
     private final AtomicLong logWeight = new AtomicLong();
     private volatile SnapshotLabel applied;
-    private volatile @Nullable RaftLog log;
 
     /** The machine must be in the state of the files' snapshot. */
     MachineDriver(ReplicatedMachine machine, ReplicaParts parts, Proposals proposals, Health health) {
@@ -121,40 +118,6 @@ final class MachineDriver extends BaseStateMachine {
     }
 
     @Override
-    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
-        health.fail(cause);
-        // A leader's log closes itself next.
-        close();
-    }
-
-    void closeBefore(RaftLog itsLog) {
-        log = itsLog;
-    }
-
-    /** Ratis calls this just before it closes the log, also when it closes the replica by itself. */
-    @Override
-    public void close() {
-        Optional.ofNullable(log).ifPresent(CacheEviction::stop);
-    }
-
-    /** Ratis calls this on the thread that writes its log, before each sync. */
-    @Override
-    public CompletableFuture<Void> flush(long index) {
-        try {
-            parts.files().log().prepareOpenSegment(parts.link().tuning().segmentBytes());
-            return super.flush(index);
-        } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
-        }
-    }
-
-    @Override
-    public CompletableFuture<Void> truncate(long index) {
-        parts.files().log().noteTruncation();
-        return super.truncate(index);
-    }
-
-    @Override
     public @Nullable SnapshotInfo getLatestSnapshot() {
         TermIndex position = parts.files().snapshotLabel().position();
         return position.equals(Standing.NOTHING) ? null : new FileListSnapshotInfo(List.of(), position);
@@ -173,16 +136,10 @@ final class MachineDriver extends BaseStateMachine {
 
     private byte[] apply(LogEntryProto entry) throws IOException {
         health.check();
-        StateMachineLogEntryProto body = entry.getStateMachineLogEntry();
-        Proposals.Kind kind = Proposals.Kind.of(body);
-        byte[] answer = kind == Proposals.Kind.COMMAND
-                ? machine.apply(entry.getIndex(), body.getLogData().toByteArray())
-                : new byte[0];
+        byte[] answer = machine.apply(
+                entry.getIndex(), entry.getStateMachineLogEntry().getLogData().toByteArray());
         applied = new SnapshotLabel(TermIndex.valueOf(entry), applied.membersEntry());
         logWeight.addAndGet(weightOf(entry));
-        if (kind == Proposals.Kind.LAST_PADDING) {
-            parts.snapshotter().segmentClosed();
-        }
         return answer;
     }
 

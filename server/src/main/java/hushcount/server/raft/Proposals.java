@@ -20,25 +20,6 @@ final class Proposals {
     private static final long MOST_BYTES = 8 << 20;
     private static final int MOST_ENTRIES = 4096;
 
-    /** Kept in the low bits of an entry's call id. */
-    enum Kind {
-        COMMAND(0),
-        PADDING(1),
-        /** The padding that is sure to lie in a later segment than everything before it. */
-        LAST_PADDING(2);
-
-        private static final int BITS = 2;
-        private final int code;
-
-        Kind(int code) {
-            this.code = code;
-        }
-
-        static Kind of(StateMachineLogEntryProto entry) {
-            return values()[(int) entry.getCallId() & ((1 << BITS) - 1)];
-        }
-    }
-
     private record Pending(int bytes, CompletableFuture<byte[]> answer) {}
 
     private final GroupLink link;
@@ -60,14 +41,7 @@ final class Proposals {
                 || (entry.length > Replica.URGENT_ENTRY_BYTES && pendingBytes.get() + entry.length > MOST_BYTES)) {
             return CompletableFuture.failedFuture(new BusyException(link.groupId()));
         }
-        return submit(division, Kind.COMMAND, entry);
-    }
-
-    /** Fills the open log segment on every replica, since Ratis deletes only closed ones and cannot be told to close. */
-    synchronized CompletableFuture<byte[]> pad(RaftServer.Division division) {
-        byte[] half = new byte[link.tuning().segmentBytes() / 2];
-        var first = submit(division, Kind.PADDING, half);
-        return first.isCompletedExceptionally() ? first : submit(division, Kind.LAST_PADDING, half);
+        return submit(division, entry);
     }
 
     void answer(StateMachineLogEntryProto entry, byte[] answer) {
@@ -80,8 +54,8 @@ final class Proposals {
         pending.keySet().forEach(this::fail);
     }
 
-    private CompletableFuture<byte[]> submit(RaftServer.Division division, Kind kind, byte[] entry) {
-        long callId = ++proposed << Kind.BITS | kind.code;
+    private CompletableFuture<byte[]> submit(RaftServer.Division division, byte[] entry) {
+        long callId = ++proposed;
         var answer = new CompletableFuture<byte[]>();
         pendingBytes.addAndGet(entry.length);
         pending.put(callId, new Pending(entry.length, answer));

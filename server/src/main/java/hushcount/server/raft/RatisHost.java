@@ -32,8 +32,13 @@ public final class RatisHost implements RaftHost {
 
     private boolean closed;
 
-    public RatisHost(Path directory, Peers peers, FileCopier copier, PrometheusRegistry registry) {
-        this(directory, peers, copier, registry, Tuning.DEFAULT);
+    public RatisHost(Path directory, Peers peers, FileCopier copier, PrometheusRegistry registry) throws IOException {
+        this(
+                directory,
+                peers,
+                copier,
+                registry,
+                Tuning.forDisk(Directories.create(directory).toFile().getTotalSpace()));
     }
 
     RatisHost(Path directory, Peers peers, FileCopier copier, PrometheusRegistry registry, Tuning tuning) {

@@ -36,9 +36,9 @@ final class RatisRun {
     private final MachineDriver driver;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final EntryLog log;
     private final Inbox inbox;
     private final ReadBarriers barriers;
-    private long purgedIndex;
     private final ClientId adminId = ClientId.randomId();
     private final AtomicBoolean administering = new AtomicBoolean();
 
@@ -58,19 +58,23 @@ final class RatisRun {
                 .setParameters(new PeerTransport(parts, health).asParameters())
                 .build();
         try {
-            server.start();
             this.division = server.getDivision(link.ratisId());
+            this.log = LogSocket.plugInto(division, parts, health);
+            server.start();
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;
         }
-        driver.closeBefore(division.getRaftLog());
         this.inbox = new Inbox(division, parts, health, () -> standing().last());
         this.barriers = new ReadBarriers(this, link, parts.pool());
     }
 
     Inbox inbox() {
         return inbox;
+    }
+
+    EntryLog log() {
+        return log;
     }
 
     MachineDriver driver() {
@@ -165,20 +169,8 @@ final class RatisRun {
         return proposals.propose(division, entry);
     }
 
-    CompletableFuture<byte[]> pad() {
-        return proposals.pad(division);
-    }
-
     CompletableFuture<Void> readBarrier() {
         return barriers.await();
-    }
-
-    /** Deletes up to so many more entries, through the index at most. Returns whether it got there. */
-    boolean purge(long index, long mostEntries) {
-        purgedIndex =
-                Math.min(index, Math.max(purgedIndex, division.getRaftLog().getStartIndex()) + mostEntries);
-        var _ = division.getRaftLog().purge(purgedIndex);
-        return purgedIndex == index;
     }
 
     /** Ratis takes this only from a replica that may vote, which a newcomer later becomes, so it is repeated. */
@@ -231,7 +223,6 @@ final class RatisRun {
             // Ratis's close waits for all committed entries to be applied, and for good if the log fails meanwhile.
             awaitBriefly(() -> !division.getInfo().isAlive()
                     || driver.getLastAppliedTermIndex().getIndex() >= commitIndex());
-            CacheEviction.stop(division.getRaftLog());
             server.close();
             // That returns at once if Ratis had begun to close itself, while it may still be writing.
             awaitBriefly(() -> division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSED);

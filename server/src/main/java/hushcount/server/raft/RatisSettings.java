@@ -39,18 +39,9 @@ final class RatisSettings {
         RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("1000TB"));
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, time(Duration.ofSeconds(1)));
 
-        Log.setQueueElementLimit(properties, Integer.MAX_VALUE);
-        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(tuning.segmentBytes()));
-        // A closed segment leaves the heap as soon as nobody needs it, before the collector takes it for long-lived.
-        Log.setSegmentCacheNumMax(properties, 0);
-        // Ratis preallocates by writing zeros, which sends every byte to the disk twice. LogFiles leaves a hole
-        // instead.
-        Log.setPreallocatedSize(properties, SizeInBytes.valueOf(1));
         Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MOST_RECORD_BYTES));
-        Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MOST_RECORD_BYTES + Long.BYTES));
         Log.setLogMetadataEnabled(properties, false);
         Log.setAppendEntriesComposeEnabled(properties, false);
-        Log.setPurgeGap(properties, 1);
         return properties;
     }
 

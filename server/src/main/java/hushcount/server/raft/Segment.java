@@ -1,29 +1,37 @@
 package hushcount.server.raft;
 
+import hushcount.server.store.DamagedFileException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One file of Ratis's log: a header, then for each entry its length as a varint, its bytes, and a CRC32C of both.
+ * One file of a log: a header, then for each entry its length as a varint, its bytes, and a CRC32C of both.
  *
  * @param last the last index that a closed segment's name promises; the largest long for the open one
  */
 record Segment(Path file, long first, long last) {
     private static final Pattern NAME = Pattern.compile("log_(?:(\\d+)-(\\d+)|inprogress_(\\d+))");
+    /** A tag and the version. */
+    private static final byte[] HEADER = {'H', 'C', 'R', 'L', 0, 0, 0, 1};
 
     /**
      * The entries that pass their checks, from the start.
@@ -32,6 +40,10 @@ record Segment(Path file, long first, long last) {
      * @param whole nothing is missing, except perhaps a last write that a power cut tore
      */
     record Contents(List<TermIndex> entries, int bytes, boolean whole) {}
+
+    interface Visitor {
+        void accept(LogEntryProto entry, int offset, int length);
+    }
 
     static Optional<Segment> named(Path file) {
         Matcher name = NAME.matcher(file.getFileName().toString());
@@ -44,37 +56,71 @@ record Segment(Path file, long first, long last) {
                         : new Segment(file, Long.parseLong(name.group(3)), Long.MAX_VALUE));
     }
 
-    static Path closedName(Path directory, long first, long last) {
-        return directory.resolve("log_" + first + "-" + last);
+    static Segment open(Path directory, long first) {
+        return new Segment(directory.resolve("log_inprogress_" + first), first, Long.MAX_VALUE);
+    }
+
+    static Segment closed(Path directory, long first, long last) {
+        return new Segment(directory.resolve("log_" + first + "-" + last), first, last);
+    }
+
+    static void writeHeader(OutputStream output) throws IOException {
+        output.write(HEADER);
+    }
+
+    static void writeRecord(LogEntryProto entry, OutputStream output) throws IOException {
+        var crc = new CRC32C();
+        entry.writeDelimitedTo(new CheckedOutputStream(output, crc));
+        output.write(
+                ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array());
     }
 
     boolean isOpen() {
         return last == Long.MAX_VALUE;
     }
 
-    Contents read() throws IOException {
+    /** Shows the visitor each entry that passes its checks. */
+    Contents read(Visitor visitor) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         List<TermIndex> entries = new ArrayList<>();
-        int header = SegmentedRaftLogFormat.getHeaderLength();
-        if (bytes.length < header || SegmentedRaftLogFormat.matchHeader(bytes, 0, header) < header) {
-            return new Contents(entries, 0, isOpen() && isBlankFrom(bytes, header));
+        int offset = HEADER.length;
+        if (bytes.length < offset || !Arrays.equals(bytes, 0, offset, HEADER, 0, offset)) {
+            return new Contents(entries, 0, isOpen() && isBlankFrom(bytes, offset));
         }
-        int offset = header;
         while (offset < bytes.length && first + entries.size() <= last) {
-            var input = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
-            int length = readLength(input);
-            int start = offset + input.getTotalBytesRead();
-            int end = start + length + Integer.BYTES;
-            LogEntryProto entry = length > 0 && end <= bytes.length && checksumHolds(bytes, offset, start + length)
-                    ? LogEntryProto.parser().parseFrom(bytes, start, length)
-                    : null;
-            if (entry == null || entry.getIndex() != first + entries.size()) {
-                return new Contents(entries, offset, isOpen() && isBlankFrom(bytes, end));
+            Parsed record = parse(bytes, offset, first + entries.size());
+            if (record.entry() == null) {
+                return new Contents(entries, offset, isOpen() && isBlankFrom(bytes, record.end()));
             }
-            entries.add(TermIndex.valueOf(entry));
-            offset = end;
+            visitor.accept(record.entry(), offset, record.end() - offset);
+            entries.add(TermIndex.valueOf(record.entry()));
+            offset = record.end();
         }
         return new Contents(entries, offset, isOpen() || first + entries.size() > last);
+    }
+
+    LogEntryProto readRecord(FileChannel channel, int offset, int length, long index) throws IOException {
+        byte[] bytes = new byte[length];
+        int read = Channels.newInputStream(channel.position(offset)).readNBytes(bytes, 0, length);
+        LogEntryProto entry = read < length ? null : parse(bytes, 0, index).entry();
+        if (entry == null) {
+            throw new DamagedFileException(file, "entry " + index + " fails its checks");
+        }
+        return entry;
+    }
+
+    /** A record's entry, if it is sound, and where the record claims to end. */
+    private record Parsed(@Nullable LogEntryProto entry, int end) {}
+
+    private static Parsed parse(byte[] bytes, int offset, long index) throws IOException {
+        var input = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
+        int length = readLength(input);
+        int start = offset + input.getTotalBytesRead();
+        int end = start + length + Integer.BYTES;
+        LogEntryProto entry = length > 0 && end <= bytes.length && checksumHolds(bytes, offset, start + length)
+                ? LogEntryProto.parser().parseFrom(bytes, start, length)
+                : null;
+        return new Parsed(entry != null && entry.getIndex() == index ? entry : null, end);
     }
 
     /** Zero for a length that no entry can have. */

@@ -5,7 +5,6 @@ import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -17,14 +16,13 @@ final class Snapshotter {
     private final Counter written;
     private volatile boolean requested;
     private volatile boolean segmentMustClose;
-    private CompletableFuture<byte[]> padding = CompletableFuture.completedFuture(new byte[0]);
+    /** The last entry of the segment that was closed for an erasure, until a snapshot covers it. */
+    private long erasureIndex = Long.MAX_VALUE;
+
     private volatile long weightLimit;
     private long largestFileBytes;
     private long notBeforeNanos = System.nanoTime();
     private boolean purgeOwed;
-
-    /** Ratis deletes files on the thread that writes the log, so a long log goes a few segments at a time. */
-    private long entriesPerPurge = Integer.MAX_VALUE;
 
     /** A node writes one snapshot at a time, which bounds the extra disk and memory. */
     Snapshotter(ReplicaFiles files, Tuning tuning, Semaphore nodeTurn, Counter written) {
@@ -43,14 +41,9 @@ final class Snapshotter {
         requested = true;
     }
 
-    /** Also gets rid of the entries in the open segment, which takes the leader's padding and a second snapshot. */
+    /** Also gets rid of the entries in the open segment. */
     void requestErasure() {
         segmentMustClose = true;
-        request();
-    }
-
-    void segmentClosed() {
-        segmentMustClose = false;
         request();
     }
 
@@ -69,14 +62,20 @@ final class Snapshotter {
     }
 
     void step(RatisRun run) throws IOException {
-        if (segmentMustClose && padding.isDone() && run.isLeader()) {
-            padding = run.pad();
+        if (segmentMustClose) {
+            segmentMustClose = false;
+            erasureIndex = run.log().closeSegment();
+        }
+        if (run.driver().appliedIndex() >= erasureIndex) {
+            erasureIndex = Long.MAX_VALUE;
+            request();
         }
         if (System.nanoTime() < notBeforeNanos) {
             return;
         }
         if (purgeOwed) {
-            purgeOwed = !run.purge(files.snapshotLabel().position().getIndex(), entriesPerPurge);
+            run.log().purgeToSnapshot();
+            purgeOwed = false;
         }
         MachineDriver driver = run.driver();
         if ((requested || (driver.logWeight() > weightLimit && mayFit()))
@@ -102,8 +101,6 @@ final class Snapshotter {
             purgeOwed = true;
             return;
         }
-        long entries = driver.appliedIndex() - files.snapshotLabel().position().getIndex();
-        entriesPerPurge = 1 + entries / (1 + driver.logWeight() / (2 * tuning.leastLogBytes()));
         try {
             Directories.deleteTree(files.draft());
             var capture = driver.capture(Files.createDirectory(files.draft()));

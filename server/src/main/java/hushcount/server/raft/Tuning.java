@@ -9,7 +9,10 @@ import java.time.Duration;
  * @param leastLogBytes the log may grow to about this, or to 1.5 times the snapshot's size if that is more
  */
 record Tuning(Duration electionTimeout, long leastLogBytes) {
-    static final Tuning DEFAULT = new Tuning(Duration.ofMillis(700), 32 << 20);
+    /** A longer log saves snapshots. It costs a dozen replicas a tenth of the disk, and a restart a second for each. */
+    static Tuning forDisk(long diskBytes) {
+        return new Tuning(Duration.ofMillis(700), Math.clamp(diskBytes / 128, 32 << 20, 256 << 20));
+    }
 
     Duration longestElectionTimeout() {
         return electionTimeout.multipliedBy(4).dividedBy(3);

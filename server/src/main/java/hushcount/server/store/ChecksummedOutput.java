@@ -1,27 +1,24 @@
 package hushcount.server.store;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.zip.CRC32C;
 
 /** Writes a checksummed file of any size. The file appears whole at a commit; closing without one leaves nothing. */
 public final class ChecksummedOutput extends OutputStream {
-    /** Left to itself, the system would write a large file in one burst, behind which the logs' syncs wait. */
+    /** Keeps the disk's own cache short, since the logs' syncs wait for all of it. */
     private static final int SYNC_BYTES = 8 << 20;
 
     private final Path file;
     private final Path draft;
-    private final FileChannel channel;
+    private final DirectOutput output;
+    private final CRC32C whole = new CRC32C();
     private final ByteBuffer block = ByteBuffer.allocate(Blocks.HEADER_BYTES + Blocks.MAX_CONTENT_BYTES);
     private long blockNumber;
     private int unsyncedBytes;
@@ -29,7 +26,7 @@ public final class ChecksummedOutput extends OutputStream {
     public ChecksummedOutput(Path file, FileFormat format) throws IOException {
         this.file = file.toAbsolutePath();
         this.draft = file.resolveSibling(file.getFileName() + ".tmp");
-        this.channel = FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE);
+        this.output = new DirectOutput(draft);
         block.position(Blocks.HEADER_BYTES).putInt(format.tagBits()).putInt(format.version());
     }
 
@@ -74,7 +71,7 @@ public final class ChecksummedOutput extends OutputStream {
     /** Puts the file in place, replacing any other, so that it survives a power cut. */
     public void commit() throws IOException {
         end();
-        channel.force(true);
+        Directories.sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         Directories.syncParentOf(file);
     }
@@ -85,9 +82,14 @@ public final class ChecksummedOutput extends OutputStream {
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
+    /** The CRC32C of the committed file, for {@link Manifest#vouch}. */
+    public int checksum() {
+        return (int) whole.getValue();
+    }
+
     @Override
     public void close() throws IOException {
-        channel.close();
+        output.close();
         Files.deleteIfExists(draft);
     }
 
@@ -101,20 +103,19 @@ public final class ChecksummedOutput extends OutputStream {
     private void end() throws IOException {
         writeBlock();
         writeBlock();
+        output.finish();
     }
 
     private void writeBlock() throws IOException {
         int length = block.position() - Blocks.HEADER_BYTES;
         block.putInt(0, length);
         block.putInt(Integer.BYTES, Blocks.checksum(blockNumber++, block.array(), Blocks.HEADER_BYTES, length));
-        block.flip();
-        while (block.hasRemaining()) {
-            channel.write(block);
-        }
+        whole.update(block.array(), 0, block.position());
+        output.write(block.array(), 0, block.position());
         block.clear().position(Blocks.HEADER_BYTES);
         unsyncedBytes += length;
         if (unsyncedBytes >= SYNC_BYTES) {
-            channel.force(false);
+            output.sync();
             unsyncedBytes = 0;
         }
     }

@@ -14,19 +14,27 @@ import java.util.zip.CRC32C;
 public final class Manifest {
     private static final String NAME = ".manifest";
     private static final FileFormat FORMAT = new FileFormat("HCMF", 1);
+    private static final String VOUCHER = ".voucher";
     private static final int READ_BYTES = 1 << 18;
 
     private Manifest() {}
 
+    /** Notes a finished file's CRC32C beside it, so that {@link #seal} need not read the file. */
+    public static void vouch(Path file, int checksum) throws IOException {
+        Files.writeString(voucherOf(file), Integer.toString(checksum));
+    }
+
     /** Records the directory as it is now, and syncs all of it. */
     public static void seal(Path directory) throws IOException {
         Files.deleteIfExists(directory.resolve(NAME));
-        var files = Directories.filesUnder(directory);
+        var files = Directories.filesUnder(directory).stream()
+                .filter(file -> !file.toString().endsWith(VOUCHER))
+                .toList();
         try (var output = new ChecksummedOutput(directory.resolve(NAME), FORMAT)) {
             for (Path file : files) {
                 output.writeSized(directory.relativize(file).toString().getBytes(UTF_8));
                 output.writeLong(Files.size(file));
-                output.writeInt(checksum(file));
+                output.writeInt(Files.exists(voucherOf(file)) ? redeem(voucherOf(file)) : checksum(file));
             }
             output.commitUnsynced();
         }
@@ -49,6 +57,16 @@ public final class Manifest {
 
     static boolean isSealed(Path directory) {
         return Files.exists(directory.resolve(NAME));
+    }
+
+    private static Path voucherOf(Path file) {
+        return file.resolveSibling(file.getFileName() + VOUCHER);
+    }
+
+    private static int redeem(Path voucher) throws IOException {
+        int checksum = Integer.parseInt(Files.readString(voucher));
+        Files.delete(voucher);
+        return checksum;
     }
 
     private static int checksum(Path file) throws IOException {

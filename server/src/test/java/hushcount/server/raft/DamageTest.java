@@ -53,7 +53,7 @@ class DamageTest {
     void tornWritesAndEmptyFilesAfterAPowerCutAreSurvived() throws IOException {
         try (var group = withSnapshots("a")) {
             group.stopAll();
-            // The length of an entry of 100 bytes, a few of them, and the zeros that Ratis writes ahead.
+            // The length of an entry of 100 bytes, a few of them, and zeros where the rest should be.
             byte[] torn = Arrays.copyOf(new byte[] {100, 1, 2, 3}, 105);
             Files.write(group.files("a", "log_inprogress_.*").getFirst(), torn, StandardOpenOption.APPEND);
             for (Path file : group.files("a", "raft-meta.*")) {

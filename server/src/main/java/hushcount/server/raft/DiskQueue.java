@@ -1,0 +1,94 @@
+package hushcount.server.raft;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.apache.ratis.util.function.CheckedConsumer;
+
+/**
+ * Does a log's work on the disk in order, with one sync for all that has gathered. A failure ends the replica's run, and
+ * nothing more is done or reported. Its length is bounded by {@link Proposals} and {@link Inbox}.
+ */
+final class DiskQueue {
+    private record Task(CheckedConsumer<LogWriter, IOException> work, Runnable whenSynced) {}
+
+    private final LogFiles files;
+    private final LogWriter writer;
+    private final Executor pool;
+    private final Health health;
+    private final Runnable afterSync;
+    private final List<Task> waiting = new ArrayList<>();
+    private boolean draining;
+    private volatile boolean ended;
+
+    DiskQueue(ReplicaParts parts, Health health, Runnable afterSync) {
+        this.files = parts.files().log();
+        this.writer = files.writer(parts.link().tuning().segmentBytes());
+        this.pool = parts.pool();
+        this.health = health;
+        this.afterSync = afterSync;
+    }
+
+    synchronized void add(CheckedConsumer<LogWriter, IOException> work, Runnable whenSynced) {
+        waiting.add(new Task(work, whenSynced));
+        if (!draining) {
+            draining = true;
+            pool.execute(this::drain);
+        }
+    }
+
+    /** Works on the caller's thread, between two rounds of the queue. */
+    void runNow(CheckedConsumer<LogWriter, IOException> work) throws IOException {
+        synchronized (files) {
+            if (ended) {
+                throw new IOException("the log is closed");
+            }
+            try {
+                work.accept(writer);
+            } catch (IOException | RuntimeException | Error e) {
+                ended = true;
+                health.fail(e);
+                throw e;
+            }
+        }
+    }
+
+    /** Returns once the files will not be touched again. */
+    void close() throws IOException {
+        ended = true;
+        synchronized (files) {
+            writer.close();
+        }
+    }
+
+    private void drain() {
+        try {
+            for (List<Task> tasks = take(); !tasks.isEmpty(); tasks = take()) {
+                perform(tasks);
+                tasks.forEach(task -> task.whenSynced().run());
+                afterSync.run();
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            if (!ended) {
+                health.fail(e);
+            }
+        }
+    }
+
+    private void perform(List<Task> tasks) throws IOException {
+        runNow(_ -> {
+            for (Task task : tasks) {
+                task.work().accept(writer);
+            }
+            writer.sync();
+        });
+    }
+
+    private synchronized List<Task> take() {
+        List<Task> taken = List.copyOf(waiting);
+        waiting.clear();
+        draining = !taken.isEmpty();
+        return taken;
+    }
+}

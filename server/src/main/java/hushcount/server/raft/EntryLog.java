@@ -1,0 +1,232 @@
+package hushcount.server.raft;
+
+import hushcount.server.raft.EntryIndex.Slot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.metrics.RaftLogMetrics;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.LogEntryHeader;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log that Ratis runs on, in place of its own. It writes past the page cache, lets go of an entry's bytes as soon as
+ * they are used, and deletes old segments without holding up new entries.
+ */
+final class EntryLog extends RaftLogBase {
+    private static final RaftLogMetrics NO_METRICS = _ -> {};
+
+    private final RaftServer.Division division;
+    private final LogFiles files;
+    private final EntryIndex index;
+    private final DiskQueue disk;
+
+    /** The files must be recovered. Runs {@code synced} whenever the flush index has moved. */
+    EntryLog(RaftServer.Division division, ReplicaParts parts, Health health, Runnable synced) {
+        RaftProperties properties = division.getRaftServer().getProperties();
+        super(
+                division.getMemberId(),
+                () -> parts.files().snapshotLabel().position().getIndex(),
+                properties);
+        this.division = division;
+        this.files = parts.files().log();
+        this.index = new EntryIndex(getSnapshotIndex());
+        this.disk = new DiskQueue(parts, health, () -> {
+            synced.run();
+            index.evictBefore(firstNeeded());
+        });
+    }
+
+    @Override
+    protected void openImpl(long snapshotIndex, Consumer<LogEntryProto> reader) throws IOException {
+        disk.runNow(writer -> {
+            for (Segment segment : files.segments()) {
+                writer.adopt(segment, (entry, place) -> {
+                    Slot slot = index.add(entry);
+                    slot.place = place;
+                    synced(slot);
+                    index.evictBefore(Long.MAX_VALUE);
+                    reader.accept(entry);
+                });
+            }
+        });
+    }
+
+    @Override
+    public long getStartIndex() {
+        return index.first();
+    }
+
+    @Override
+    public long getNextIndex() {
+        return index.next();
+    }
+
+    @Override
+    public long getFlushIndex() {
+        return index.syncedIndex();
+    }
+
+    @Override
+    public @Nullable TermIndex getTermIndex(long at) {
+        return positionOf(index.get(at));
+    }
+
+    @Override
+    public @Nullable TermIndex getLastEntryTermIndex() {
+        return positionOf(index.last());
+    }
+
+    @Override
+    public LogEntryHeader[] getEntries(long from, long to) {
+        return index.between(from, to).stream().map(slot -> slot.header).toArray(LogEntryHeader[]::new);
+    }
+
+    @Override
+    public @Nullable LogEntryProto get(long at) throws RaftLogIOException {
+        checkLogState();
+        Slot slot = index.get(at);
+        LogEntryProto cached = slot == null ? null : slot.cached;
+        if (slot == null || cached != null) {
+            return cached;
+        }
+        try {
+            LogWriter.Place place = slot.place;
+            return place == null ? null : place.read(at);
+        } catch (IOException e) {
+            if (slot.equals(index.get(at))) {
+                throw new RaftLogIOException(e);
+            }
+            return null; // purged or truncated meanwhile
+        }
+    }
+
+    @Override
+    protected CompletableFuture<Long> appendEntryImpl(LogEntryProto entry, @Nullable TransactionContext unused) {
+        checkLogState();
+        try (var _ = writeLock()) {
+            validateLogEntry(entry);
+            Slot slot = index.add(entry);
+            disk.add(writer -> slot.place = writer.write(entry), () -> synced(slot));
+            return slot.synced;
+        }
+    }
+
+    /** An entry that came before is not written again, but its future still waits for the disk. */
+    @Override
+    protected List<CompletableFuture<Long>> appendImpl(List<LogEntryProto> entries) {
+        List<CompletableFuture<Long>> synced = new ArrayList<>();
+        try (var _ = writeLock()) {
+            for (LogEntryProto entry : entries) {
+                Slot held = index.get(entry.getIndex());
+                if (held != null && held.header.getTerm() == entry.getTerm()) {
+                    synced.add(held.synced);
+                    continue;
+                }
+                if (held != null) {
+                    synced.add(truncateImpl(entry.getIndex()));
+                }
+                synced.add(appendEntryImpl(entry, null));
+            }
+        }
+        return synced;
+    }
+
+    @Override
+    protected CompletableFuture<Long> truncateImpl(long from) {
+        checkLogState();
+        var done = new CompletableFuture<Long>();
+        try (var _ = writeLock()) {
+            index.removeFrom(from);
+            disk.add(writer -> writer.truncate(from), () -> done.complete(from));
+        }
+        return done;
+    }
+
+    /** Ends the open segment, so that it can be deleted. Returns an index that no entry written so far is beyond. */
+    long closeSegment() throws IOException {
+        disk.runNow(LogWriter::closeSegment);
+        return index.next() - 1;
+    }
+
+    /** Deletes the closed segments that the snapshot covers, on the caller's thread. */
+    void purgeToSnapshot() throws IOException {
+        updateSnapshotIndexFromStateMachine();
+        List<Segment> covered = new ArrayList<>();
+        disk.runNow(writer -> covered.addAll(writer.takeThrough(getSnapshotIndex())));
+        if (!covered.isEmpty()) {
+            index.removeThrough(covered.getLast().last());
+        }
+        for (Segment segment : covered) {
+            Files.delete(segment.file());
+        }
+    }
+
+    @Override
+    public void persistMetadata(RaftStorageMetadata metadata) throws IOException {
+        division.getRaftStorage().getMetadataFile().persist(metadata);
+    }
+
+    @Override
+    public RaftStorageMetadata loadMetadata() throws IOException {
+        return division.getRaftStorage().getMetadataFile().getMetadata();
+    }
+
+    @Override
+    public RaftLogMetrics getRaftLogMetrics() {
+        return NO_METRICS;
+    }
+
+    @Override
+    public void close() throws IOException {
+        super.close();
+        disk.close();
+    }
+
+    // Only Ratis's own appender and snapshots use these.
+
+    @Override
+    public EntryWithData getEntryWithData(long at) throws RaftLogIOException {
+        return newEntryWithData(Objects.requireNonNull(get(at)), null);
+    }
+
+    @Override
+    protected CompletableFuture<Long> purgeImpl(long through) {
+        throw new UnsupportedOperationException("the snapshotter purges the log");
+    }
+
+    @Override
+    public CompletableFuture<Long> onSnapshotInstalled(long snapshotIndex) {
+        throw new UnsupportedOperationException("a replica restarts to install a snapshot");
+    }
+
+    private void synced(Slot slot) {
+        index.noteSynced(slot);
+        slot.synced.complete(slot.header.getIndex());
+    }
+
+    /** The first entry that the machine or a follower still waits for. */
+    private long firstNeeded() {
+        long needed = division.getInfo().getLastAppliedIndex() + 1;
+        for (long next : Objects.requireNonNullElse(division.getInfo().getFollowerNextIndices(), new long[0])) {
+            needed = Math.min(needed, next);
+        }
+        return needed;
+    }
+
+    private @Nullable TermIndex positionOf(@Nullable Slot slot) {
+        checkLogState();
+        return slot == null ? null : slot.header.getTermIndex();
+    }
+}
