@@ -84,7 +84,7 @@ final class Candidates {
         for (int i = records.size() - 1; i >= 0; i--) {
             long record = records.address(i);
             int ordinal = ordinal(record);
-            long count = entries.count(ordinal);
+            long count = entries.count(entries.at(ordinal));
             if (count >= ALL.get(JAVA_INT_UNALIGNED, record + BAR)) {
                 byte[] key = key(record);
                 if (plan.publisher().firstListed(key, 0, key.length, minute, minute, count) == minute) {
@@ -114,7 +114,7 @@ final class Candidates {
         long place = ALL.get(JAVA_LONG_UNALIGNED, record + KEY);
         byte[] key = ALL.asSlice(place >>> Short.SIZE, place & (UNSAVED - 1)).toArray(JAVA_BYTE);
         KeyId id = hasher.id(key);
-        if (!entries.holds(ordinal(record), id.tag(), id.fingerprint())) {
+        if (!Entries.holds(entries.at(ordinal(record)), id.tag(), id.fingerprint())) {
             throw new DamageException("a saved key is damaged");
         }
         return key;

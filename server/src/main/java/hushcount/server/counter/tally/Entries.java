@@ -22,7 +22,7 @@ final class Entries {
     private static final long MIXER = 0x9e37_79b9_7f4a_7c15L;
 
     private final Records records;
-    private final Map<Integer, Long> largeCounts = new HashMap<>();
+    private final Map<Long, Long> largeCounts = new HashMap<>();
 
     Entries(Pages.Lease pages) {
         records = new Records(pages::pageable);
@@ -40,49 +40,61 @@ final class Entries {
         return records.size() - 1;
     }
 
-    long fingerprint(int ordinal) {
-        return ALL.get(JAVA_LONG_UNALIGNED, records.address(ordinal));
+    /** The address by which the other methods know an entry. */
+    long at(int ordinal) {
+        return records.address(ordinal);
     }
 
-    int tag(int ordinal) {
-        long word = word(ordinal);
-        return (int) (word >>> Integer.SIZE) ^ mask(fingerprint(ordinal), word & LARGE);
+    /** Sets the batch's addresses from its ordinals, and brings those entries into the cache. */
+    void fetch(KeyBatch batch) {
+        records.addresses(batch.ordinals, batch.size, batch.addresses);
+        batch.warm();
+    }
+
+    static long fingerprint(long entry) {
+        return ALL.get(JAVA_LONG_UNALIGNED, entry);
+    }
+
+    static int tag(long entry) {
+        long word = word(entry);
+        return (int) (word >>> Integer.SIZE) ^ mask(fingerprint(entry), word & LARGE);
     }
 
     /** Whether an entry that has this tag is of this key. Any thread may ask. */
-    boolean holds(int ordinal, int tag, long fingerprint) {
-        if (tag(ordinal) != tag) {
+    static boolean holds(long entry, int tag, long fingerprint) {
+        if (tag(entry) != tag) {
             throw new DamageException("a count that was paged out is damaged");
         }
-        return fingerprint(ordinal) == fingerprint;
+        return fingerprint(entry) == fingerprint;
     }
 
-    long count(int ordinal) {
-        long count = word(ordinal) & LARGE;
-        return count == LARGE ? largeCounts.getOrDefault(ordinal, LARGE) : count;
+    long count(long entry) {
+        long count = word(entry) & LARGE;
+        return count == LARGE ? largeCounts.getOrDefault(entry, LARGE) : count;
     }
 
     /** One aligned store, so a reader sees the old entry or the new. */
-    void setCount(int ordinal, int tag, long fingerprint, long count) {
+    void setCount(long entry, int tag, long fingerprint, long count) {
         long kept = count;
         if (count >= LARGE) {
-            largeCounts.put(ordinal, count);
+            largeCounts.put(entry, count);
             kept = LARGE;
         }
-        ALL.set(JAVA_LONG_UNALIGNED, records.address(ordinal) + Long.BYTES, pack(tag, fingerprint, kept));
+        ALL.set(JAVA_LONG_UNALIGNED, entry + Long.BYTES, pack(tag, fingerprint, kept));
     }
 
     /** The {@link KeyId}s of a range of ordinals. */
     ByteWriter ids(int from, int to) {
         ByteWriter out = new ByteWriter(Math.multiplyExact(to - from, KeyId.BYTES));
         for (int ordinal = from; ordinal < to; ordinal++) {
-            out.writeInt(tag(ordinal)).writeLong(fingerprint(ordinal));
+            long entry = at(ordinal);
+            out.writeInt(tag(entry)).writeLong(fingerprint(entry));
         }
         return out;
     }
 
-    private long word(int ordinal) {
-        return ALL.get(JAVA_LONG_UNALIGNED, records.address(ordinal) + Long.BYTES);
+    private static long word(long entry) {
+        return ALL.get(JAVA_LONG_UNALIGNED, entry + Long.BYTES);
     }
 
     private static long pack(int tag, long fingerprint, long count) {

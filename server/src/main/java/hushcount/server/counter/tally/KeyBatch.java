@@ -1,5 +1,9 @@
 package hushcount.server.counter.tally;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import hushcount.server.counter.file.Pages;
+
 /** Keys that are looked for together, so that their cache misses overlap. */
 final class KeyBatch {
     static final int MOST = 256;
@@ -7,11 +11,23 @@ final class KeyBatch {
     final int[] tags = new int[MOST];
     final long[] fingerprints = new long[MOST];
     final int[] ordinals = new int[MOST];
-    final long[] homes = new long[MOST];
+
+    /** Of the keys' first slots, and then of their entries. */
+    final long[] addresses = new long[MOST];
+
     int size;
 
     /** The sum of reads that were made only to fill the cache. Keeping it keeps the compiler from dropping them. */
     long warmed;
+
+    /** Reads every address, in a loop so short that many reads are under way at once. */
+    void warm() {
+        long sum = 0;
+        for (int i = 0; i < size; i++) {
+            sum += Pages.ALL.get(JAVA_LONG_UNALIGNED, addresses[i]);
+        }
+        warmed += sum;
+    }
 
     void add(int tag, long fingerprint) {
         tags[size] = tag;

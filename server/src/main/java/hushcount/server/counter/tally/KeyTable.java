@@ -28,45 +28,33 @@ final class KeyTable implements AutoCloseable {
         return entries;
     }
 
-    /** Sets the batch's ordinals. New keys get the next ones, and a count of 0. */
+    /** Sets the batch's ordinals and the addresses of its entries. New keys get the next ordinals, and a count of 0. */
     void intern(KeyBatch batch) {
-        int size = batch.size;
-        int[] tags = batch.tags;
-        int[] ordinals = batch.ordinals;
-        long[] homes = batch.homes;
-        long warmed = warmSlots(batch);
-        for (int i = 0; i < size; i++) {
-            long at = Slots.search(homes[i], tags[i]);
-            ordinals[i] = Slots.ordinal(at);
-            if (ordinals[i] < 0) {
-                ordinals[i] = entries.append(tags[i], batch.fingerprints[i]);
-                if (Slots.fill(homes[i], at, tags[i], ordinals[i])) {
-                    split(tags[i]);
-                    findHomes(batch, i);
-                }
-            }
+        findHomes(batch, 0);
+        batch.warm();
+        for (int next = 0; next < batch.size; ) {
+            next = findTags(batch, next);
         }
-        for (int i = 0; i < size; i++) {
-            warmed += entries.fingerprint(ordinals[i]);
-        }
-        for (int i = 0; i < size; i++) {
+        entries.fetch(batch);
+        for (int i = 0; i < batch.size; i++) {
             // The search stopped at the first slot with the tag, which is rarely that of another key.
-            if (!entries.holds(ordinals[i], tags[i], batch.fingerprints[i])) {
-                ordinals[i] = intern(tags[i], batch.fingerprints[i]);
+            if (!Entries.holds(batch.addresses[i], batch.tags[i], batch.fingerprints[i])) {
+                batch.ordinals[i] = intern(batch.tags[i], batch.fingerprints[i]);
+                batch.addresses[i] = entries.at(batch.ordinals[i]);
             }
         }
-        batch.warmed = warmed;
     }
 
     /** Takes in a log's next keys, with their counts. */
     void restore(KeyBatch batch, long[] counts) {
-        batch.warmed = warmSlots(batch);
+        findHomes(batch, 0);
+        batch.warm();
         for (int i = 0; i < batch.size; i++) {
             int ordinal = entries.size();
             if (intern(batch.tags[i], batch.fingerprints[i]) != ordinal) {
                 throw new DamageException("a key has two ordinals");
             }
-            entries.setCount(ordinal, batch.tags[i], batch.fingerprints[i], counts[i]);
+            entries.setCount(entries.at(ordinal), batch.tags[i], batch.fingerprints[i], counts[i]);
         }
     }
 
@@ -88,18 +76,27 @@ final class KeyTable implements AutoCloseable {
         pages.close();
     }
 
-    private long warmSlots(KeyBatch batch) {
-        findHomes(batch, 0);
-        long warmed = 0;
-        for (int i = 0; i < batch.size; i++) {
-            warmed += Slots.ordinal(batch.homes[i]);
+    /** Goes on until a page splits, and returns how far it came. */
+    private int findTags(KeyBatch batch, int from) {
+        for (int i = from; i < batch.size; i++) {
+            int tag = batch.tags[i];
+            long at = Slots.search(batch.addresses[i], tag);
+            batch.ordinals[i] = Slots.ordinal(at);
+            if (batch.ordinals[i] < 0) {
+                batch.ordinals[i] = entries.append(tag, batch.fingerprints[i]);
+                if (Slots.fill(batch.addresses[i], at, tag, batch.ordinals[i])) {
+                    split(tag);
+                    findHomes(batch, i);
+                    return i + 1;
+                }
+            }
         }
-        return warmed;
+        return batch.size;
     }
 
     private void findHomes(KeyBatch batch, int from) {
         for (int i = from; i < batch.size; i++) {
-            batch.homes[i] = slots.home(batch.tags[i]);
+            batch.addresses[i] = slots.home(batch.tags[i]);
         }
     }
 
@@ -107,7 +104,7 @@ final class KeyTable implements AutoCloseable {
         long home = slots.home(tag);
         long at = Slots.search(home, tag);
         for (; Slots.ordinal(at) >= 0; at = Slots.search(Slots.next(at), tag)) {
-            if (entries.holds(Slots.ordinal(at), tag, fingerprint)) {
+            if (Entries.holds(entries.at(Slots.ordinal(at)), tag, fingerprint)) {
                 return Slots.ordinal(at);
             }
         }
@@ -132,7 +129,7 @@ final class KeyTable implements AutoCloseable {
                     return KeyIndex.ABSENT;
                 }
                 // A slot that was empty during the search may be filled by now, but only with a newer key.
-                if (ordinal < known && entries.holds(ordinal, key.tag(), key.fingerprint())) {
+                if (ordinal < known && Entries.holds(entries.at(ordinal), key.tag(), key.fingerprint())) {
                     return ordinal;
                 }
             }
@@ -144,7 +141,9 @@ final class KeyTable implements AutoCloseable {
     /** A played key's entry may have to come from the disk, so an absent key reads one too. */
     private void readStandIn(KeyId key, int known) {
         int standIn = (int) (((long) key.rank() * known) >>> (Integer.SIZE - 1));
-        if (known > 0 && entries.tag(standIn) == key.tag() && entries.fingerprint(standIn) == key.fingerprint()) {
+        if (known > 0
+                && Entries.fingerprint(entries.at(standIn)) == key.fingerprint()
+                && Entries.tag(entries.at(standIn)) == key.tag()) {
             throw new IllegalStateException("a key has an entry and no slot");
         }
     }

@@ -48,6 +48,11 @@ final class OpenMinute {
         final int[] offsets = new int[KeyBatch.MOST];
         final int[] lengths = new int[KeyBatch.MOST];
         final long[] deltas = new long[KeyBatch.MOST];
+
+        /** The rows that may have reached their floor, and the counts that they left. */
+        final int[] nearFloor = new int[KeyBatch.MOST];
+
+        final long[] counts = new long[KeyBatch.MOST];
         private final long[] id = new long[2];
 
         /** Returns whether there were any more. */
@@ -113,8 +118,11 @@ final class OpenMinute {
                 minute,
                 (ordinal, key) -> {
                     Listings.write(listings, minute, ordinal, key);
-                    content += Digests.ofListing(weight(ordinal));
-                    changedSum += noteChange(ordinal) * weight(ordinal) * entries.count(ordinal);
+                    long entry = entries.at(ordinal);
+                    int isFirst = noteChange(ordinal);
+                    content += Digests.ofListing(weight(entry));
+                    changedSum += isFirst * weight(entry) * entries.count(entry);
+                    changedCount += isFirst;
                     listed.set(ordinal);
                 },
                 (ordinal, key) -> Listings.write(newCandidates, minute, ordinal, key));
@@ -136,35 +144,46 @@ final class OpenMinute {
 
     private void count(Rows rows, byte[] bytes) {
         KeyBatch batch = rows.keys;
+        long warmed = 0;
+        for (int i = 0; i < batch.size; i++) {
+            warmed += changed[batch.ordinals[i] >>> 6];
+        }
+        batch.warmed += warmed;
         long added = 0;
         long earlier = 0;
+        int firsts = 0;
+        int nearFloor = 0;
         for (int i = 0; i < batch.size; i++) {
-            int ordinal = batch.ordinals[i];
-            long before = entries.count(ordinal);
+            long before = entries.count(batch.addresses[i]);
             long after = before + rows.deltas[i];
-            entries.setCount(ordinal, batch.tags[i], batch.fingerprints[i], after);
+            entries.setCount(batch.addresses[i], batch.tags[i], batch.fingerprints[i], after);
             long weight = Digests.weight(batch.tags[i], batch.fingerprints[i]);
+            int isFirst = noteChange(batch.ordinals[i]);
             added += weight * rows.deltas[i];
-            earlier += noteChange(ordinal) * weight * before;
-            // Both comparisons in one branch, which is rarely taken; either alone would often be mispredicted.
-            if (((before - highestFloor) & (lowestFloor - 1 - after)) < 0) {
-                long floor = plan.calibration().floor(KeyCodec.keyIndex(bytes, rows.offsets[i]));
-                if (before < floor && after >= floor) {
-                    candidates.add(ordinal, bytes, rows.offsets[i], rows.lengths[i], false);
-                }
-            }
+            earlier += isFirst * weight * before;
+            firsts += isFirst;
+            // No branch and no call: both comparisons end up in a sign.
+            rows.counts[nearFloor] = after;
+            rows.nearFloor[nearFloor] = i;
+            nearFloor += (int) (((before - highestFloor) & (lowestFloor - 1 - after)) >>> 63);
         }
         content += added;
         changedSum += added + earlier;
+        changedCount += firsts;
+        for (int near = 0; near < nearFloor; near++) {
+            int i = rows.nearFloor[near];
+            long floor = plan.calibration().floor(KeyCodec.keyIndex(bytes, rows.offsets[i]));
+            if (rows.counts[near] >= floor && rows.counts[near] - rows.deltas[i] < floor) {
+                candidates.add(batch.ordinals[i], bytes, rows.offsets[i], rows.lengths[i], false);
+            }
+        }
     }
 
     /** Returns 1 if it is the key's first change in this minute, and else 0. */
     private int noteChange(int ordinal) {
         long word = changed[ordinal >>> 6];
         changed[ordinal >>> 6] = word | 1L << ordinal;
-        int first = (int) (~word >>> ordinal) & 1;
-        changedCount += first;
-        return first;
+        return (int) (~word >>> ordinal) & 1;
     }
 
     private void makeRoomForBits() {
@@ -175,15 +194,16 @@ final class OpenMinute {
 
     private Section takeChanges(BitSet listed) {
         Run.OfMinute run = new Run.OfMinute(minute, changedCount);
-        Rows rows = ROWS.get();
-        int[] ordinals = rows.keys.ordinals;
+        KeyBatch batch = ROWS.get().keys;
+        int[] ordinals = batch.ordinals;
         int count = 0;
         for (int index = 0; index < changed.length; index++) {
             for (long word = changed[index]; word != 0; word &= word - 1) {
                 ordinals[count++] = index << 6 | Long.numberOfTrailingZeros(word);
             }
             if (count > ordinals.length - Long.SIZE || index == changed.length - 1) {
-                writePoints(ordinals, rows.deltas, count, listed, run);
+                batch.size = count;
+                writePoints(batch, listed, run);
                 count = 0;
             }
         }
@@ -195,20 +215,18 @@ final class OpenMinute {
         return run.finish();
     }
 
-    /** The entries are read in a loop of their own, where their cache misses overlap. */
-    private void writePoints(int[] ordinals, long[] counts, int size, BitSet listed, Run.OfMinute run) {
-        for (int i = 0; i < size; i++) {
-            counts[i] = entries.count(ordinals[i]);
-        }
+    private void writePoints(KeyBatch batch, BitSet listed, Run.OfMinute run) {
+        entries.fetch(batch);
         long sum = 0;
-        for (int i = 0; i < size; i++) {
-            sum += weight(ordinals[i]) * counts[i];
-            run.add(ordinals[i], counts[i], listed.get(ordinals[i]));
+        for (int i = 0; i < batch.size; i++) {
+            long count = entries.count(batch.addresses[i]);
+            sum += weight(batch.addresses[i]) * count;
+            run.add(batch.ordinals[i], count, listed.get(batch.ordinals[i]));
         }
         changedSum -= sum;
     }
 
-    private long weight(int ordinal) {
-        return Digests.weight(entries.tag(ordinal), entries.fingerprint(ordinal));
+    private static long weight(long entry) {
+        return Digests.weight(Entries.tag(entry), Entries.fingerprint(entry));
     }
 }

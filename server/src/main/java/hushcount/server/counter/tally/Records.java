@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 final class Records {
     private static final int RECORD_BYTES = 16;
     private static final int PER_PAGE = Pages.BYTES / RECORD_BYTES;
+    private static final int PAGE_BITS = Integer.numberOfTrailingZeros(PER_PAGE);
 
     private final LongSupplier source;
     private volatile long[] pages = new long[1];
@@ -41,7 +42,18 @@ final class Records {
 
     /** Another thread may ask for a record that it knows to exist. */
     long address(int index) {
-        int checked = Objects.checkIndex(index, size);
-        return pages[checked / PER_PAGE] + (long) (checked % PER_PAGE) * RECORD_BYTES;
+        return address(pages, Objects.checkIndex(index, size));
+    }
+
+    /** The same for many records, which must exist. */
+    void addresses(int[] indexes, int count, long[] out) {
+        long[] known = pages;
+        for (int i = 0; i < count; i++) {
+            out[i] = address(known, indexes[i]);
+        }
+    }
+
+    private static long address(long[] pages, int index) {
+        return pages[index >>> PAGE_BITS] + (long) (index & (PER_PAGE - 1)) * RECORD_BYTES;
     }
 }

@@ -77,11 +77,11 @@ class KeyTableTest {
     void aCountOfAnySizeIsKept() {
         try (Pages.Lease pages = new Pages(root).lease()) {
             Entries entries = new Entries(pages);
-            entries.append(7, 8);
+            long entry = entries.at(entries.append(7, 8));
             for (long count : new long[] {1, 0xffff_fffeL, 0xffff_ffffL, 1L << 32, 1L << 40}) {
-                entries.setCount(0, 7, 8, count);
-                assertThat(entries.count(0)).isEqualTo(count);
-                assertThat(entries.holds(0, 7, 8)).isTrue();
+                entries.setCount(entry, 7, 8, count);
+                assertThat(entries.count(entry)).isEqualTo(count);
+                assertThat(Entries.holds(entry, 7, 8)).isTrue();
             }
         }
     }
@@ -93,7 +93,7 @@ class KeyTableTest {
             KeyId key = id(0);
             for (int bit = 0; bit < Long.SIZE; bit++) {
                 // The count is stored as if the fingerprint had another bit, so the two no longer fit.
-                table.entries().setCount(0, key.tag(), key.fingerprint() ^ 1L << bit, 5);
+                table.entries().setCount(table.entries().at(0), key.tag(), key.fingerprint() ^ 1L << bit, 5);
                 assertThatThrownBy(() -> table.index().ordinalOf(key)).isInstanceOf(DamageException.class);
             }
         }
