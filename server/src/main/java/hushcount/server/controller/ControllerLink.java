@@ -37,6 +37,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
 
     private final RosterKeeper rosters;
     private final LeaderCaller leader;
+    private final FreshViews fresh;
     private final Witness witness;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
@@ -45,12 +46,11 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
 
     private volatile @Nullable View view;
     private volatile @Nullable Worker reporter;
-    private CompletableFuture<?> runningRead = CompletableFuture.completedFuture(null);
-    private @Nullable CompletableFuture<View> nextRead;
 
     public ControllerLink(Peers peers, RosterKeeper rosters, Path witnessFile) throws IOException {
         this.rosters = rosters;
         this.leader = new LeaderCaller(peers, rosters);
+        this.fresh = new FreshViews(peers, () -> view, this::askLeader);
         this.witness = new Witness(witnessFile);
         peers.register(
                 Protocol.WITNESS,
@@ -84,20 +84,9 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         }
     }
 
-    /** A read that is under way began too early to serve this caller, so callers share the one after it. */
     @Override
     public CompletableFuture<View> freshView() {
-        CompletableFuture<View> read = new CompletableFuture<>();
-        CompletableFuture<?> running;
-        synchronized (this) {
-            if (nextRead != null) {
-                return nextRead.copy();
-            }
-            nextRead = read;
-            running = runningRead;
-        }
-        var _ = running.whenComplete((_, _) -> beginRead(read));
-        return read.copy();
+        return fresh.read();
     }
 
     @Override
@@ -131,17 +120,8 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         witnessWriter.shutdown();
     }
 
-    private void beginRead(CompletableFuture<View> read) {
-        synchronized (this) {
-            nextRead = null;
-            runningRead = read;
-        }
-        var _ = fetch(Protocol.FRESH_VIEW, QUICK, PATIENCE)
-                .thenAccept(_ -> read.complete(Objects.requireNonNull(view)))
-                .exceptionally(failure -> {
-                    read.completeExceptionally(failure);
-                    return null;
-                });
+    private CompletableFuture<View> askLeader() {
+        return fetch(Protocol.FRESH_VIEW, QUICK, PATIENCE).thenApply(_ -> Objects.requireNonNull(view));
     }
 
     private CompletableFuture<Void> fetch(int method, Duration attempt, Duration patience) {

@@ -32,6 +32,8 @@ import org.slf4j.LoggerFactory;
 public final class ControllerService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerService.class);
     private static final long GROUP = 0;
+    private static final Set<ReplicaStatus.Role> WORKING =
+            Set.of(ReplicaStatus.Role.FOLLOWER, ReplicaStatus.Role.LEADER);
     private static final int MOST_WAITING_QUESTIONS = 256;
     private static final Duration IDLE_STEP = Duration.ofMillis(100);
     private static final Duration FOR_FRESH_VIEW = Duration.ofSeconds(3);
@@ -74,6 +76,7 @@ public final class ControllerService implements AutoCloseable {
         peers.register(Protocol.REPORT, this::hear);
         peers.register(Protocol.WATCH, this::watch);
         peers.register(Protocol.FRESH_VIEW, this::freshView);
+        peers.register(Protocol.VOUCH, this::vouch);
         peers.registerForAnyCertificate(Protocol.STATUS, _ -> status());
         peers.register(Protocol.ADMIN, request -> carryOut(Json.read(request, Order.class)));
         peers.register(Protocol.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
@@ -83,9 +86,7 @@ public final class ControllerService implements AutoCloseable {
     /** Whether this node runs a replica that is past the restart gate. */
     public boolean ready() {
         Replica local = replica;
-        return local != null
-                && Set.of(ReplicaStatus.Role.FOLLOWER, ReplicaStatus.Role.LEADER)
-                        .contains(local.status().role());
+        return local != null && WORKING.contains(local.status().role());
     }
 
     /** What deciding has cost on this node. Messages are read and answered on other threads. */
@@ -126,6 +127,20 @@ public final class ControllerService implements AutoCloseable {
                 })
                 .orTimeout(FOR_FRESH_VIEW.toMillis(), TimeUnit.MILLISECONDS)
                 .thenApply(_ -> board.patchFrom(known)));
+    }
+
+    private CompletableFuture<byte[]> vouch(byte[] request) {
+        Replica local = replica;
+        ReplicaStatus log = local == null ? null : local.status();
+        // Read after the log's end, so it holds every entry up to there.
+        ControllerState state = machine.state();
+        return log != null
+                        && WORKING.contains(log.role())
+                        && log.appliedIndex() >= log.lastIndex()
+                        && state != null
+                        && state.version() == Json.read(request, Long.class)
+                ? CompletableFuture.completedFuture(Protocol.NOTHING)
+                : CompletableFuture.failedFuture(new IOException(peers.self() + " cannot vouch for that view"));
     }
 
     /** A leader that has just lost its majority must not report that all is well. */

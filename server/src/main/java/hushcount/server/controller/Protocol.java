@@ -29,6 +29,9 @@ final class Protocol {
     /** To the leader: a {@link Restoration}, answered with an {@link Outcome}. */
     static final int RESTORE_DAY = 79;
 
+    /** To any replica: a view's version. It fails unless the replica's whole log is applied and leads to that view. */
+    static final int VOUCH = 69;
+
     static final byte[] NOTHING = new byte[0];
 
     /** The newest release and view that a node has seen show whether the controller was rolled back. */

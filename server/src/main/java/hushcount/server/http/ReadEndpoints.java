@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The analysts' requests. */
@@ -33,6 +34,7 @@ final class ReadEndpoints {
     /** Smaller reads never queue behind large ones. */
     private static final int BULK_ROWS = 2000;
 
+    private static final int BULK_TOP_ROWS = 100;
     private static final int USUAL_TOP_ROWS = 10;
 
     private final Releases releases;
@@ -83,13 +85,14 @@ final class ReadEndpoints {
     private void lookUpOne(Exchange exchange) throws IOException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
-        Release release = release(exchange, query.option("minute"));
-        Integer since = Query.since(query.option("since"), release);
+        Integer minute = minute(query.option("minute"));
+        String since = query.option("since");
+        Function<Release, Table> lookUp =
+                release -> lookUps.one(named(exchange, release), Query.since(since, release), query.fields());
+        Table row = minute == null ? releases.ofLatest(lookUp) : lookUp.apply(releases.at(minute));
         // In JSON the one row stands by itself, which is one line of NDJSON.
-        lookUps.one(release, since, query.fields())
-                .writeTo(
-                        exchange.reply().start(200, format.mediaType()),
-                        format == RowFormat.JSON ? RowFormat.NDJSON : format);
+        row.writeTo(
+                exchange.reply().start(200, format.mediaType()), format == RowFormat.JSON ? RowFormat.NDJSON : format);
     }
 
     private void lookUpMany(Exchange exchange) throws IOException, InterruptedException {
@@ -142,7 +145,9 @@ final class ReadEndpoints {
         RowFormat format = query.format(RowFormat.JSON);
         int n = query.integer("n", USUAL_TOP_ROWS);
         Release release = release(exchange, query.option("minute"));
-        exchange.reply().takeTurn();
+        if (n > BULK_TOP_ROWS) {
+            exchange.reply().takeTurn();
+        }
         send(exchange, listings.top(release, query.selection(), n), format);
     }
 
@@ -180,8 +185,16 @@ final class ReadEndpoints {
     }
 
     private Release release(Exchange exchange, @Nullable String text) {
-        Integer minute = Query.LATEST.equals(text) ? null : Query.minute("minute", text);
-        Release release = minute == null ? releases.latest() : releases.at(minute);
+        Integer minute = minute(text);
+        return named(exchange, minute == null ? releases.latest() : releases.at(minute));
+    }
+
+    /** Null for the latest. */
+    private static @Nullable Integer minute(@Nullable String text) {
+        return Query.LATEST.equals(text) ? null : Query.minute("minute", text);
+    }
+
+    private static Release named(Exchange exchange, Release release) {
         exchange.reply().header("Hushcount-Minute", Minutes.format(release.minute()));
         return release;
     }

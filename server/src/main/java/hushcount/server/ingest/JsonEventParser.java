@@ -56,10 +56,12 @@ public final class JsonEventParser {
 
     private final Wanted root = new Wanted();
     private final ParsedEvent event;
+    private final FlatObjects flat;
     private JsonParser parser = newParser();
 
     public JsonEventParser(EventLayout layout) {
         event = new ParsedEvent(layout);
+        flat = new FlatObjects(layout);
         for (int source = 0; source < layout.sources().size(); source++) {
             root.add(layout.sources().get(source), source);
         }
@@ -78,7 +80,11 @@ public final class JsonEventParser {
             return event;
         }
         try {
-            readRecord(bytes, from, to);
+            if (!flat.read(bytes, from, to, event)) {
+                event.begin(line);
+                event.setRaw(bytes, from, to);
+                readRecord(bytes, from, to);
+            }
             event.finish();
         } catch (Malformed e) {
             startOver(String.valueOf(e.getMessage()));

@@ -14,9 +14,11 @@ public interface Peers {
         REPLICATION,
         /** Counted rows on their way to the counters. */
         DELTAS,
-        /** Forwarded ingest and analysts' reads. */
+        /** Forwarded ingest. */
         REQUESTS,
-        /** File copies. */
+        /** Analysts' small reads. */
+        READS,
+        /** File copies and large reads. */
         FILES
     }
 

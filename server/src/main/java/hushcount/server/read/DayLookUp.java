@@ -9,6 +9,7 @@ import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Minutes;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
+import hushcount.server.counter.query.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -39,6 +40,8 @@ final class DayLookUp {
     private final Fetch ofTallies;
 
     private record Fetch(int keys, List<Integer> minutes, CompletableFuture<List<KeyCounts>> found) {
+        static final Fetch NOTHING = new Fetch(0, List.of(), CompletableFuture.completedFuture(List.of()));
+
         /** Negative for a minute that was not asked for. */
         int position(int minute) {
             return Math.max(-1, Collections.binarySearch(minutes, minute));
@@ -46,6 +49,16 @@ final class DayLookUp {
     }
 
     DayLookUp(CounterReader counters, Release release, List<byte[]> keys, int[] minutes) {
+        this(counters, release, keys, minutes, true);
+    }
+
+    /** Fetches only the tallies, for {@link Answer#estimate(int, Row)}. */
+    static DayLookUp ofRows(CounterReader counters, Release release, List<Row> rows) {
+        return new DayLookUp(
+                counters, release, rows.stream().map(Row::key).toList(), new int[] {release.minute()}, false);
+    }
+
+    private DayLookUp(CounterReader counters, Release release, List<byte[]> keys, int[] minutes, boolean withCounts) {
         this.release = release;
         this.keys = keys;
         this.minutes = minutes;
@@ -59,10 +72,8 @@ final class DayLookUp {
             throw new Refusal(
                     413, "The keys fall into too many groups for one request's estimates. Ask for fewer keys.");
         }
-        ofKeys = fetch(counters, keys, keyMinutes);
-        ofTallies = estimates
-                ? fetch(counters, tallies, tallyMinutes)
-                : new Fetch(0, List.of(), CompletableFuture.completedFuture(List.of()));
+        ofKeys = withCounts ? fetch(counters, keys, keyMinutes) : Fetch.NOTHING;
+        ofTallies = estimates ? fetch(counters, tallies, tallyMinutes) : Fetch.NOTHING;
         positions = Arrays.stream(minutes).map(ofKeys::position).toArray();
         anchorPositions = Arrays.stream(minutes)
                 .map(minute -> ofKeys.position(anchor(minute)))
@@ -146,16 +157,21 @@ final class DayLookUp {
             if (!estimates || !values.hasCount(positions[minute])) {
                 return null;
             }
+            Long atAnchor = values.hasCount(anchorPositions[minute]) ? values.count(anchorPositions[minute]) : null;
+            return estimate(key, minute, atAnchor, values.count(positions[minute]));
+        }
+
+        long estimate(int key, Row row) {
+            boolean anchored =
+                    anchor(release.minute()) >= release.view().schedule().firstMinute();
+            return estimate(key, 0, anchored ? row.atAnchor() : null, row.count());
+        }
+
+        private long estimate(int key, int minute, @Nullable Long atAnchor, long count) {
             Trend trend = trends.get(minute).get(groups[key]);
-            return values.hasCount(anchorPositions[minute])
-                    ? estimators
-                            .get(minute)
-                            .estimate(
-                                    KeyCodec.keyIndex(keys.get(key), 0),
-                                    values.count(anchorPositions[minute]),
-                                    values.count(positions[minute]),
-                                    trend)
-                    : Estimator.scaleUp((double) values.count(positions[minute]), trend);
+            return atAnchor == null
+                    ? Estimator.scaleUp((double) count, trend)
+                    : estimators.get(minute).estimate(KeyCodec.keyIndex(keys.get(key), 0), atAnchor, count, trend);
         }
 
         private List<Trend> trends(int minute) {

@@ -129,8 +129,7 @@ public final class Listings {
     private List<Reading> readings(Release release, KeyFilter filter, List<Row> rows, @Nullable Double stddevOfChange) {
         double stddev = release.stddev(filter.keyIndex());
         DayLookUp.Answer estimates = release.parameters().estimation().enabled() && !rows.isEmpty()
-                ? new DayLookUp(counters, release, rows.stream().map(Row::key).toList(), new int[] {release.minute()})
-                        .await()
+                ? DayLookUp.ofRows(counters, release, rows).await()
                 : null;
         return IntStream.range(0, rows.size())
                 .mapToObj(i -> new Reading(
@@ -138,7 +137,7 @@ public final class Listings {
                         release.minute(),
                         true,
                         Interval.ofRow(rows.get(i).count(), stddev),
-                        estimates == null ? null : estimates.estimate(i, 0),
+                        estimates == null ? null : estimates.estimate(i, rows.get(i)),
                         stddevOfChange == null
                                 ? null
                                 : Interval.ofChange(rows.get(i).rise(), stddevOfChange)))

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -63,7 +64,31 @@ public final class Releases {
     }
 
     public Release latest() {
-        View view = freshView();
+        return latestIn(freshView());
+    }
+
+    /** Reads the newest release that this node knows while that is confirmed as the latest, and again if it was not. */
+    public <T> T ofLatest(Function<Release, T> read) {
+        CompletableFuture<View> fresh = controller.freshView();
+        Release guess = null;
+        T answer = null;
+        try {
+            guess = latestIn(view());
+            answer = read.apply(guess);
+        } catch (Refusal refusal) {
+            if (guess != null && confirmed(fresh).minute() == guess.minute()) {
+                throw refusal;
+            }
+        }
+        Release latest = confirmed(fresh);
+        return answer != null && guess != null && guess.minute() == latest.minute() ? answer : read.apply(latest);
+    }
+
+    private static Release confirmed(CompletableFuture<View> fresh) {
+        return latestIn(Waiting.await(fresh, FOR_CONTROLLER, UNSURE));
+    }
+
+    private static Release latestIn(View view) {
         Publication newest = view.progress().published();
         if (!view.progress().latestKnown()) {
             throw new Refusal(503, UNSURE);

@@ -2,6 +2,7 @@ package hushcount.server.counter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.privacy.Estimator;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
 import hushcount.server.cluster.Topology;
@@ -87,9 +88,21 @@ final class Expect {
         return reference.keys().stream()
                 .filter(key -> filter.matches(key, 0, key.length))
                 .filter(key -> reference.firstListed(key) <= Minutes.ofDay(anyKey ? minute : since))
-                .map(key ->
-                        new Row(key, reference.published(key, minute), rising ? reference.published(key, since) : 0))
+                .map(key -> new Row(
+                        key,
+                        reference.published(key, minute),
+                        rising ? reference.published(key, since) : 0,
+                        atAnchor(key, minute)))
                 .toList();
+    }
+
+    private Long atAnchor(byte[] key, int minute) {
+        int anchor = Estimator.anchor(Minutes.ofDay(minute));
+        boolean estimates =
+                reference.plan.calibration().parameters().estimation().enabled();
+        return estimates && (anyKey || reference.firstListed(key) <= anchor)
+                ? reference.series(key)[anchor]
+                : null;
     }
 
     private static List<Row> largest(List<Row> rows, int n) {
@@ -102,6 +115,6 @@ final class Expect {
     }
 
     private static String text(Row row) {
-        return KeyCodec.decode(row.key()) + " " + row.earlier() + " to " + row.count();
+        return KeyCodec.decode(row.key()) + " " + row.earlier() + " to " + row.count() + " by " + row.atAnchor();
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.privacy.Estimator;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Publisher;
@@ -64,10 +65,14 @@ final class StagedCounters implements CounterReader {
 
     private Stream<Row> rows(Published day, Integer since, int minute, KeyFilter filter, byte[] after) {
         Publisher publisher = new Publisher(day.day().plan());
+        int anchor = minute - Minutes.ofDay(minute) + Estimator.anchor(Minutes.ofDay(minute));
         return playsAMinute.tailMap(after, false).keySet().stream()
                 .filter(key -> filter.matches(key, 0, key.length))
-                .map(key ->
-                        new Row(key, count(publisher, key, minute), since == null ? 0 : count(publisher, key, since)));
+                .map(key -> new Row(
+                        key,
+                        count(publisher, key, minute),
+                        since == null ? 0 : count(publisher, key, since),
+                        count(publisher, key, anchor)));
     }
 
     @Override

@@ -78,6 +78,29 @@ class EventReaderFuzzTest {
     }
 
     @Test
+    void aDamagedFlatLineReadsTheSameWhenJacksonHasToReadIt() {
+        JsonEventParser parser = new JsonEventParser(LAYOUT);
+        String flat = json("\"a\u00c3\u00a9 long enough\", \"x\" : 105,\"y\":0");
+        int events = 0;
+        for (int seed = 0; seed < 4 * SEEDS; seed++) {
+            String line = damage(flat, new Random(seed));
+            String read = outcome(parser.parse(line.getBytes(ISO_8859_1)));
+            String nested = "{\"z\":[]," + line.substring(1);
+            assertThat(outcome(parser.parse(nested.getBytes(ISO_8859_1))))
+                    .as("seed %d", seed)
+                    .isEqualTo(read);
+            events += read.isEmpty() ? 0 : 1;
+        }
+        assertThat(events).isGreaterThan(SEEDS / 10);
+    }
+
+    private static String outcome(ParsedEvent event) {
+        return event.problem() != null
+                ? ""
+                : event.eventId() + "|" + event.user() + "|" + event.field(0) + "|" + event.timeMillis();
+    }
+
+    @Test
     void aDamagedRowSpoilsNoOther() throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
             Random random = new Random(seed);

@@ -7,6 +7,7 @@ import hushcount.server.peer.Peers;
 import hushcount.wire.RpcException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,25 +15,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers one answer for each shard of a read, with one request per node. A shard goes to its next holder at once if
  * one refuses, and as well if one is slow. Once all have refused they are asked again for a short while, since a copy
- * may be a moment behind the release.
+ * may be a moment behind the release. It has no thread, as on a busy core each hand-over costs milliseconds.
  */
 final class ClusterRead {
-    private static final Duration SMALL_HEDGE = Duration.ofMillis(20);
-    private static final Duration BULK_HEDGE = Duration.ofMillis(250);
     private static final Duration PING_TIMEOUT = Duration.ofMillis(700);
 
-    /** How long a large read waits for a node that still answers pings. Asking another too would double the work. */
-    private static final Duration BULK_PATIENCE = Duration.ofSeconds(8);
+    /** How long a long read waits for a node that still answers pings. Asking another too would double the work. */
+    private static final Duration PATIENCE = Duration.ofSeconds(8);
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
     private static final Duration RETRY_FOR = Duration.ofSeconds(2);
@@ -41,9 +38,11 @@ final class ClusterRead {
     private final Preference preference;
     private final Topology topology;
     private final ReadRequest whole;
+    private final long hedgeNanos;
+    private final long startNanos = System.nanoTime();
+    private final CompletableFuture<Map<Integer, byte[]>> result = new CompletableFuture<>();
     private final Map<Integer, Wanted> wanted = new TreeMap<>();
     private final Map<Integer, byte[]> answers = new HashMap<>();
-    private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
     private final Map<String, CompletableFuture<byte[]>> pings = new HashMap<>();
     private String lastRefusal = "no copy answered in time";
 
@@ -58,64 +57,68 @@ final class ClusterRead {
         }
     }
 
-    private record Reply(
-            String node,
-            ReadRequest request,
-            List<Optional<byte[]>> answers,
-            @Nullable Throwable failure) {}
-
-    ClusterRead(Peers peers, Preference preference, Topology topology, ReadRequest whole) {
+    /** @param hedge how long one copy may be silent before another is considered */
+    ClusterRead(Peers peers, Preference preference, Topology topology, ReadRequest whole, Duration hedge) {
         this.peers = peers;
         this.preference = preference;
         this.topology = topology;
         this.whole = whole;
+        hedgeNanos = hedge.toNanos();
         whole.parts().forEach(part -> wanted.put(part.shard(), new Wanted(part)));
     }
 
-    static Duration timeout(boolean bulk) {
-        return Duration.ofSeconds(bulk ? 20 : 4);
+    /** The answers by shard. Called once. */
+    CompletableFuture<Map<Integer, byte[]>> gather() {
+        tick();
+        return result;
     }
 
-    /** Blocks, and returns the answers by shard. */
-    Map<Integer, byte[]> gather() {
-        long started = System.nanoTime();
-        long deadline = started + timeout(whole.bulk()).toNanos();
-        while (!wanted.isEmpty()) {
-            long now = System.nanoTime();
-            if (now - deadline >= 0) {
-                throw unavailable();
+    private void tick() {
+        if (!result.isDone()) {
+            List<Wanted> all;
+            synchronized (this) {
+                all = List.copyOf(wanted.values());
             }
-            ask(now, now - started);
-            long wait = wanted.values().stream()
-                    .mapToLong(shard -> shard.nextAskNanos - now)
-                    .reduce(deadline - now, Math::min);
-            try {
-                for (Reply reply = replies.poll(wait, TimeUnit.NANOSECONDS); reply != null; reply = replies.poll()) {
-                    take(reply);
-                }
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw unavailable();
-            }
+            advance(all);
+            boolean early = System.nanoTime() - startNanos < RETRY_PAUSE.toNanos();
+            long pause = Math.min(early ? hedgeNanos : Long.MAX_VALUE, RETRY_PAUSE.toNanos());
+            CompletableFuture.delayedExecutor(pause, TimeUnit.NANOSECONDS, Runnable::run)
+                    .execute(this::tick);
         }
-        return answers;
     }
 
-    private void ask(long now, long elapsedNanos) {
-        boolean mayRetry = elapsedNanos < RETRY_FOR.toNanos();
-        boolean patient = whole.bulk() && elapsedNanos < BULK_PATIENCE.toNanos();
+    /** Sends and completes outside the lock. */
+    private void advance(Collection<Wanted> shards) {
+        try {
+            Optional<Map<String, List<Part>>> asks = choose(shards);
+            asks.ifPresentOrElse(byNode -> byNode.forEach(this::send), () -> result.complete(answers));
+        } catch (RuntimeException e) {
+            result.completeExceptionally(e);
+        }
+    }
+
+    /** What to ask of which node now; empty once every shard has answered. */
+    private synchronized Optional<Map<String, List<Part>>> choose(Collection<Wanted> shards) {
+        long now = System.nanoTime();
+        if (wanted.isEmpty()) {
+            return Optional.empty();
+        }
+        if (now - startNanos >= whole.timeout().toNanos()) {
+            throw unavailable();
+        }
+        boolean patient = !whole.quick() && now - startNanos < PATIENCE.toNanos();
         Map<String, Boolean> alive = new HashMap<>();
         Map<String, List<Part>> byNode = new HashMap<>();
-        for (Wanted shard : wanted.values()) {
-            if (now - shard.nextAskNanos < 0) {
+        for (Wanted shard : shards) {
+            if (now - shard.nextAskNanos < 0 || !wanted.containsKey(shard.part.shard())) {
                 continue;
             }
-            shard.nextAskNanos = now + (whole.bulk() ? BULK_HEDGE : SMALL_HEDGE).toNanos();
+            shard.nextAskNanos = now + hedgeNanos;
             if (patient && shard.waitingFor.stream().anyMatch(node -> alive.computeIfAbsent(node, this::ping))) {
                 continue;
             }
-            if (shard.untried.isEmpty() && mayRetry) {
-                shard.untried.addAll(preference.order(topology, shard.part.shard(), whole.bulk()));
+            if (shard.untried.isEmpty() && now - startNanos < RETRY_FOR.toNanos()) {
+                shard.untried.addAll(preference.order(topology, shard.part.shard(), !whole.quick()));
                 shard.untried.removeAll(shard.waitingFor);
             }
             if (!shard.untried.isEmpty()) {
@@ -127,7 +130,7 @@ final class ClusterRead {
                 throw unavailable();
             }
         }
-        byNode.forEach(this::send);
+        return Optional.of(byNode);
     }
 
     /** Keeps an empty read on its way to the node, and returns false once one has failed. */
@@ -135,7 +138,7 @@ final class ClusterRead {
         CompletableFuture<byte[]> last = pings.get(node);
         if (last == null || last.state() == Future.State.SUCCESS) {
             byte[] empty = new ReadRequest(false, false, whole.proofMinute(), List.of()).encode();
-            pings.put(node, peers.call(Peers.Lane.REQUESTS, node, ReadRequest.METHOD, empty, PING_TIMEOUT));
+            pings.put(node, peers.call(Peers.Lane.READS, node, ReadRequest.METHOD, empty, PING_TIMEOUT));
             return true;
         }
         return !last.isDone();
@@ -143,39 +146,44 @@ final class ClusterRead {
 
     private void send(String node, List<Part> parts) {
         ReadRequest request = new ReadRequest(whole.scan(), whole.bulk(), whole.proofMinute(), parts);
-        Peers.Lane lane = whole.bulk() ? Peers.Lane.FILES : Peers.Lane.REQUESTS;
-        var _ = peers.call(lane, node, ReadRequest.METHOD, request.encode(), timeout(whole.bulk()))
+        Peers.Lane lane = whole.bulk() ? Peers.Lane.FILES : Peers.Lane.READS;
+        var _ = peers.call(lane, node, ReadRequest.METHOD, request.encode(), whole.timeout())
                 .thenApply(request::decodeAnswers)
                 .whenComplete((found, failure) -> {
                     if (failure == null) {
                         preference.trust(node);
+                    } else {
+                        preference.avoid(node);
                     }
-                    replies.add(new Reply(node, request, failure == null ? found : List.of(), failure));
+                    if (!result.isDone()) {
+                        advance(take(node, parts, failure == null ? found : List.of(), failure));
+                    }
                 });
     }
 
-    private void take(Reply reply) {
-        Throwable failure = reply.failure();
-        if (failure != null) {
-            preference.avoid(reply.node());
-        }
+    /** Returns the shards that were refused. */
+    private synchronized List<Wanted> take(
+            String node, List<Part> parts, List<Optional<byte[]>> found, @Nullable Throwable failure) {
+        List<Wanted> refused = new ArrayList<>();
         long now = System.nanoTime();
-        for (int i = 0; i < reply.request().parts().size(); i++) {
-            int number = reply.request().parts().get(i).shard();
+        for (int i = 0; i < parts.size(); i++) {
+            int number = parts.get(i).shard();
             Wanted shard = wanted.get(number);
             if (shard == null) {
                 continue;
             }
-            if (failure == null && reply.answers().get(i).isPresent()) {
-                answers.put(number, reply.answers().get(i).get());
+            if (failure == null && found.get(i).isPresent()) {
+                answers.put(number, found.get(i).get());
                 wanted.remove(number);
             } else {
-                lastRefusal = reply.node() + ": "
-                        + (failure == null ? "its copy is not ready" : RpcException.describe(failure));
-                shard.waitingFor.remove(reply.node());
+                lastRefusal =
+                        node + ": " + (failure == null ? "its copy is not ready" : RpcException.describe(failure));
+                shard.waitingFor.remove(node);
                 shard.nextAskNanos = shard.untried.isEmpty() ? now + RETRY_PAUSE.toNanos() : now;
+                refused.add(shard);
             }
         }
+        return refused;
     }
 
     private UnavailableException unavailable() {

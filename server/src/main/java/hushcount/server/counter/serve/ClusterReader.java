@@ -14,8 +14,10 @@ import hushcount.server.counter.query.Row;
 import hushcount.server.counter.serve.ReadRequest.Part;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -23,13 +25,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
-/** The asking end of reads. Each read runs on a virtual thread of its own. */
+/** The asking end of reads. Large answers are put together on virtual threads, off the network's own. */
 public final class ClusterReader implements CounterReader {
     private static final int PAGE_ROWS = 1 << 16;
     private static final int MOST_SMALL_KEYS = 500;
     private static final int MOST_SMALL_VALUES = 8 * Minutes.PER_DAY;
+    private static final int MOST_SMALL_TOP_ROWS = 32;
+
+    /** Short enough for a second copy to answer within a look-up's first deadline. */
+    private static final Duration EAGER_HEDGE = Duration.ofMillis(3);
+
+    /** With more in hand than this the nodes may be overloaded, and eager hedges would triple the load. */
+    private static final int MOST_EAGER_READS = 8;
+
+    private static final int MOST_EAGER_VALUES = 64;
+    private static final Duration SMALL_HEDGE = Duration.ofMillis(20);
+    private static final Duration LONG_HEDGE = Duration.ofMillis(250);
     private static final Executor THREADS =
             task -> Thread.ofVirtual().name("counter-reader").start(task);
 
@@ -37,6 +51,8 @@ public final class ClusterReader implements CounterReader {
     private final KeyHasher hasher;
     private final Peers peers;
     private final Preference preference;
+    private final RecentTallies tallies = new RecentTallies();
+    private final AtomicInteger lookUpsInHand = new AtomicInteger();
 
     public ClusterReader(Genesis genesis, Peers peers) {
         this.genesis = genesis;
@@ -53,8 +69,13 @@ public final class ClusterReader implements CounterReader {
         if (minutes.length == 0 || values > MOST_VALUES) {
             throw new IllegalArgumentException("a look-up needs a minute, and has at most " + MOST_VALUES + " values");
         }
-        boolean bulk = keys.size() > MOST_SMALL_KEYS || values > MOST_SMALL_VALUES;
-        return CompletableFuture.supplyAsync(() -> lookUp(topology, day.proof(), keys, minutes, bulk), THREADS);
+        if (!RecentTallies.covers(keys, minutes)) {
+            return ask(topology, day.proof(), keys, minutes);
+        }
+        return tallies.get(day, keys, minutes)
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> ask(topology, day.proof(), keys, minutes)
+                        .thenApply(counts -> tallies.put(day, keys, minutes, counts)));
     }
 
     @Override
@@ -62,7 +83,7 @@ public final class ClusterReader implements CounterReader {
             Topology topology, Published day, int minute, KeyFilter filter, byte[] after) {
         int limit = Math.ceilDiv(PAGE_ROWS, genesis.counterShards());
         Scan scan = new Scan(minuteOfDay(day, minute), Scan.NO_MINUTE, filter, false, new Row(after, 0, 0), limit);
-        return CompletableFuture.supplyAsync(() -> page(topology, day.proof(), scan), THREADS);
+        return page(topology, day.proof(), scan);
     }
 
     @Override
@@ -76,8 +97,8 @@ public final class ClusterReader implements CounterReader {
         return largest(topology, day, minuteOfDay(day, since), minute, filter, n);
     }
 
-    private List<KeyCounts> lookUp(
-            Topology topology, Publication proof, List<byte[]> keys, int[] minutes, boolean bulk) {
+    private CompletableFuture<List<KeyCounts>> ask(
+            Topology topology, Publication proof, List<byte[]> keys, int[] minutes) {
         int[] shards = keys.stream()
                 .mapToInt(key -> genesis.counterShardOf(hasher.hash(key)))
                 .toArray();
@@ -87,9 +108,18 @@ public final class ClusterReader implements CounterReader {
         }
         List<Part> parts = new ArrayList<>();
         byShard.forEach((shard, own) -> parts.add(part(proof, shard, LookUp.question(minutes, own))));
+        int values = keys.size() * minutes.length;
+        boolean bulk = keys.size() > MOST_SMALL_KEYS || values > MOST_SMALL_VALUES;
+        boolean eager = lookUpsInHand.incrementAndGet() <= MOST_EAGER_READS && values <= MOST_EAGER_VALUES;
+        Duration hedge = bulk ? LONG_HEDGE : eager ? EAGER_HEDGE : SMALL_HEDGE;
+        return gather(topology, new ReadRequest(false, bulk, proof.minute(), parts), hedge)
+                .whenComplete((_, _) -> lookUpsInHand.decrementAndGet())
+                .thenApplyAsync(found -> inOrder(found, shards, minutes), bulk ? THREADS : Runnable::run);
+    }
+
+    private static List<KeyCounts> inOrder(Map<Integer, byte[]> found, int[] shards, int[] minutes) {
         Map<Integer, ByteReader> answers = new HashMap<>();
-        gather(topology, new ReadRequest(false, bulk, proof.minute(), parts))
-                .forEach((shard, answer) -> answers.put(shard, new ByteReader(answer)));
+        found.forEach((shard, answer) -> answers.put(shard, new ByteReader(answer)));
         return Arrays.stream(shards)
                 .mapToObj(shard -> LookUp.readNext(Objects.requireNonNull(answers.get(shard)), minutes.length))
                 .toList();
@@ -103,29 +133,34 @@ public final class ClusterReader implements CounterReader {
         // Keys are spread evenly, so one page of this many rows a shard nearly always holds the first n.
         int limit = Math.min(n, 2 * n / genesis.counterShards() + 16);
         Scan first = new Scan(minuteOfDay(day, minute), since, filter, true, null, limit);
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    Page page = page(topology, day.proof(), first);
-                    List<Row> rows = new ArrayList<>(page.rows());
-                    while (rows.size() < n && !page.last()) {
-                        page = page(topology, day.proof(), first.continuedAfter(rows.getLast()));
-                        rows.addAll(page.rows());
-                    }
-                    return List.copyOf(rows.subList(0, Math.min(n, rows.size())));
-                },
-                THREADS);
+        return largest(topology, day.proof(), first, n, new ArrayList<>());
     }
 
-    /** Every shard's next rows, merged, as far as no shard can have another in between. */
-    private Page page(Topology topology, Publication proof, Scan scan) {
+    private CompletableFuture<List<Row>> largest(
+            Topology topology, Publication proof, Scan scan, int n, List<Row> rows) {
+        return page(topology, proof, scan).thenCompose(page -> {
+            rows.addAll(page.rows());
+            return rows.size() < n && !page.last()
+                    ? largest(topology, proof, scan.continuedAfter(rows.getLast()), n, rows)
+                    : CompletableFuture.completedFuture(List.copyOf(rows.subList(0, Math.min(n, rows.size()))));
+        });
+    }
+
+    private CompletableFuture<Page> page(Topology topology, Publication proof, Scan scan) {
         byte[] question = scan.encode();
         List<Part> parts = IntStream.range(0, genesis.counterShards())
                 .mapToObj(shard -> part(proof, shard, question))
                 .toList();
+        boolean bulk = scan.limit() > MOST_SMALL_TOP_ROWS;
+        return gather(topology, new ReadRequest(true, bulk, proof.minute(), parts), LONG_HEDGE)
+                .thenApplyAsync(answers -> merge(scan, answers.values()), THREADS);
+    }
+
+    /** Every shard's next rows, as far as no shard can have another in between. */
+    private static Page merge(Scan scan, Collection<byte[]> answers) {
         List<Row> rows = new ArrayList<>();
         Row frontier = null;
-        for (byte[] bytes : gather(topology, new ReadRequest(true, true, proof.minute(), parts))
-                .values()) {
+        for (byte[] bytes : answers) {
             Scan.Answer answer = Scan.Answer.decode(bytes);
             rows.addAll(answer.rows());
             if (answer.more() && (frontier == null || scan.order().compare(rows.getLast(), frontier) < 0)) {
@@ -138,8 +173,8 @@ public final class ClusterReader implements CounterReader {
                 : new Page(rows.subList(0, Collections.binarySearch(rows, frontier, scan.order()) + 1), false);
     }
 
-    private Map<Integer, byte[]> gather(Topology topology, ReadRequest request) {
-        return new ClusterRead(peers, preference, topology, request).gather();
+    private CompletableFuture<Map<Integer, byte[]>> gather(Topology topology, ReadRequest request, Duration hedge) {
+        return new ClusterRead(peers, preference, topology, request, hedge).gather();
     }
 
     private static Part part(Publication proof, int shard, byte[] question) {

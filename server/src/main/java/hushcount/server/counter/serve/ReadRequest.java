@@ -2,6 +2,7 @@ package hushcount.server.counter.serve;
 
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -9,7 +10,7 @@ import java.util.Optional;
 /**
  * One node's share of a read. Its answer has, for each part in turn, a flag and then that shard's answer if it gave one.
  *
- * @param bulk whether it may take long, and so must not queue in front of small reads
+ * @param bulk whether it or its answer is large, and so must not queue in front of small reads
  * @param proofMinute a published minute, at which each part gives its shard's digest
  */
 record ReadRequest(boolean scan, boolean bulk, int proofMinute, List<Part> parts) {
@@ -19,6 +20,15 @@ record ReadRequest(boolean scan, boolean bulk, int proofMinute, List<Part> parts
     /** @param question a {@link Scan} or a {@link LookUp} */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Part(int shard, long digest, byte[] question) {}
+
+    /** A small look-up. Even a small scan may have to work out a shard's release first. */
+    boolean quick() {
+        return !scan && !bulk;
+    }
+
+    Duration timeout() {
+        return Duration.ofSeconds(quick() ? 4 : 20);
+    }
 
     byte[] encode() {
         ByteWriter out = new ByteWriter().writeByte(VERSION);

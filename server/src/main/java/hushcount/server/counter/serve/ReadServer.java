@@ -26,19 +26,24 @@ import java.util.function.IntFunction;
 public final class ReadServer implements AutoCloseable {
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
+    /** A queue has room for this many small requests, since every node may ask for a top at a minute's end. */
+    private static final int ROOM = 4096;
+
+    private static final int ROOM_OF_BULK_REQUEST = 64;
+
     private final ClusterView views;
     private final KeyHasher hasher;
     private final IntFunction<Optional<ShardStore>> stores;
     private final Releases releases = new Releases();
-    private final Queue small = new Queue("counter-read-", 1024);
-    private final Queue bulk = new Queue("counter-bulk-read-", 32);
+    private final Queue small = new Queue("counter-read-");
+    private final Queue bulk = new Queue("counter-bulk-read-");
 
     private record Queue(ExecutorService threads, Semaphore room) {
-        Queue(String name, int mostRequests) {
+        Queue(String name) {
             this(
                     Executors.newFixedThreadPool(
                             THREADS, Thread.ofPlatform().daemon().name(name, 1).factory()),
-                    new Semaphore(mostRequests));
+                    new Semaphore(ROOM));
         }
     }
 
@@ -56,19 +61,21 @@ public final class ReadServer implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> handle(ReadRequest request) {
-        Queue queue = request.bulk() ? bulk : small;
-        if (!queue.room().tryAcquire()) {
+        Queue queue = request.quick() ? small : bulk;
+        int room = request.bulk() ? ROOM_OF_BULK_REQUEST : 1;
+        if (!queue.room().tryAcquire(room)) {
             return CompletableFuture.failedFuture(new IllegalStateException("it has too many reads waiting"));
         }
-        long deadline = System.nanoTime() + ClusterRead.timeout(request.bulk()).toNanos();
+        long deadline = System.nanoTime() + request.timeout().toNanos();
         // A large read takes turns with others, a shard at a time. A small one is not worth a second thread.
-        List<List<Part>> tasks =
-                request.bulk() ? request.parts().stream().map(List::of).toList() : List.of(request.parts());
+        List<List<Part>> tasks = request.quick()
+                ? List.of(request.parts())
+                : request.parts().stream().map(List::of).toList();
         List<CompletableFuture<List<Optional<byte[]>>>> answers = tasks.stream()
                 .map(parts -> CompletableFuture.supplyAsync(() -> answer(request, parts, deadline), queue.threads()))
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-                .whenComplete((_, _) -> queue.room().release())
+                .whenComplete((_, _) -> queue.room().release(room))
                 .thenApply(_ -> ReadRequest.encodeAnswers(
                         answers.stream().flatMap(task -> task.join().stream()).toList()));
     }

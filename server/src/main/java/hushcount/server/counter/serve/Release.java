@@ -1,7 +1,9 @@
 package hushcount.server.counter.serve;
 
+import hushcount.privacy.Estimator;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
+import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
 import hushcount.server.counter.file.Listings;
 import hushcount.server.counter.file.Run;
@@ -9,6 +11,7 @@ import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.counter.query.Row;
 import hushcount.server.counter.tally.History;
+import hushcount.server.counter.tally.Plan;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +24,9 @@ final class Release {
     /** Keeps a shard's answer small when keys are long. The caller asks again. */
     private static final int ROW_BYTES = 64;
 
+    private static final long HIDDEN = -1;
+
+    private final Plan plan;
     private final byte[] keys;
     private final int[] starts;
     private final long[] counts;
@@ -28,10 +34,14 @@ final class Release {
     /** Empty unless this is for risers. */
     private final long[] earlier;
 
+    /** Exact, since few rows are sent and noise is most of the cost. Empty on a day without estimates. */
+    private final long[] exactAtAnchor;
+
     @SuppressWarnings("ArrayRecordComponent") // Never compared for equality.
-    private record Listed(int ordinal, byte[] key) {}
+    private record Listed(int ordinal, int minute, byte[] key) {}
 
     Release(History history, Scan scan) {
+        plan = history.plan();
         List<Listed> listed = listed(history, scan);
         ByteWriter bytes = new ByteWriter();
         starts = new int[listed.size() + 1];
@@ -42,14 +52,22 @@ final class Release {
         }
         Arrays.sort(byOrdinal);
         keys = bytes.toByteArray();
-        counts = publish(history, byOrdinal, scan.minute());
-        earlier = scan.since() == Scan.NO_MINUTE ? new long[0] : publish(history, byOrdinal, scan.since());
+        counts = published(history, byOrdinal, scan.minute());
+        earlier = scan.since() == Scan.NO_MINUTE ? new long[0] : published(history, byOrdinal, scan.since());
+        Parameters parameters = plan.calibration().parameters();
+        int anchor = Estimator.anchor(scan.minute());
+        exactAtAnchor = parameters.estimation().enabled() ? exact(history, byOrdinal, anchor) : new long[0];
+        for (int row = 0; row < exactAtAnchor.length; row++) {
+            if (parameters.lookups() != Lookups.ANY && listed.get(row).minute() > anchor) {
+                exactAtAnchor[row] = HIDDEN;
+            }
+        }
     }
 
     long heapBytes() {
         return keys.length
                 + (long) Integer.BYTES * starts.length
-                + (long) Long.BYTES * (counts.length + earlier.length);
+                + (long) Long.BYTES * (counts.length + earlier.length + exactAtAnchor.length);
     }
 
     Scan.Answer scan(Scan scan) {
@@ -58,7 +76,21 @@ final class Release {
         for (long room = (long) scan.limit() * ROW_BYTES; size < Math.min(rows.size(), scan.limit()) && room > 0; ) {
             room -= rows.get(size++).key().length;
         }
-        return new Scan.Answer(rows.subList(0, size), size < rows.size());
+        return new Scan.Answer(
+                rows.stream()
+                        .limit(size)
+                        .map(row -> withAnchor(row, Estimator.anchor(scan.minute())))
+                        .toList(),
+                size < rows.size());
+    }
+
+    /** It spares the asker a second round of questions, for the estimates. */
+    private Row withAnchor(Row row, int anchor) {
+        byte[] key = row.key();
+        long exact = exactAtAnchor.length == 0 ? HIDDEN : exactAtAnchor[firstAfter(key) - 1];
+        return exact == HIDDEN
+                ? row
+                : new Row(key, row.count(), row.earlier(), plan.publisher().publish(key, 0, key.length, anchor, exact));
     }
 
     /** One more than the limit, if there are so many. */
@@ -125,7 +157,7 @@ final class Release {
             Listings.read(section, (minute, ordinal, bytes, offset, length) -> {
                 if (minute <= listedBy
                         && KeyCodec.keyIndex(bytes, offset) == scan.filter().keyIndex()) {
-                    listed.add(new Listed(ordinal, Arrays.copyOfRange(bytes, offset, offset + length)));
+                    listed.add(new Listed(ordinal, minute, Arrays.copyOfRange(bytes, offset, offset + length)));
                 }
             });
         }
@@ -134,7 +166,7 @@ final class Release {
     }
 
     /** That these keys were played is public, so each is sought only until the newest run that has it. */
-    private long[] publish(History history, long[] byOrdinal, int minute) {
+    private static long[] exact(History history, long[] byOrdinal, int minute) {
         long[] values = new long[byOrdinal.length];
         for (Section section : history.through(minute, Kind.RUN).reversed()) {
             Run run = new Run(section);
@@ -145,7 +177,12 @@ final class Release {
                 }
             }
         }
-        Publisher publisher = history.plan().publisher();
+        return values;
+    }
+
+    private long[] published(History history, long[] byOrdinal, int minute) {
+        long[] values = exact(history, byOrdinal, minute);
+        Publisher publisher = plan.publisher();
         Arrays.setAll(
                 values,
                 row -> publisher.publish(keys, starts[row], starts[row + 1] - starts[row], minute, values[row]));

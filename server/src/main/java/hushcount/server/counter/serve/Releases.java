@@ -2,36 +2,50 @@ package hushcount.server.counter.serve;
 
 import hushcount.server.counter.tally.History;
 import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The most recently scanned releases. Published counts never change, so none is ever stale. */
 final class Releases {
     private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 8;
     private static final long ENTRY_BYTES = 1024;
 
-    private final LinkedHashMap<Name, Release> recent = new LinkedHashMap<>(16, 0.75f, true);
+    private final LinkedHashMap<Name, Slot> recent = new LinkedHashMap<>(16, 0.75f, true);
     private long bytes;
 
     /** The plan's fingerprint stands for the day. */
     private record Name(int shard, long fingerprint, int keyIndex, int minute, int since) {}
 
+    private static final class Slot {
+        @Nullable
+        Release release;
+
+        long bytes;
+    }
+
     Release get(int shard, History history, Scan scan) {
         Name name =
                 new Name(shard, history.plan().fingerprint(), scan.filter().keyIndex(), scan.minute(), scan.since());
+        Slot slot;
         synchronized (this) {
-            Release known = recent.get(name);
-            if (known != null) {
-                return known;
-            }
+            slot = recent.computeIfAbsent(name, _ -> new Slot());
         }
-        Release release = new Release(history, scan);
-        synchronized (this) {
-            if (recent.putIfAbsent(name, release) == null) {
-                bytes += ENTRY_BYTES + release.heapBytes();
+        // Many nodes ask for a new release at once, and only the first works it out.
+        synchronized (slot) {
+            if (slot.release == null) {
+                slot.release = new Release(history, scan);
+                admit(name, slot, ENTRY_BYTES + slot.release.heapBytes());
             }
-            while (bytes > MOST_BYTES) {
-                bytes -= ENTRY_BYTES + recent.pollFirstEntry().getValue().heapBytes();
-            }
+            return slot.release;
         }
-        return release;
+    }
+
+    private synchronized void admit(Name name, Slot slot, long slotBytes) {
+        if (slot.equals(recent.get(name))) {
+            slot.bytes = slotBytes;
+            bytes += slotBytes;
+        }
+        while (bytes > MOST_BYTES) {
+            bytes -= recent.pollFirstEntry().getValue().bytes;
+        }
     }
 }

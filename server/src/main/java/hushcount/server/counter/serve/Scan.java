@@ -79,9 +79,18 @@ record Scan(
 
     private static void writeRow(ByteWriter out, Row row) {
         out.writeBytes(row.key()).writeSignedVarint(row.count()).writeSignedVarint(row.earlier());
+        Long atAnchor = row.atAnchor();
+        out.writeBoolean(atAnchor != null);
+        if (atAnchor != null) {
+            out.writeSignedVarint(atAnchor);
+        }
     }
 
     private static Row readRow(ByteReader in) {
-        return new Row(in.readBytes(), in.readSignedVarint(), in.readSignedVarint());
+        return new Row(
+                in.readBytes(),
+                in.readSignedVarint(),
+                in.readSignedVarint(),
+                in.readBoolean() ? in.readSignedVarint() : null);
     }
 }

@@ -1,0 +1,190 @@
+package hushcount.server.counter.serve;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.DaySecret;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Tallies;
+import hushcount.server.cluster.Day;
+import hushcount.server.cluster.Origin;
+import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.Publication;
+import hushcount.server.cluster.Roster;
+import hushcount.server.cluster.Topology;
+import hushcount.server.cluster.View.Published;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Genesis.HashKey;
+import hushcount.server.config.Settings;
+import hushcount.server.counter.query.KeyCounts;
+import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.counter.query.Page;
+import hushcount.server.counter.query.Row;
+import hushcount.server.peer.Peers;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.RpcHandler;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Reads of 800 scripted shards on 800 nodes. Key n has the count n. A node answers only once all were asked. */
+class WideReadTest implements Peers {
+    private static final int SHARDS = 800;
+    private static final int KEYS = 200_000;
+    private static final int[] MINUTE = {0};
+    private static final HashKey SECRET = new HashKey(1, 2);
+    private static final List<List<Row>> ROWS = rowsByShard();
+
+    private final Topology topology = new Topology(
+            1,
+            new Roster(1, List.of(), holders(0)),
+            new Origin(0, 0, List.of()),
+            List.of(),
+            IntStream.range(0, SHARDS).mapToObj(WideReadTest::holders).toList(),
+            List.of());
+    private final Published day = new Published(
+            new Day(
+                    new DayPlan(0, Calibration.of(Parameters.DEFAULT), DaySecret.generate(new SecureRandom())),
+                    Duration.ZERO,
+                    Duration.ZERO,
+                    false,
+                    null),
+            new Publication(0, Collections.nCopies(SHARDS, 0L)));
+    private final ClusterReader reader = new ClusterReader(
+            new Genesis("test", SECRET, SECRET, SECRET, SHARDS, List.of(), Settings.DEFAULT, List.of(), 1L), this);
+    private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger parts = new AtomicInteger();
+
+    @Test
+    void aTopAndASearchAskEachShardOnceAndAllAtOnce() {
+        assertThat(inOneRound(reader.top(topology, day, 0, KeyFilter.all(0), 3)))
+                .map(Row::count)
+                .containsExactly(KEYS - 1L, KEYS - 2L, KEYS - 3L);
+        assertThat(inOneRound(reader.top(topology, day, 0, KeyFilter.all(0), 10_000)))
+                .hasSize(10_000);
+        assertThat(inOneRound(reader.top(topology, day, 0, new KeyFilter(0, Map.of(), "t12345"), 20)))
+                .hasSize(11);
+    }
+
+    @Test
+    void aDownloadTakesAFewRounds() {
+        List<Row> rows = new ArrayList<>();
+        int rounds = 0;
+        for (Page page = null; page == null || !page.last(); rounds++) {
+            page = inOneRound(
+                    reader.listed(topology, day, 0, KeyFilter.all(0), page == null ? new byte[0] : page.next()));
+            rows.addAll(page.rows());
+        }
+        assertThat(rows).hasSize(KEYS).isSortedAccordingTo(Row.BY_KEY);
+        assertThat(rounds).isLessThanOrEqualTo(6);
+    }
+
+    @Test
+    void aLargeLookUpTakesOneRound() {
+        List<KeyCounts> found = inOneRound(reader.lookUp(
+                topology,
+                day,
+                IntStream.range(0, 100_000).mapToObj(WideReadTest::key).toList(),
+                MINUTE));
+        assertThat(IntStream.range(0, 100_000).filter(n -> found.get(n).count(0) != n))
+                .isEmpty();
+    }
+
+    @Test
+    void aSilentCopyIsPassedOverAndTalliesAreFetchedOnce() {
+        List<byte[]> tally = Tallies.keys(List.of()).subList(0, 1);
+        CompletableFuture<List<KeyCounts>> first = reader.lookUp(topology, day, tally, MINUTE);
+        waiting.remove();
+        while (!first.isDone()) {
+            Optional.ofNullable(waiting.poll()).ifPresent(Runnable::run);
+        }
+        assertThat(reader.lookUp(topology, day, tally, MINUTE)).isCompletedWithValue(first.join());
+    }
+
+    private <T> T inOneRound(CompletableFuture<T> read) {
+        assertThat(parts).hasValue(SHARDS);
+        for (Runnable answer; (answer = waiting.poll()) != null; ) {
+            answer.run();
+        }
+        T answer = read.join();
+        assertThat(parts.getAndSet(0)).isEqualTo(SHARDS);
+        return answer;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] bytes, Duration timeout) {
+        ReadRequest request = ReadRequest.decode(bytes);
+        parts.addAndGet(request.parts().size());
+        return new CompletableFuture<byte[]>()
+                .completeAsync(
+                        () -> ReadRequest.encodeAnswers(request.parts().stream()
+                                .map(part -> Optional.of(request.scan() ? scan(part) : lookUp(part)))
+                                .toList()),
+                        request.parts().isEmpty() ? Runnable::run : waiting::add);
+    }
+
+    private static byte[] scan(ReadRequest.Part part) {
+        Scan scan = Scan.decode(new ByteReader(part.question()));
+        List<Row> rows = ROWS.get(part.shard()).stream()
+                .filter(row -> scan.filter().matches(row.key(), 0, row.key().length))
+                .filter(row -> scan.after() == null || scan.order().compare(row, scan.after()) > 0)
+                .sorted(scan.order())
+                .toList();
+        return new Scan.Answer(rows.stream().limit(scan.limit()).toList(), rows.size() > scan.limit()).encode();
+    }
+
+    private static byte[] lookUp(ReadRequest.Part part) {
+        ByteReader question = new ByteReader(part.question());
+        question.skip(2);
+        ByteWriter answer = new ByteWriter();
+        while (question.hasRemaining()) {
+            List<String> key = KeyCodec.decode(question.readBytes());
+            answer.writeVarint(0)
+                    .writeVarint(0)
+                    .writeSignedVarint(
+                            key.isEmpty() ? 0 : Long.parseLong(key.getFirst().substring(1)));
+        }
+        return answer.toByteArray();
+    }
+
+    private static List<List<Row>> rowsByShard() {
+        List<List<Row>> rows = IntStream.range(0, SHARDS)
+                .<List<Row>>mapToObj(_ -> new ArrayList<>())
+                .toList();
+        Random random = new Random(1);
+        IntStream.range(0, KEYS).forEach(n -> rows.get(random.nextInt(SHARDS)).add(new Row(key(n), n, 0)));
+        return rows;
+    }
+
+    private static byte[] key(int n) {
+        return KeyCodec.encode(0, List.of("t" + n, "US"));
+    }
+
+    private static Placement holders(int shard) {
+        return Placement.on(IntStream.range(shard, shard + 3)
+                .mapToObj(n -> "n" + n % SHARDS)
+                .toList());
+    }
+
+    @Override
+    public String self() {
+        return "n0";
+    }
+
+    @Override
+    public void register(int method, RpcHandler handler) {}
+}
