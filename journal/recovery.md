@@ -81,7 +81,7 @@ node restarted by the guide's loop, in 68 s. All 1,300,000 events were acknowled
 nodes were killed: `declare-lost` for five shards and two drains published the withheld minute 25 s after its end. systemd
 and `ssh` were not part of it.
 
-A node that is stopped does not hand over its shards first, so each restart costs an election.
+Each restart then cost an election. A node now [hands its shards over](moves.md#stopping-a-node) first.
 
 ## Five days on the test clock
 

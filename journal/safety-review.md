@@ -56,14 +56,11 @@ was not read.
 
 ## Still open
 
-- Nothing guards the counters' memory, and the planner does not look at memory when it places a copy. A repair can push a
-  node past the guard.
-- A parent frees its child's half only at a restart, a move, or when the day is forgotten.
-- The disk's reserve is 2 GiB however large the snapshots are. A node whose snapshot does not fit cannot shorten its log
-  until it gets room or the day is forgotten.
+- Nothing guards the counters' memory.
 - If power loss keeps a later page of a log's last write and drops an earlier one, that counts as damage. On two nodes of
   three at once, the group waits for `declare-lost`. Treating zeroed sectors as torn would hide real damage instead.
 - An event can be refused as early or capped and still be counted, if an earlier attempt was held up in the network and
   arrives afterwards. It is counted once, and within the caps.
-- Revocation goes by name, so reusing a removed node's id revives its certificate. A node also still believes a roster from
-  one of its first nodes after that one is removed.
+- A node still believes a roster from one of its first nodes after that one is removed.
+
+[moves.md](moves.md#room) has what was done about the review's findings on placement, splits and the disk's reserve.

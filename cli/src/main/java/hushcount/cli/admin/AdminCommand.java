@@ -41,13 +41,19 @@ public final class AdminCommand {
 
     @Command(
             name = "add-node",
-            header = "Add a node, and write its folder.",
-            description = "Once the node runs, shards move to it by themselves." + NEEDS_DIR)
+            header = "Add nodes, and write their folders.",
+            description = "Once a node runs, shards move to it by themselves." + NEEDS_DIR)
     void addNode(
-            @Parameters(paramLabel = Hosts.FORM, description = "The new machine.") String host,
+            @Parameters(
+                            paramLabel = Hosts.FORM,
+                            arity = "1..*",
+                            split = ",",
+                            hideParamSyntax = true,
+                            description = "The new machines, apart by commas or spaces.")
+                    List<String> hosts,
             @Option(names = "--id", paramLabel = "ID", description = NEW_ID) @Nullable String id)
             throws IOException {
-        new Membership(connection).add(host, id);
+        new Membership(connection).add(hosts, id);
     }
 
     @Command(

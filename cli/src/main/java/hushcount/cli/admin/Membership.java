@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Changes to the set of nodes, made both in the cluster and in its operator's folder. */
 final class Membership {
@@ -32,14 +33,28 @@ final class Membership {
         status.nodes().forEach(node -> members.add(new NodeAddress(node.id(), node.host(), node.port(), node.zone())));
     }
 
-    void add(String host, @Nullable String chosenId) throws IOException {
+    /** Checks every host before it adds any. */
+    void add(List<String> hosts, @Nullable String chosenId) throws IOException {
+        List<String> named = hosts.stream().filter(host -> !host.isBlank()).toList();
+        if (named.isEmpty() || (chosenId != null && named.size() > 1)) {
+            throw new Failure(named.isEmpty() ? "name a machine" : "--id names one node, so give one machine with it");
+        }
         ClusterDirectory directory = directory();
-        String id = chosenId == null ? nextId(directory) : chosenId;
         // Leaving out a member of this id lets a run that failed halfway be repeated.
-        members.removeIf(member -> member.id().equals(id));
-        NodeAddress node = Hosts.parse(id, host, members);
-        Path folder = directory.node(id).root();
-        if (Files.exists(directory.node(id).config())) {
+        members.removeIf(member -> member.id().equals(chosenId));
+        List<NodeAddress> planned = new ArrayList<>(members);
+        int number = highestNumber(directory);
+        for (String host : named) {
+            planned.add(Hosts.parse(chosenId == null ? "n" + ++number : chosenId, host, planned));
+        }
+        for (NodeAddress node : planned.subList(members.size(), planned.size())) {
+            add(node, directory);
+        }
+    }
+
+    private void add(NodeAddress node, ClusterDirectory directory) throws IOException {
+        Path folder = directory.node(node.id()).root();
+        if (Files.exists(directory.node(node.id()).config())) {
             throw new Failure(folder + " holds a node already. Give another --id.");
         }
         api.admin(new AdminRequest.AddNode(node));
@@ -47,7 +62,8 @@ final class Membership {
         directory.addNode(node, members);
         directory.recordMembers(members);
         System.out.printf(
-                "Added %s. Move %s to %s and run 'hushcount node --dir FOLDER' there.%n", id, folder, node.host());
+                "Added %s. Move %s to %s and run 'hushcount node --dir FOLDER' there.%n",
+                node.id(), folder, node.host());
     }
 
     void drain(String id) throws IOException {
@@ -62,7 +78,7 @@ final class Membership {
 
     void replace(String old, String host, @Nullable String chosenId) throws IOException {
         member(old);
-        add(host, chosenId);
+        add(List.of(host), chosenId);
         drain(old);
     }
 
@@ -82,14 +98,18 @@ final class Membership {
                 .orElseThrow(() -> new Failure("there is no node " + id + "; 'hushcount status' lists them"));
     }
 
-    private String nextId(ClusterDirectory directory) throws IOException {
+    private int highestNumber(ClusterDirectory directory) throws IOException {
         Stream<String> folders = directory.nodes().stream()
                 .map(node -> String.valueOf(node.root().getFileName()));
-        int highest = Stream.concat(members.stream().map(NodeAddress::id), folders)
+        Stream<String> removed = api.admin(new AdminRequest.ListRemovedNodes())
+                .required("nodes")
+                .valueStream()
+                .map(JsonNode::asString);
+        return Stream.of(members.stream().map(NodeAddress::id), folders, removed)
+                .flatMap(ids -> ids)
                 .filter(id -> id.matches("n\\d{1,8}"))
                 .mapToInt(id -> Integer.parseInt(id.substring(1)))
                 .reduce(0, Math::max);
-        return "n" + (highest + 1);
     }
 
     private ClusterDirectory directory() {

@@ -32,6 +32,10 @@ class MembershipIT {
                     status -> status.nodes().size() == 5
                             && status.movingShards() == 6
                             && status.nodes().stream()
+                                            .mapToInt(node -> node.ledgerCopies() + node.counterCopies())
+                                            .sum()
+                                    == 3 * (6 + 128)
+                            && status.nodes().stream()
                                     .allMatch(node -> node.state().equals("up") && node.counterCopies() > 70));
             drill.node("n2").kill();
             drill.playMinute();

@@ -14,6 +14,7 @@ import java.time.LocalDate;
     @JsonSubTypes.Type(name = "clock", value = AdminRequest.SetClock.class),
     @JsonSubTypes.Type(name = "add-node", value = AdminRequest.AddNode.class),
     @JsonSubTypes.Type(name = "drain", value = AdminRequest.Drain.class),
+    @JsonSubTypes.Type(name = "list-removed-nodes", value = AdminRequest.ListRemovedNodes.class),
     @JsonSubTypes.Type(name = "declare-lost", value = AdminRequest.DeclareLost.class),
     @JsonSubTypes.Type(name = "abandon-day", value = AdminRequest.AbandonDay.class),
     @JsonSubTypes.Type(name = "create-token", value = AdminRequest.CreateToken.class),
@@ -30,6 +31,9 @@ public sealed interface AdminRequest {
 
     /** Moves everything off a node, which may be dead, then removes it. */
     record Drain(String node) implements AdminRequest {}
+
+    /** The ids that can never be used again. */
+    record ListRemovedNodes() implements AdminRequest {}
 
     record DeclareLost(int shard, String survivor) implements AdminRequest {}
 

@@ -3,15 +3,20 @@ package hushcount.server.cluster;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A node's account of its copies, for the controller. */
-public record NodeReport(String node, boolean diskNearlyFull, List<LedgerCopy> ledgers, List<CounterCopy> counters) {
+/**
+ * A node's account of its copies, for the controller.
+ *
+ * @param roomBytes how much more its ledger copies may take, as far as both its memory and its disk allow
+ */
+public record NodeReport(
+        String node, boolean diskNearlyFull, long roomBytes, List<LedgerCopy> ledgers, List<CounterCopy> counters) {
     /**
      * A copy of a ledger shard.
      *
      * @param ready past the restart gate
      * @param members the group's committed members as this copy knows them; empty while they are changing
      * @param children the shards that were split from this one
-     * @param roomToSplit whether the node has the memory for all its shards to split
+     * @param bytes the memory that its listeners take
      * @param trouble why the copy cannot work, in words for the operator
      */
     public record LedgerCopy(
@@ -21,7 +26,7 @@ public record NodeReport(String node, boolean diskNearlyFull, List<LedgerCopy> l
             List<String> members,
             int sealedMinute,
             List<Integer> children,
-            boolean roomToSplit,
+            long bytes,
             @Nullable String trouble) {}
 
     /**
@@ -56,6 +61,6 @@ public record NodeReport(String node, boolean diskNearlyFull, List<LedgerCopy> l
     }
 
     public NodeReport withoutCounters() {
-        return new NodeReport(node, diskNearlyFull, ledgers, List.of());
+        return new NodeReport(node, diskNearlyFull, roomBytes, ledgers, List.of());
     }
 }

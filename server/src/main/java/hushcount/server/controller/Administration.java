@@ -57,6 +57,8 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
                         "tokens",
                         tokens().map(token -> Map.of("name", token.name(), "role", token.role()))
                                 .toList()));
+            case AdminRequest.ListRemovedNodes() ->
+                unchanged(Map.of("nodes", state.policy().removed()));
             case AdminRequest.ShowConfig() -> unchanged(configuration(state));
             case AdminRequest.AuditLog() -> unchanged(Map.of("entries", state.audit()));
         };
@@ -88,6 +90,10 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
     private Decision addNode(NodeAddress node) {
         Topology old = state.topology();
         Map<String, String> answer = Map.of("added", node.id());
+        if (state.policy().removed().contains(node.id())) {
+            throw new Refusal(
+                    409, node.id() + " was removed, and its old certificate would work again. Choose another id.");
+        }
         for (NodeAddress other : old.roster().nodes()) {
             if (other.equals(node) && !state.policy().draining().contains(node.id())) {
                 return unchanged(answer);
@@ -123,9 +129,7 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
             throw new Refusal(409, "Three copies need three nodes. Add a node first.");
         }
         return new Decision(
-                state.with(new Policy(old.settings(), old.nextLedgerId(), plus(old.draining(), node))),
-                "drain " + node,
-                Map.of("draining", node));
+                state.with(old.withDraining(plus(old.draining(), node))), "drain " + node, Map.of("draining", node));
     }
 
     private Decision declareLost(int id, String survivor) {
@@ -229,9 +233,7 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
             throw new Refusal(400, String.valueOf(e.getMessage()));
         }
         Policy old = state.policy();
-        ControllerState next = settings.equals(old.settings())
-                ? state
-                : state.with(new Policy(settings, old.nextLedgerId(), old.draining()));
+        ControllerState next = settings.equals(old.settings()) ? state : state.with(old.with(settings));
         return new Decision(next, "apply-config " + Json.MAPPER.writeValueAsString(settings), configuration(next));
     }
 

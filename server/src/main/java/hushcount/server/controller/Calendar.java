@@ -43,7 +43,7 @@ final class Calendar {
                 genesis.tokens());
         Schedule schedule = new Schedule(1, minute, 0, List.of());
         Progress progress = new Progress(null, minute, minute - 1, genesis.onTestClock() ? nowMillis : 0, 0);
-        Policy policy = new Policy(genesis.settings(), ledgers.size() + 1, List.of());
+        Policy policy = new Policy(genesis.settings(), ledgers.size() + 1, List.of(), List.of());
         return new ControllerState(new View(1, topology, schedule, progress), policy, List.of());
     }
 

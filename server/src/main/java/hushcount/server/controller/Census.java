@@ -41,7 +41,9 @@ final class Census {
         }
     }
 
-    void hear(NodeReport report) {
+    /** Returns whether the report says anything new. */
+    boolean hear(NodeReport report) {
+        boolean news = report(report.node()).filter(report::equals).isEmpty();
         if (awaitedSince.containsKey(report.node())) {
             heard.put(
                     report.node(),
@@ -51,6 +53,7 @@ final class Census {
                             report.ledgers().stream().collect(Collectors.toMap(LedgerCopy::shard, copy -> copy)),
                             report.counters().stream().collect(Collectors.toMap(CounterCopy::shard, copy -> copy))));
         }
+        return news;
     }
 
     /** After a rescue, digests that were reported before it may come from rows that are lost. */

@@ -8,6 +8,8 @@ import hushcount.server.cluster.View;
 import hushcount.server.config.Settings;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * All that the controller's log builds up.
@@ -20,10 +22,29 @@ record ControllerState(View view, Policy policy, List<AuditEntry> audit) {
      *
      * @param settings for the days that are not frozen yet
      * @param draining nodes that are to be emptied and then forgotten
+     * @param removed nodes that have left. Their certificates are refused by name, so no new node may have one of these.
      */
-    record Policy(Settings settings, int nextLedgerId, List<String> draining) {
+    record Policy(Settings settings, int nextLedgerId, List<String> draining, List<String> removed) {
+        Policy with(Settings changed) {
+            return new Policy(changed, nextLedgerId, draining, removed);
+        }
+
         Policy withNextLedgerId(int id) {
-            return new Policy(settings, id, draining);
+            return new Policy(settings, id, draining, removed);
+        }
+
+        Policy withDraining(List<String> nodes) {
+            return new Policy(settings, nextLedgerId, nodes, removed);
+        }
+
+        /** Removes the draining nodes that hold nothing any more. */
+        Policy withoutDrained(Set<String> holders) {
+            return new Policy(
+                    settings,
+                    nextLedgerId,
+                    draining.stream().filter(holders::contains).toList(),
+                    Stream.concat(removed.stream(), draining.stream().filter(node -> !holders.contains(node)))
+                            .toList());
         }
     }
 

@@ -10,6 +10,7 @@ import hushcount.server.cluster.Status.NodeStatus;
 import hushcount.server.cluster.Status.Withheld;
 import hushcount.server.cluster.Topology;
 import hushcount.server.config.Minutes;
+import hushcount.server.config.NodeAddress;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,6 +116,7 @@ record Diagnosis(ControllerState state, Census census) {
         return Stream.of(
                         lostDays(),
                         leaderless(),
+                        homeless(),
                         state.topology().roster().nodes().stream().flatMap(node -> problemsOf(node.id())))
                 .flatMap(problems -> problems)
                 .limit(MOST_PROBLEMS)
@@ -138,6 +140,25 @@ record Diagnosis(ControllerState state, Census census) {
                         + shard.placement().holders().stream()
                                 .filter(census::up)
                                 .toList());
+    }
+
+    /** Shards that should leave a node, and that none of the others can take. */
+    private Stream<String> homeless() {
+        List<NodeAddress> usable = state.topology().roster().withoutSpared(Planner.usable(state, census));
+        return state.topology().ledgers().stream()
+                .filter(shard -> !shard.placement().moving()
+                        && shard.placement().members().stream()
+                                .anyMatch(node -> census.gone(node)
+                                        || state.policy().draining().contains(node)))
+                .filter(shard -> usable.stream()
+                        .filter(node -> !shard.placement().heldBy(node.id()))
+                        .flatMap(node -> census.report(node.id()).stream())
+                        .map(NodeReport::roomBytes)
+                        .max(Long::compare)
+                        .filter(room -> room < Planner.cargo(shard, census).bytes())
+                        .isPresent())
+                .map(shard ->
+                        "ledger " + shard.id() + " needs another node, but none has the memory and disk; add nodes");
     }
 
     private static String andMore(int count) {

@@ -1,5 +1,6 @@
 package hushcount.server.controller;
 
+import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.Placement;
 import hushcount.server.config.NodeAddress;
 import java.util.Comparator;
@@ -12,95 +13,137 @@ import java.util.stream.Stream;
 
 /** Chooses the next move for shards of one kind: repairs first, then evening out, a few copies per node at a time. */
 final class Mover {
+    /**
+     * What a copy of a shard costs its node.
+     *
+     * @param weight its share of the work
+     * @param bytes the {@linkplain NodeReport#roomBytes room} that it needs
+     */
+    record Cargo(double weight, long bytes) {
+        /** Counter shards are alike and small, and so is the controller. */
+        static final Cargo UNIT = new Cargo(1, 0);
+    }
+
+    /**
+     * How many moves a node takes part in at once.
+     *
+     * @param arrivals copies that it fetches
+     * @param sources moving shards that it already holds, and so may have to send
+     */
+    record Throttle(int arrivals, int sources) {}
+
+    private record Move(List<String> staying, String to) {}
+
     private final Loads loads;
     private final Census census;
     private final Predicate<String> unwanted;
     private final int copies;
-    private final int mostArrivals;
+    private final Throttle throttle;
     private final Map<String, Integer> arrivals = new HashMap<>();
+    private final Map<String, Integer> sources = new HashMap<>();
+    private final Map<String, Long> promisedBytes = new HashMap<>();
 
     /**
      * @param usable the nodes that may be given a copy
      * @param unwanted nodes whose copies should go elsewhere
-     * @param mostArrivals how many copies a node may be fetching at once
      */
-    Mover(List<NodeAddress> usable, Census census, Predicate<String> unwanted, int copies, int mostArrivals) {
+    Mover(List<NodeAddress> usable, Census census, Predicate<String> unwanted, int copies, Throttle throttle) {
         this.loads = new Loads(usable);
         this.census = census;
         this.unwanted = unwanted;
         this.copies = copies;
-        this.mostArrivals = mostArrivals;
+        this.throttle = throttle;
     }
 
     /** Must be called for every shard before any move is chosen. */
-    void count(Placement placement, double weight) {
-        for (String node : placement.target()) {
-            loads.add(node, weight);
-            if (!placement.members().contains(node)) {
-                arrivals.merge(node, 1, Integer::sum);
-            }
+    void count(Placement placement, Cargo cargo) {
+        placement.target().forEach(node -> loads.add(node, cargo.weight()));
+    }
+
+    /** The same, for every shard whose move, if it has one, can make progress. */
+    void countTraffic(Placement placement, Cargo cargo) {
+        List<String> arriving = placement.arriving();
+        if (!arriving.isEmpty()) {
+            promise(arriving, cargo.bytes());
+            arriving.forEach(node -> arrivals.merge(node, 1, Integer::sum));
+            placement.members().stream().filter(census::up).forEach(node -> sources.merge(node, 1, Integer::sum));
         }
+    }
+
+    /** Counts room as taken that the nodes' reports may still show as free. */
+    void promise(List<String> nodes, long bytes) {
+        nodes.forEach(node -> promisedBytes.merge(node, bytes, Long::sum));
+    }
+
+    boolean fits(String node, long bytes) {
+        return bytes == 0
+                || census.report(node).map(NodeReport::roomBytes).orElse(0L)
+                        >= promisedBytes.getOrDefault(node, 0L) + bytes;
     }
 
     /** Whether a move is waiting for a node that will not finish it. */
     boolean stuck(Placement placement) {
-        return placement.arriving().stream().anyMatch(unwanted);
+        return placement.arriving().stream()
+                .anyMatch(node -> unwanted.test(node)
+                        || census.report(node)
+                                .filter(NodeReport::diskNearlyFull)
+                                .isPresent());
     }
 
     /** Replaces one unwanted member, or adds a missing one. With no node to spare, nothing changes. */
-    Placement repair(Placement placement, double weight) {
-        if (placement.moving()) {
-            return placement;
-        }
+    Placement repair(Placement placement, Cargo cargo) {
         List<String> members = placement.target();
         Optional<String> leaving = members.stream().filter(unwanted).min(Comparator.comparing(census::up));
-        if (leaving.isPresent() && members.size() > copies) {
-            loads.add(leaving.get(), -weight);
-            return new Placement(placement.members(), without(members, leaving.get()));
-        }
-        if (leaving.isEmpty() && members.size() >= copies) {
+        if ((leaving.isEmpty() && members.size() >= copies) || placement.moving()) {
             return placement;
         }
+        if (leaving.isPresent() && members.size() > copies) {
+            return new Placement(placement.members(), without(members, leaving.get()));
+        }
         List<String> staying = members.size() < copies ? members : without(members, leaving.orElseThrow());
-        return loads.best(staying, node -> true)
-                .filter(this::hasRoom)
-                .map(node -> move(placement, staying, node, weight))
+        return loads.best(staying, node -> fits(node, cargo.bytes()))
+                .map(node -> start(placement, new Move(staying, node), cargo))
                 .orElse(placement);
     }
 
-    /** Moves one copy if that spreads the shard over more zones, or leaves the nodes more even. */
-    Placement balance(Placement placement, double weight) {
+    /**
+     * Moves one copy if that spreads the shard over more zones, or leaves the nodes more even. Empty if no move would, and
+     * the same placement if the move must wait its turn.
+     */
+    Optional<Placement> balance(Placement placement, Cargo cargo) {
         List<String> members = placement.target();
         if (placement.moving() || !members.stream().allMatch(node -> census.up(node) && !unwanted.test(node))) {
-            return placement;
+            return Optional.empty();
         }
         for (String from : members.stream()
                 .sorted(Comparator.comparingDouble(loads::of).reversed())
                 .toList()) {
             List<String> staying = without(members, from);
-            Optional<String> to =
-                    loads.best(staying, node -> !node.equals(from)).filter(this::hasRoom);
+            Optional<String> to = loads.best(staying, node -> !node.equals(from) && fits(node, cargo.bytes()));
             if (to.isPresent()) {
                 int zoneGain = loads.sharingZone(from, staying) - loads.sharingZone(to.get(), staying);
-                if (zoneGain > 0 || (zoneGain == 0 && loads.of(from) - loads.of(to.get()) > weight + Loads.TOLERANCE)) {
-                    return move(placement, staying, to.get(), weight);
+                boolean evener = loads.of(from) - loads.of(to.get()) > cargo.weight() + Loads.TOLERANCE;
+                if (zoneGain > 0 || (zoneGain == 0 && evener)) {
+                    return Optional.of(start(placement, new Move(staying, to.get()), cargo));
                 }
             }
         }
-        return placement;
+        return Optional.empty();
     }
 
-    private boolean hasRoom(String node) {
-        return arrivals.getOrDefault(node, 0) < mostArrivals;
-    }
-
-    private Placement move(Placement placement, List<String> staying, String to, double weight) {
-        placement.target().stream().filter(node -> !staying.contains(node)).forEach(node -> loads.add(node, -weight));
-        loads.add(to, weight);
-        arrivals.merge(to, 1, Integer::sum);
-        return new Placement(
+    /** Leaves the placement as it is while one of the nodes is busy with other moves. */
+    private Placement start(Placement placement, Move move, Cargo cargo) {
+        if (arrivals.getOrDefault(move.to(), 0) >= throttle.arrivals()
+                || placement.members().stream().anyMatch(node -> sources.getOrDefault(node, 0) >= throttle.sources())) {
+            return placement;
+        }
+        Placement moving = new Placement(
                 placement.members(),
-                Stream.concat(staying.stream(), Stream.of(to)).toList());
+                Stream.concat(move.staying().stream(), Stream.of(move.to())).toList());
+        placement.target().forEach(node -> loads.add(node, -cargo.weight()));
+        count(moving, cargo);
+        countTraffic(moving, cargo);
+        return moving;
     }
 
     private static List<String> without(List<String> nodes, String node) {

@@ -8,6 +8,8 @@ import hushcount.server.cluster.Roster;
 import hushcount.server.cluster.Topology;
 import hushcount.server.config.NodeAddress;
 import hushcount.server.controller.ControllerState.Policy;
+import hushcount.server.controller.Mover.Cargo;
+import hushcount.server.controller.Mover.Throttle;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,8 +23,8 @@ import java.util.stream.Stream;
  * and forgets drained nodes. A shard is never moved and split at once.
  */
 final class Planner {
-    private static final int MOST_LEDGER_ARRIVALS = 2;
-    private static final int MOST_COUNTER_ARRIVALS = 8;
+    private static final Throttle LEDGER_MOVES = new Throttle(2, 3);
+    private static final Throttle COUNTER_MOVES = new Throttle(8, 16);
 
     /** A shard splits when it owns more than this part of one node's even share of the listeners. */
     private static final double WIDEST_SHARE = 2.0 / 3;
@@ -57,6 +59,15 @@ final class Planner {
                 .toList();
     }
 
+    /** A copy needs a quarter more room than it takes now, or its node would soon refuse the events of all its shards. */
+    static Cargo cargo(LedgerShard shard, Census census) {
+        long bytes = 0;
+        for (LedgerCopy copy : census.copiesOf(shard)) {
+            bytes = Math.max(bytes, copy.bytes());
+        }
+        return new Cargo(Placements.weight(shard), bytes + bytes / 4);
+    }
+
     private Optional<ControllerState> plan(List<String> controllerMembers) {
         Topology old = state.topology();
         List<LedgerShard> ledgers = ledgers();
@@ -79,28 +90,34 @@ final class Planner {
         if (roster.equals(old.roster()) && ledgers.equals(old.ledgers()) && counters.equals(old.counters())) {
             return Optional.empty();
         }
-        return Optional.of(state.with(
-                        new Topology(old.version() + 1, roster, old.origin(), ledgers, counters, old.tokens()))
-                .with(new Policy(
-                        policy.settings(),
-                        nextLedgerId,
-                        policy.draining().stream().filter(holders::contains).toList())));
+        return Optional.of(
+                state.with(new Topology(old.version() + 1, roster, old.origin(), ledgers, counters, old.tokens()))
+                        .with(policy.withNextLedgerId(nextLedgerId).withoutDrained(holders)));
     }
 
     private Placement controller(List<String> committed) {
-        Mover mover = new Mover(usable(state, census), census, this::leaving, Placements.controllerSize(staying), 1);
-        return mover.repair(settleGroup(state.topology().roster().controller(), committed, mover), 1);
+        Mover mover = new Mover(
+                usable(state, census), census, this::leaving, Placements.controllerSize(staying), LEDGER_MOVES);
+        return mover.repair(settleGroup(state.topology().roster().controller(), committed, mover), Cargo.UNIT);
     }
 
     private List<LedgerShard> ledgers() {
-        Mover mover = mover(Math.min(Placements.COPIES, staying), MOST_LEDGER_ARRIVALS);
+        Mover mover = mover(Math.min(Placements.COPIES, staying), LEDGER_MOVES);
         List<LedgerShard> shards = new ArrayList<>();
         for (LedgerShard shard : state.topology().ledgers()) {
             shards.addAll(settle(shard, mover));
         }
-        shards.forEach(shard -> mover.count(shard.placement(), Placements.weight(shard)));
+        for (LedgerShard shard : shards) {
+            Cargo cargo = cargo(shard, census);
+            mover.count(shard.placement(), cargo);
+            if (shard.splitChild() != 0) {
+                mover.promise(shard.placement().members(), cargo.bytes() / 2);
+            } else if (hasLeader(shard)) {
+                mover.countTraffic(shard.placement(), cargo);
+            }
+        }
         shards.replaceAll(shard -> hasLeader(shard) && shard.splitChild() == 0
-                ? shard.with(mover.repair(shard.placement(), Placements.weight(shard)))
+                ? shard.with(mover.repair(shard.placement(), cargo(shard, census)))
                 : shard);
         shards.replaceAll(shard -> healthy(shard) ? splitOrBalance(shard, mover) : shard);
         spreadLeaders(shards);
@@ -149,13 +166,20 @@ final class Planner {
                 : placement;
     }
 
+    /** Whole shards move first. That relieves the old nodes at once, and keeps hundreds of children off them. */
     private LedgerShard splitOrBalance(LedgerShard shard, Mover mover) {
-        // Without room, whole shards move first, which makes it.
-        if (Placements.weight(shard) * usable.size() > WIDEST_SHARE + Loads.TOLERANCE
-                && census.copiesOf(shard).stream().allMatch(LedgerCopy::roomToSplit)) {
-            return new LedgerShard(shard.id(), shard.range(), shard.placement(), shard.parent(), nextLedgerId++, null);
+        Cargo cargo = cargo(shard, census);
+        Optional<Placement> evener = mover.balance(shard.placement(), cargo);
+        if (evener.isPresent()) {
+            return shard.with(evener.get());
         }
-        return shard.with(mover.balance(shard.placement(), Placements.weight(shard)));
+        List<String> members = shard.placement().members();
+        if (cargo.weight() * usable.size() <= WIDEST_SHARE + Loads.TOLERANCE
+                || !members.stream().allMatch(node -> mover.fits(node, cargo.bytes() / 2))) {
+            return shard;
+        }
+        mover.promise(members, cargo.bytes() / 2);
+        return new LedgerShard(shard.id(), shard.range(), shard.placement(), shard.parent(), nextLedgerId++, null);
     }
 
     private void spreadLeaders(List<LedgerShard> shards) {
@@ -193,7 +217,7 @@ final class Planner {
     }
 
     private List<Placement> counters() {
-        Mover mover = mover(Math.min(Placements.COPIES, staying), MOST_COUNTER_ARRIVALS);
+        Mover mover = mover(Math.min(Placements.COPIES, staying), COUNTER_MOVES);
         List<Placement> placements = new ArrayList<>();
         for (Placement placement : state.topology().counters()) {
             if (placement.moving() && mayFinish(placements.size(), placement)) {
@@ -203,7 +227,9 @@ final class Planner {
             }
         }
         for (int shard = 0; shard < placements.size(); shard++) {
-            mover.count(asIfFinished(shard, placements.get(shard)), 1);
+            Placement placement = asIfFinished(shard, placements.get(shard));
+            mover.count(placement, Cargo.UNIT);
+            mover.countTraffic(placement, Cargo.UNIT);
         }
         for (int shard = 0; shard < placements.size(); shard++) {
             Placement placement = placements.get(shard);
@@ -211,11 +237,13 @@ final class Planner {
                     shard,
                     new Placement(
                             placement.members(),
-                            mover.repair(asIfFinished(shard, placement), 1).target()));
+                            mover.repair(asIfFinished(shard, placement), Cargo.UNIT)
+                                    .target()));
         }
         for (int shard = 0; shard < placements.size(); shard++) {
-            if (complete(shard, placements.get(shard).members())) {
-                placements.set(shard, mover.balance(placements.get(shard), 1));
+            Placement placement = placements.get(shard);
+            if (complete(shard, placement.members())) {
+                placements.set(shard, mover.balance(placement, Cargo.UNIT).orElse(placement));
             }
         }
         return List.copyOf(placements);
@@ -253,8 +281,8 @@ final class Planner {
                         .isPresent());
     }
 
-    private Mover mover(int copies, int mostArrivals) {
-        return new Mover(usable, census, this::unwanted, copies, mostArrivals);
+    private Mover mover(int copies, Throttle throttle) {
+        return new Mover(usable, census, this::unwanted, copies, throttle);
     }
 
     private boolean unwanted(String node) {

@@ -61,6 +61,9 @@ final class Tenure {
     private ControllerState state;
     private int witnessedMinute = -1;
     private long planAtMillis;
+    /** Whether the state or a report has changed since the last round of planning. */
+    private boolean unplannedNews;
+
     private long lastOnTimeMillis = steadyMillis();
     private @Nullable Double lastReleaseLagSeconds;
 
@@ -91,7 +94,8 @@ final class Tenure {
         for (Heartbeat heartbeat : heartbeats) {
             commit(Calendar.noticeRollback(state, heartbeat.seenMinute(), heartbeat.seenVersion()));
             NodeReport report = heartbeat.report();
-            census.hear(heartbeat.seenVersion() > state.topology().newestRescue() ? report : report.withoutCounters());
+            unplannedNews |= census.hear(
+                    heartbeat.seenVersion() > state.topology().newestRescue() ? report : report.withoutCounters());
         }
         OptionalLong now = now();
         if (commit(Calendar.publish(state, census))) {
@@ -114,7 +118,7 @@ final class Tenure {
 
     Status status() throws ExecutionException, InterruptedException, TimeoutException {
         // Between two rounds of planning the cluster could look settled with moves still to come.
-        if (new Diagnosis(state, census).movingShards() == 0) {
+        if (unplannedNews && new Diagnosis(state, census).movingShards() == 0) {
             plan();
         }
         Diagnosis diagnosis = new Diagnosis(state, census);
@@ -165,6 +169,7 @@ final class Tenure {
     private void plan() throws ExecutionException, InterruptedException, TimeoutException {
         ReplicaStatus group = office.replica().status();
         long start = steadyMillis();
+        unplannedNews = false;
         Optional<ControllerState> next =
                 Planner.next(state, census, group.membersSettled() ? group.members() : List.of());
         long end = steadyMillis();
@@ -204,6 +209,7 @@ final class Tenure {
             office.replica().snapshotSoon();
         }
         state = applied;
+        unplannedNews = true;
     }
 
     private void reveal() throws ExecutionException, InterruptedException, TimeoutException {

@@ -2,6 +2,7 @@ package hushcount.server.ledger;
 
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.NodeReport;
+import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
 import hushcount.server.ledger.feed.FeedServer;
 import hushcount.server.ledger.leader.Proposer;
@@ -57,7 +58,7 @@ final class Copy implements FeedServer.Source {
      *
      * @throws hushcount.wire.MalformedException if the batch must never be logged
      */
-    CompletableFuture<Ingest.Outcome> ingest(EventBatch batch, boolean hasRoom) {
+    CompletableFuture<Ingest.Outcome> ingest(EventBatch batch, boolean takesEvents) {
         Standing standing = machine.standing();
         Ingest.Outcome atOnce;
         if (standing == null || !replica.isLeader()) {
@@ -66,7 +67,7 @@ final class Copy implements FeedServer.Source {
             atOnce = new Ingest.Judged(new Verdicts(0));
         } else if (!batch.validate(standing.range()) || standing.lacksField(batch)) {
             atOnce = new Ingest.StaleRoute();
-        } else if (!hasRoom) {
+        } else if (!takesEvents) {
             atOnce = new Ingest.Busy();
         } else {
             return proposer.submit(batch);
@@ -92,15 +93,12 @@ final class Copy implements FeedServer.Source {
         }
     }
 
-    boolean awaitsRescueProof() {
-        return rescueProof.isOwed(shard);
+    /** Whether anything may be added to the shard's log, a seal as much as an event. */
+    boolean mayLog(@Nullable View view) {
+        return view != null && !view.progress().halted() && conflict == null && !rescueProof.isOwed(shard);
     }
 
-    boolean hasConflict() {
-        return conflict != null;
-    }
-
-    NodeReport.LedgerCopy report(boolean memoryHasRoom, boolean roomToSplit) {
+    NodeReport.LedgerCopy report(boolean memoryHasRoom) {
         ReplicaStatus status = replica.status();
         Standing standing = machine.standing();
         boolean running = status.role() == ReplicaStatus.Role.FOLLOWER || status.role() == ReplicaStatus.Role.LEADER;
@@ -111,7 +109,7 @@ final class Copy implements FeedServer.Source {
                 status.membersSettled() ? status.members() : List.of(),
                 standing == null ? 0 : standing.openMinute() - 1,
                 standing == null ? List.of() : standing.children(),
-                roomToSplit,
+                machine.listenerBytes(),
                 trouble(status, memoryHasRoom));
     }
 

@@ -17,6 +17,7 @@ import hushcount.server.store.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,8 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     interface Surroundings {
         void chunkAdded();
 
-        /** The log and the last snapshot hold listeners who must now be erased. */
-        void dayForgotten(int shard);
+        /** The log and the last snapshot hold listeners whose day is over, or who went to a child. */
+        void listenersDropped(int shard);
 
         /** Takes over a directory with the first snapshot of a new shard, durably. */
         void childBorn(int child, Path snapshot) throws IOException;
@@ -97,8 +98,8 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
                     seed(split);
                 }
             }
-            if (effects.forgotDay()) {
-                surroundings.dayForgotten(shard);
+            if (effects.forgotDay() || effects.split() != null) {
+                surroundings.listenersDropped(shard);
             }
             return Entry.encodeAnswer(effects.verdicts());
         }
@@ -185,7 +186,22 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private void seed(Ledger.Split split) throws IOException {
         Path snapshot = Files.createDirectories(directory.resolve("child-" + split.child()));
         write(split.image(), snapshot);
+        // Before the child takes its own memory.
+        dropChildsListeners();
         surroundings.childBorn(split.child(), snapshot);
+    }
+
+    /** The tables cannot delete, so the listeners that stay are copied to new ones. */
+    private void dropChildsListeners() throws IOException {
+        try (Ledger whole = current();
+                Image image = whole.image()) {
+            Ledger half = Ledger.restore(genesis, Objects.requireNonNull(image.next()));
+            ledger = half;
+            for (byte[] piece = image.next(); piece != null; piece = image.next()) {
+                half.load(piece);
+            }
+            publish(half);
+        }
     }
 
     private void write(Image image, Path snapshot) throws IOException {

@@ -28,6 +28,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -46,6 +47,8 @@ public final class LedgerService implements AutoCloseable {
     /** Beyond this the node would soon be killed for lack of memory, and again after each restart. */
     private static final long MOST_LISTENER_BYTES =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 3 * 2;
+    /** A copy's snapshot and log take up to this many times its memory. */
+    private static final int DISK_PER_MEMORY = 3;
 
     private final Genesis genesis;
     private final ClusterView cluster;
@@ -63,6 +66,7 @@ public final class LedgerService implements AutoCloseable {
     private volatile List<DayRules> openDays = List.of();
     private volatile boolean diskHasRoom = true;
     private volatile long listenerBytes;
+    private volatile boolean stopping;
 
     /** Starts at once. The directory must be on the same file system as Raft's, which links to files in it. */
     public LedgerService(
@@ -87,7 +91,7 @@ public final class LedgerService implements AutoCloseable {
         Stamina stamina = new Stamina(
                 peers,
                 shard -> Optional.ofNullable(copies.get(shard))
-                        .filter(_ -> diskHasRoom)
+                        .filter(_ -> diskHasRoom && !stopping)
                         .map(copy -> copy.replica));
         keeper = new Keeper(
                 genesis, peers.self(), stamina, directory, raft, copies, new Surroundings(raft), leader::wake);
@@ -118,11 +122,19 @@ public final class LedgerService implements AutoCloseable {
     }
 
     public List<NodeReport.LedgerCopy> report() {
-        // A parent keeps its child's half until it restarts, so splitting every shard takes half as much again.
-        boolean roomToSplit = listenerBytes + listenerBytes / 2 < MOST_LISTENER_BYTES;
         return copies.values().stream()
-                .map(copy -> copy.report(memoryHasRoom(), roomToSplit))
+                .map(copy -> copy.report(memoryHasRoom()))
                 .toList();
+    }
+
+    /** See {@link NodeReport#roomBytes}. */
+    public long roomBytes() {
+        return Math.max(0, Math.min(MOST_LISTENER_BYTES - listenerBytes, disk.roomBytes() / DISK_PER_MEMORY));
+    }
+
+    /** For a node that is about to stop. */
+    public void declineToLead() {
+        stopping = true;
     }
 
     /** Completes once every shard of the cluster judges events by that time or a later one. Fails after 30 s. */
@@ -161,11 +173,9 @@ public final class LedgerService implements AutoCloseable {
         Copy copy = copies.get(part.shard());
         View view = cluster.current();
         if (copy != null) {
-            // The leader's thread may be acting on orders from just before a halt, so it cannot be left to refuse.
-            boolean stopped = view == null || view.progress().halted() || copy.hasConflict();
             return copy.ingest(
                     part.batch(),
-                    !stopped && diskHasRoom && memoryHasRoom() && room.onOtherNodes(copy.shard.placement()));
+                    copy.mayLog(view) && diskHasRoom && memoryHasRoom() && room.onOtherNodes(copy.shard.placement()));
         }
         boolean starting = view == null || keeper.gives(view, part.shard());
         return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());
@@ -176,10 +186,7 @@ public final class LedgerService implements AutoCloseable {
     }
 
     private Duration keepUp() throws IOException, InterruptedException {
-        diskHasRoom = disk.hasRoom();
-        listenerBytes = copies.values().stream()
-                .mapToLong(copy -> copy.machine.listenerBytes())
-                .sum();
+        measure();
         View view = cluster.current();
         if (view == null) {
             return UPKEEP_GAP;
@@ -204,12 +211,26 @@ public final class LedgerService implements AutoCloseable {
         return UPKEEP_GAP;
     }
 
+    private void measure() {
+        LongSummaryStatistics sizes = copies.values().stream()
+                .mapToLong(copy -> copy.machine.listenerBytes())
+                .summaryStatistics();
+        listenerBytes = sizes.getSum();
+        long largest = Math.max(0, sizes.getMax());
+        // Only a snapshot shortens a log, and it is written beside the last one.
+        disk.alsoReserve(largest + largest / 2);
+        diskHasRoom = disk.hasRoom();
+        if (disk.roomBytes() < DISK_PER_MEMORY * largest) {
+            copies.values().forEach(copy -> copy.replica.shortenLog());
+        }
+    }
+
     private Duration lead() {
         long restNanos = LEADER_GAP.toNanos();
         for (Copy copy : copies.values()) {
             Proposer.Orders orders = ordersFor(copy);
             Standing standing = copy.machine.standing();
-            if (orders == null || standing == null || copy.hasConflict()) {
+            if (orders == null || standing == null) {
                 copy.proposer.standBy();
             } else {
                 restNanos = Math.min(restNanos, copy.proposer.lead(standing, orders));
@@ -218,10 +239,9 @@ public final class LedgerService implements AutoCloseable {
         return Duration.ofNanos(restNanos);
     }
 
-    /** Null unless the copy leads and may log, the cluster is running, and enough clocks agree on a time. */
+    /** Null unless the copy leads and may log, and enough clocks agree on a time. */
     private Proposer.@Nullable Orders ordersFor(Copy copy) {
-        View view = cluster.current();
-        if (view == null || view.progress().halted() || copy.awaitsRescueProof()) {
+        if (!copy.mayLog(cluster.current())) {
             return null;
         }
         // Followers ask too, so that the clocks are sampled already when one of them takes over.
@@ -244,7 +264,7 @@ public final class LedgerService implements AutoCloseable {
         }
 
         @Override
-        public void dayForgotten(int shard) {
+        public void listenersDropped(int shard) {
             Copy copy = copies.get(shard);
             if (copy != null) {
                 copy.replica.snapshotSoon();

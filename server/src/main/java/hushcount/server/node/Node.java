@@ -91,7 +91,13 @@ public final class Node implements AutoCloseable {
         keep(new HttpApi(
                 config, tls, link, link, counter.reader(), ingest, backups, ledger::awaitTime, ready, metrics));
 
-        link.start(() -> new NodeReport(self.id(), !disk.hasRoom(), ledger.report(), counter.report()));
+        link.start(() ->
+                new NodeReport(self.id(), !disk.hasRoom(), ledger.roomBytes(), ledger.report(), counter.report()));
+        // Each group that this node still leads when it stops would wait for an election.
+        keep(() -> {
+            ledger.declineToLead();
+            raft.resign();
+        });
         LOG.info("Node {} of cluster {} listens on port {}", self.id(), genesis.clusterId(), self.port());
     }
 

@@ -36,6 +36,9 @@ public interface RaftHost extends AutoCloseable {
     /** The groups that have files here, open or not. */
     Set<Long> storedGroups() throws IOException;
 
+    /** Offers each group that this node leads to its other members, and waits a moment for them to take over. */
+    void resign();
+
     @Override
     void close();
 }

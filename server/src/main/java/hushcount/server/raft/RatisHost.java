@@ -10,10 +10,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** The Raft replicas of one node, each in a subdirectory named for its group. */
@@ -121,6 +123,17 @@ public final class RatisHost implements RaftHost {
                 .filter(name -> name.matches("\\d{1,18}"))
                 .map(Long::valueOf)
                 .collect(Collectors.toSet());
+    }
+
+    @Override
+    public void resign() {
+        var handOvers = replicas.values().stream()
+                .flatMap(replica -> replica.supervisor().run().stream())
+                .map(run -> CompletableFuture.runAsync(run::resign, pool))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.allOf(handOvers)
+                .completeOnTimeout(null, 2 * tuning.electionTimeout().toNanos(), TimeUnit.NANOSECONDS)
+                .join();
     }
 
     @Override

@@ -90,6 +90,11 @@ final class RatisReplica implements Replica {
     }
 
     @Override
+    public void shortenLog() {
+        parts.snapshotter().hurry();
+    }
+
+    @Override
     public CompletableFuture<Void> continueAlone() {
         return supervisor.continueAlone();
     }

@@ -198,6 +198,15 @@ final class RatisRun {
         }
     }
 
+    /** Tries each other member once, and blocks meanwhile. */
+    void resign() {
+        for (String node : members().current()) {
+            if (isLeader() && !node.equals(link.self())) {
+                attempt(() -> handOver(node));
+            }
+        }
+    }
+
     void changeMembers(List<String> target) {
         Membership members = members();
         if (!isLeader() || !isSettled(members) || members.equals(Membership.of(target))) {
@@ -256,13 +265,19 @@ final class RatisRun {
         if (administering.compareAndSet(false, true)) {
             parts.pool().execute(() -> {
                 try {
-                    action.run();
-                } catch (IOException | IllegalStateException e) {
-                    LOGGER.debug("Group {} could not change now", link.groupId(), e);
+                    attempt(action);
                 } finally {
                     administering.set(false);
                 }
             });
+        }
+    }
+
+    private void attempt(CheckedRunnable<IOException> action) {
+        try {
+            action.run();
+        } catch (IOException | IllegalStateException e) {
+            LOGGER.debug("Group {} could not change now", link.groupId(), e);
         }
     }
 

@@ -42,6 +42,9 @@ public interface Replica {
     /** Asks for a snapshot of what has been applied so far, after which older snapshots and log entries are deleted. */
     void snapshotSoon();
 
+    /** For a disk that is short of room: asks for a snapshot if the log has reached a quarter of its usual limit. */
+    void shortenLog();
+
     /**
      * The operator's override: makes this replica the only member, with whatever it holds, which may lack acknowledged
      * entries. The other members must be gone for good, or have removed the group.

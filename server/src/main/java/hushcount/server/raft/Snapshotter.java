@@ -15,6 +15,7 @@ final class Snapshotter {
     private final Semaphore nodeTurn;
     private final Counter written;
     private volatile boolean requested;
+    private volatile boolean hurried;
     private volatile boolean segmentMustClose;
     /** The last entry of the segment that was closed for an erasure, until a snapshot covers it. */
     private long erasureIndex = Long.MAX_VALUE;
@@ -35,6 +36,11 @@ final class Snapshotter {
     /** How far the applied part of the log may grow before the next snapshot. */
     long weightLimit() {
         return weightLimit;
+    }
+
+    /** Lowers the limit for the next snapshot. */
+    void hurry() {
+        hurried = true;
     }
 
     void request() {
@@ -78,7 +84,7 @@ final class Snapshotter {
             purgeOwed = false;
         }
         MachineDriver driver = run.driver();
-        if ((requested || (driver.logWeight() > weightLimit && mayFit()))
+        if ((requested || (driver.logWeight() > (hurried ? weightLimit / 4 : weightLimit) && mayFit()))
                 && driver.appliedIndex() >= 0
                 && nodeTurn.tryAcquire()) {
             try {
@@ -96,6 +102,7 @@ final class Snapshotter {
 
     private void write(MachineDriver driver) throws IOException {
         requested = false;
+        hurried = false;
         // A snapshot with the same name would have to be deleted first, and a crash then would leave none.
         if (driver.appliedIndex() == files.snapshotLabel().position().getIndex() && files.snapshotIsSound()) {
             purgeOwed = true;

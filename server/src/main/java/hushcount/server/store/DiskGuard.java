@@ -11,6 +11,7 @@ public final class DiskGuard {
 
     private final LongSupplier freeBytes;
     private final long reserveBytes;
+    private volatile long furtherReserveBytes;
 
     public DiskGuard(LongSupplier freeBytes, long reserveBytes) {
         this.freeBytes = freeBytes;
@@ -23,9 +24,18 @@ public final class DiskGuard {
         return new DiskGuard(file::getUsableSpace, Math.min(MAX_RESERVE_BYTES, file.getTotalSpace() / RESERVE_DIVISOR));
     }
 
-    /** Costs one system call. */
+    /** Sets the part of the reserve that grows with the node's state. */
+    public void alsoReserve(long bytes) {
+        furtherReserveBytes = bytes;
+    }
+
+    /** What is free beyond the reserve; negative within it. Costs one system call. */
+    public long roomBytes() {
+        return freeBytes() - reserveBytes - furtherReserveBytes;
+    }
+
     public boolean hasRoom() {
-        return freeBytes() > reserveBytes;
+        return roomBytes() > 0;
     }
 
     public long freeBytes() {

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 final class PaperCluster {
     static final Instant START = Instant.parse("2026-03-05T23:00:00Z");
     static final int FIRST_MINUTE = Minutes.of(START.toEpochMilli());
+    private static final long SHARD_BYTES = 1 << 20;
 
     final Census census = new Census();
     final Set<String> down = new HashSet<>();
@@ -92,6 +93,7 @@ final class PaperCluster {
                 census.hear(new NodeReport(
                         node,
                         false,
+                        crowded.contains(node) ? 0 : 100 * SHARD_BYTES,
                         topology.ledgers().stream()
                                 .filter(shard -> shard.placement().heldBy(node))
                                 .map(shard -> ledger(node, shard))
@@ -143,7 +145,7 @@ final class PaperCluster {
                 members,
                 state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1),
                 shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),
-                !crowded.contains(node),
+                SHARD_BYTES,
                 null);
     }
 

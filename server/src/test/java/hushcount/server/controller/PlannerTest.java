@@ -10,7 +10,10 @@ import hushcount.server.cluster.Topology;
 import hushcount.server.config.NodeAddress;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +71,51 @@ class PlannerTest {
     }
 
     @Test
+    void aRepairWaitsForANodeWithRoom() {
+        PaperCluster cluster = new PaperCluster(4, 0);
+        cluster.crowded.addAll(List.of("n2", "n3", "n4"));
+        cluster.down.add("n1");
+        cluster.waitUntilGone();
+        cluster.settle();
+        assertThat(cluster.state.topology().ledgers())
+                .filteredOn(shard -> shard.placement().heldBy("n1"))
+                .hasSize(6);
+        assertThat(new Diagnosis(cluster.state, cluster.census).problems())
+                .anyMatch(problem -> problem.contains("none has the memory"));
+        cluster.crowded.clear();
+        cluster.settle();
+        assertThat(cluster.placements()).noneMatch(placement -> placement.heldBy("n1"));
+    }
+
+    @Test
+    void theRepairOfNodesThatDieTogetherIsSpreadOverTheirZoneAFewCopiesAtATime() {
+        PaperCluster cluster = new PaperCluster(240, 3);
+        cluster.settle();
+        Topology before = cluster.state.topology();
+        IntStream.range(10, 14)
+                .forEach(i -> cluster.down.add(PaperCluster.node(3 * i, 3).id()));
+        cluster.waitUntilGone();
+        while (cluster.plan()) {
+            assertThat(copiesByNode(cluster, placement -> placement.moving() ? placement.members() : List.of())
+                            .values())
+                    .allMatch(moves -> moves <= 3);
+        }
+        assertThat(cluster.placements())
+                .allSatisfy(placement -> assertThat(placement.holders())
+                        .doesNotContainAnyElementsOf(cluster.down)
+                        .map(node -> before.roster().node(node).orElseThrow().zone())
+                        .containsExactlyInAnyOrder("z0", "z1", "z2"));
+        assertThat(copiesByNode(cluster, Placement::members).values()).allMatch(copies -> copies <= 7);
+    }
+
+    /** Of ledger shards. */
+    private static Map<String, Long> copiesByNode(PaperCluster cluster, Function<Placement, List<String>> nodes) {
+        return cluster.state.topology().ledgers().stream()
+                .flatMap(shard -> nodes.apply(shard.placement()).stream())
+                .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
+    }
+
+    @Test
     void withNoNodeToSpareAGoneNodeStaysAMember() {
         PaperCluster cluster = new PaperCluster(3, 0);
         cluster.down.add("n3");
@@ -99,6 +147,8 @@ class PlannerTest {
                 .map(NodeAddress::id)
                 .containsExactly("n2", "n3", "n4");
         assertThat(cluster.state.policy().draining()).isEmpty();
+        assertThatThrownBy(() -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(0, 0))))
+                .hasMessageContaining("old certificate");
     }
 
     @Test
@@ -116,7 +166,9 @@ class PlannerTest {
     void threeNodesGrowToAHundredEvenlyAndAcrossZones() {
         PaperCluster cluster = new PaperCluster(3, 3);
         IntStream.range(3, 100).forEach(i -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(i, 3))));
-        cluster.settle();
+        while (cluster.plan()) {
+            assertThat(copiesByNode(cluster, Placement::holders).values()).allMatch(copies -> copies <= 10);
+        }
         Topology topology = cluster.state.topology();
         assertTiled(cluster);
         assertThat(cluster.placements())

@@ -52,7 +52,7 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
     private record Node(FileCopier copier, RatisHost raft, LedgerService service) {}
 
     final MemoryNetwork network = new MemoryNetwork();
-    volatile long freeBytes = 1;
+    volatile long freeBytes = Long.MAX_VALUE;
 
     private final Path root;
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();

@@ -52,6 +52,30 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
         }
     }
 
+    @Test
+    void aParentFreesItsChildsHalfAndRemembersItsOwn() throws Exception {
+        try (var machine = new LedgerMachine(GENESIS, Fixtures.origin(NOON, 0), 1, root.resolve("1"), this, 100_000)) {
+            machine.reset();
+            for (int id = 1; id <= 60; id++) {
+                play(machine, id);
+            }
+            long whole = machine.listenerBytes();
+            machine.apply(61, new Entry(List.of(), T0 + Minutes.MILLIS, 2, List.of()).encode());
+            assertThat(machine.listenerBytes()).isLessThan(whole * 3 / 4);
+
+            List<Event> staying = IntStream.range(0, LISTENERS)
+                    .mapToObj(user -> new Event(user, 1, T0, "t1"))
+                    .filter(event -> machine.standing().range().contains(event.listenerHash()))
+                    .toList();
+            Entry again = new Entry(List.of(), T0, 0, List.of(Fixtures.batch(FIELDS, staying)));
+            assertThat(Entry.decodeAnswer(machine.apply(62, again.encode()))
+                            .getFirst()
+                            .count(Verdict.DUPLICATE))
+                    .isEqualTo(staying.size())
+                    .isPositive();
+        }
+    }
+
     /** Sends one event for each listener, and returns how many were counted. */
     private static int play(LedgerMachine machine, int id) throws IOException {
         List<Event> events = IntStream.range(0, LISTENERS)
@@ -65,7 +89,7 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     public void chunkAdded() {}
 
     @Override
-    public void dayForgotten(int shard) {}
+    public void listenersDropped(int shard) {}
 
     @Override
     public void childBorn(int child, Path snapshot) {}

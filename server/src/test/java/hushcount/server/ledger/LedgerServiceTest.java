@@ -60,7 +60,7 @@ class LedgerServiceTest {
             ledgers.setClock(NOON + 1);
             DeltaFeed.Deltas sealed = minuteAfter(ledgers.on("a"), START);
             assertThat(Fixtures.sums(sealed.slices())).isEqualTo(Map.of("x/US", 1L));
-            ledgers.freeBytes = 1;
+            ledgers.freeBytes = Long.MAX_VALUE;
             assertThat(ledgers.send(1, event).verdict(0)).isEqualTo(Verdict.DUPLICATE);
 
             Cursor forged = new Cursor(1, sealed.next().seq(), 7, NOON);

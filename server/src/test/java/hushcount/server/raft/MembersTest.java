@@ -32,4 +32,18 @@ class MembersTest {
             group.assertNothingLost();
         }
     }
+
+    @Test
+    void aLeaderResignsToTheMemberThatIsUp() {
+        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            String leader = group.leader();
+            group.stop(group.others(leader).getFirst());
+            group.await("the hand-over", () -> {
+                group.node(leader).host().resign();
+                return group.node(group.others(leader).getLast()).replica().isLeader();
+            });
+            group.assertNothingLost();
+        }
+    }
 }

@@ -124,6 +124,16 @@ class ReplicationTest {
     }
 
     @Test
+    void aLogIsShortenedEarlyForADiskThatIsShortOfRoom() {
+        try (var group = new TestGroup(root, "a").startAll()) {
+            group.write(4, LARGE);
+            assertThat(group.status("a").snapshotIndex()).isNegative();
+            group.node("a").replica().shortenLog();
+            group.await("the snapshot", () -> group.status("a").snapshotIndex() > 0);
+        }
+    }
+
+    @Test
     void entriesAreAcknowledgedWhileASnapshotIsWritten() {
         try (var group = new TestGroup(root, "a").startAll()) {
             var writing = new CompletableFuture<Void>();

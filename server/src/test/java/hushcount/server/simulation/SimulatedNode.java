@@ -146,12 +146,12 @@ final class SimulatedNode implements Peers, AutoCloseable {
                         replica.log.members,
                         replica.ledger.end().sealedMinute(),
                         replica.ledger.standing().children(),
-                        true,
+                        0,
                         null))
                 .toList();
         List<CounterCopy> counterCopies =
                 counters.values().stream().map(copy -> copy.report(view)).toList();
-        return new NodeReport(id, false, ledgerCopies, counterCopies);
+        return new NodeReport(id, false, 0, ledgerCopies, counterCopies);
     }
 
     @Override
