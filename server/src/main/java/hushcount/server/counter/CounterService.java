@@ -74,6 +74,16 @@ public final class CounterService implements AutoCloseable {
         return reader;
     }
 
+    /** The memory of open days that the system cannot page out. */
+    public long residentBytes() {
+        return copies.pages().residentBytes();
+    }
+
+    /** Whether the node may take events that bring more keys. */
+    public boolean hasRoom() {
+        return copies.pages().hasRoom();
+    }
+
     public Backups backups() {
         return backups;
     }

@@ -120,6 +120,8 @@ final class Copy implements FeedServer.Source {
         if (rescueProof.hasFailed(shard)) {
             return "this copy lacks part of what was published, so the shard cannot go on from it; abandon the day";
         }
-        return memoryHasRoom ? conflict : "the listeners fill this node's memory, so it takes no events; add nodes";
+        return memoryHasRoom
+                ? conflict
+                : "listeners and keys fill this node's memory, so it takes no events; add nodes";
     }
 }

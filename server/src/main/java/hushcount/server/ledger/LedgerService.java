@@ -34,6 +34,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,8 @@ public final class LedgerService implements AutoCloseable {
     private final TimeBarrier barrier;
     private final LedgerMetrics metrics;
     private volatile List<DayRules> openDays = List.of();
+    private volatile LongSupplier counterBytes = () -> 0;
+    private volatile BooleanSupplier countersHaveRoom = () -> true;
     private volatile boolean diskHasRoom = true;
     private volatile long listenerBytes;
     private volatile boolean stopping;
@@ -181,8 +185,14 @@ public final class LedgerService implements AutoCloseable {
         return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());
     }
 
+    /** The node's counters need memory too, and only refusing events stops them from growing. */
+    public void shareMemory(LongSupplier counterBytes, BooleanSupplier countersHaveRoom) {
+        this.counterBytes = counterBytes;
+        this.countersHaveRoom = countersHaveRoom;
+    }
+
     private boolean memoryHasRoom() {
-        return listenerBytes < MOST_LISTENER_BYTES;
+        return listenerBytes + counterBytes.getAsLong() < MOST_LISTENER_BYTES && countersHaveRoom.getAsBoolean();
     }
 
     private Duration keepUp() throws IOException, InterruptedException {

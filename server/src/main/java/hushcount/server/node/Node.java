@@ -81,6 +81,7 @@ public final class Node implements AutoCloseable {
         keep(raft);
         CounterService counter =
                 keep(new CounterService(genesis, data.resolve("counter"), link, peers, ledger.feed(), copier, metrics));
+        ledger.shareMemory(counter::residentBytes, counter::hasRoom);
         ControllerService controller = keep(new ControllerService(
                 genesis, peers, raft, rosters, wallClock, new Inquest(peers, link, ledger, counter)));
         IngestService ingest =

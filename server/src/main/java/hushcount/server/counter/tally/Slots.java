@@ -18,7 +18,7 @@ final class Slots {
     private static final int PER_LINE = LINE_BYTES / Long.BYTES;
     private static final long IN_PAGE = Pages.BYTES - 1;
 
-    /** A search this long first happens in a page that is about four fifths full. */
+    /** A search this long first happens in a page that is about three quarters full. */
     private static final int CROWDED_BYTES = 8 * LINE_BYTES;
 
     private final Pages.Lease source;
