@@ -34,8 +34,6 @@ final class DayConductor implements Callable<Integer> {
     private static final Span SPAN = DayLoad.SPAN;
     /** How many ended minutes may be unpublished or unread. */
     private static final int READER_SLACK = 4;
-    /** How many minutes the producers may be behind. */
-    private static final int PRODUCER_SLACK = 20;
 
     private static final Duration ARCHIVE_PATIENCE = Duration.ofMinutes(5);
 
@@ -111,7 +109,7 @@ final class DayConductor implements Callable<Integer> {
             if (minute == SPAN.minutes() - 1) {
                 intake.awaitEnd();
             } else {
-                intake.awaitMinutes(Math.max(1, minute - PRODUCER_SLACK));
+                intake.awaitCloseTo(minute);
             }
             while (!slack.tryAcquire(1, TimeUnit.SECONDS)) {
                 reading.getNow(null); // Throws if the reader gave up.

@@ -8,6 +8,7 @@ import java.time.ZoneOffset;
 
 /** Tells the conductor how far the producers are, from the cluster's totals of verdicts. */
 final class Intake {
+    private static final int SLACK_MINUTES = 30;
     private static final Duration PAUSE = Duration.ofMillis(500);
     /** Totals that stand still for this long lack only what a lost node took with it. */
     private static final Duration QUIET = Duration.ofSeconds(10);
@@ -24,30 +25,31 @@ final class Intake {
         this.pace = pace;
     }
 
-    /** Waits until about as many events have verdicts as the run's first minutes hold. */
-    void awaitMinutes(int minutes) {
-        if (answered + lost < due(minutes)) {
-            awaitRest(due(minutes));
+    /** Waits until the producers are not too far behind a clock that stands in this minute of the run. */
+    void awaitCloseTo(int minute) {
+        long wanted = due(Math.max(1, minute - SLACK_MINUTES));
+        if (answered + lost < wanted) {
+            await(wanted, due(minute + 1));
         }
     }
 
     /** Waits until no more verdicts come. */
     void awaitEnd() {
-        awaitRest(Long.MAX_VALUE);
+        await(Long.MAX_VALUE, pace.events());
     }
 
-    private void awaitRest(long due) {
+    private void await(long wanted, long offered) {
         Deadline quiet = Deadline.after(answered == 0 ? START_PATIENCE : QUIET);
         while (true) {
             long before = answered;
             answered = total(0) + total(1);
-            if (answered + lost >= due) {
+            if (answered + lost >= wanted) {
                 return;
             }
             if (answered != before) {
                 quiet = Deadline.after(QUIET);
             } else if (quiet.passed()) {
-                lost = due - answered;
+                lost = offered - answered;
                 return;
             }
             Deadline.sleep(PAUSE);
@@ -55,7 +57,7 @@ final class Intake {
     }
 
     private long due(int minutes) {
-        return minutes <= 0 ? 0 : pace.dueBefore(Duration.ofMinutes(minutes).toNanos());
+        return pace.dueBefore(Duration.ofMinutes(minutes).toNanos());
     }
 
     private long total(int day) {
