@@ -32,8 +32,8 @@ public final class StatusCommand implements Callable<Integer> {
     @Option(
             names = "--wait",
             paramLabel = "TIME",
-            description = "First wait until every node is up and caught up, no shard is moving and no release is"
-                    + " withheld. Fails if that takes longer than TIME, such as 5m.")
+            description = "First wait until every node is up and caught up, no shard is moving and every ended"
+                    + " minute is published. Fails if that takes longer than TIME, such as 5m.")
     @Nullable
     Duration patience;
 

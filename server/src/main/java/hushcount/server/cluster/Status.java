@@ -29,6 +29,7 @@ public record Status(
     /** Whether all is in place, so that any one node may be stopped next. */
     public boolean settled() {
         return withheld == null
+                && lagSeconds == 0
                 && movingShards == 0
                 && nodes.stream().allMatch(node -> node.state().equals("up"));
     }

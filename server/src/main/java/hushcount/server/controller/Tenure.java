@@ -129,7 +129,8 @@ final class Tenure {
                 office.peers().self(),
                 now.isPresent() ? Instant.ofEpochMilli(now.getAsLong()) : null,
                 published == null ? null : Instant.ofEpochMilli(Minutes.startMillis(published.minute())),
-                Math.max(0, lagMillis(now)) / 1000.0,
+                // A test clock may stand exactly at the end of an unpublished minute.
+                lagMillis(now) < 0 ? 0 : Math.max(1, lagMillis(now)) / 1000.0,
                 lastReleaseLagSeconds,
                 overdue() ? diagnosis.withheld() : null,
                 diagnosis.nodes(),

@@ -1,0 +1,1 @@
+# A whole day, and runs on many machines
