@@ -20,7 +20,7 @@ final class DayLoad {
     /** With these, over 40 million listeners have over 2 billion events counted under the default caps. */
     private static final int LISTENERS = 44_000_000;
 
-    private static final double EVENTS_PER_LISTENER = 62;
+    private static final double EVENTS_PER_LISTENER = 64;
 
     @Option(
             names = "--scale",
