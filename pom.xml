@@ -8,6 +8,7 @@
   <description>Differentially private running counts over a live event stream</description>
 
   <modules>
+    <module>fixtures</module>
     <module>privacy</module>
     <module>client</module>
     <module>generator</module>
@@ -29,6 +30,12 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>hushcount</groupId>
+        <artifactId>hushcount-fixtures</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
       <dependency>
         <groupId>hushcount</groupId>
         <artifactId>hushcount-privacy</artifactId>

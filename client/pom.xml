@@ -8,4 +8,11 @@
   </parent>
   <artifactId>hushcount-client</artifactId>
   <description>The Java client and the wire format</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>hushcount</groupId>
+      <artifactId>hushcount-fixtures</artifactId>
+    </dependency>
+  </dependencies>
 </project>

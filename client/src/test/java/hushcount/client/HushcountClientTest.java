@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import hushcount.fixtures.Loopback;
 import hushcount.wire.Ingest;
-import hushcount.wire.Loopback;
 import hushcount.wire.RouteTable;
 import hushcount.wire.RouteTable.Node;
 import hushcount.wire.RpcServer;

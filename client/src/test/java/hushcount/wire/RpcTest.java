@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.Eventually;
+import hushcount.fixtures.Loopback;
 import hushcount.wire.RpcException.Kind;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -60,10 +62,8 @@ class RpcTest {
         return (RpcException) call.handle((_, failure) -> failure).join();
     }
 
-    private static void awaitAnswer(RpcConnection connection) throws InterruptedException {
-        while (failureOf(connection.call(ECHO, HELLO, Duration.ofMillis(500))) != null) {
-            Thread.sleep(20);
-        }
+    private static void awaitAnswer(RpcConnection connection) {
+        Eventually.await("an answer", () -> failureOf(connection.call(ECHO, HELLO, Duration.ofMillis(500))) == null);
     }
 
     @Test

@@ -1,6 +1,6 @@
 package hushcount.server.counter;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static hushcount.fixtures.Eventually.await;
 
 import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Day;
@@ -35,8 +35,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** Real counters with real files, between scripted ledgers and a controller that the test's thread plays. */
@@ -74,14 +72,6 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         placement = Placement.on(List.of(nodes));
         beginAt(firstMinute, 1);
         List.of(nodes).forEach(this::start);
-    }
-
-    static void await(String what, BooleanSupplier condition) {
-        long deadline = System.nanoTime() + Duration.ofSeconds(60).toNanos();
-        while (!condition.getAsBoolean()) {
-            assertThat(System.nanoTime() - deadline).as("waiting until " + what).isNegative();
-            LockSupport.parkNanos(2_000_000);
-        }
     }
 
     void start(String node) {

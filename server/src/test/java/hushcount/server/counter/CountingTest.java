@@ -5,6 +5,7 @@ import static hushcount.server.counter.CounterCluster.MIDNIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import hushcount.fixtures.Eventually;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
@@ -49,7 +50,7 @@ class CountingTest {
 
             cluster.playThrough(MIDNIGHT + 1445);
             cluster.playThrough(MIDNIGHT + 1446);
-            CounterCluster.await(
+            Eventually.await(
                     "the day is archived",
                     () -> IntStream.range(0, CounterCluster.SHARDS)
                             .allMatch(shard -> Files.exists(cluster.file("n1", shard, DAY, "archive"))));
@@ -158,7 +159,7 @@ class CountingTest {
             cluster.play(50);
             cluster.ledgers.seal(MIDNIGHT + 1, 0);
             cluster.play(50);
-            CounterCluster.await(
+            Eventually.await(
                     "the next minute is closed",
                     () -> cluster.service("n1").report().stream()
                             .allMatch(copy -> copy.digests().size() == 1));

@@ -1,9 +1,9 @@
 package hushcount.server.counter;
 
+import static hushcount.fixtures.Eventually.await;
 import static hushcount.server.counter.CounterCluster.DAY;
 import static hushcount.server.counter.CounterCluster.MIDNIGHT;
 import static hushcount.server.counter.CounterCluster.SHARDS;
-import static hushcount.server.counter.CounterCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.fixtures.Loopback;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import hushcount.server.config.Genesis;
@@ -20,8 +21,6 @@ import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -35,7 +34,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -132,19 +130,13 @@ final class StagedNode implements AutoCloseable {
     }
 
     private static int freePorts() throws IOException {
-        InetAddress loopback = InetAddress.getLoopbackAddress();
-        for (int tries = 0; ; tries++) {
-            int port = new Random().nextInt(20_000, 32_000);
-            try (var _ = new ServerSocket(port, 1, loopback);
-                    var _ = new ServerSocket(port + 1, 1, loopback);
-                    var _ = new ServerSocket(port + 2, 1, loopback)) {
-                return port;
-            } catch (BindException e) {
-                if (tries == 100) {
-                    throw e;
-                }
+        return Loopback.bind(free -> {
+            try (var first = new ServerSocket(free.getPort(), 1, free.getAddress());
+                    var _ = new ServerSocket(free.getPort() + 1, 1, free.getAddress());
+                    var _ = new ServerSocket(free.getPort() + 2, 1, free.getAddress())) {
+                return first.getLocalPort();
             }
-        }
+        });
     }
 
     /** Counts each id once, in its own minute, unless it is older than the cluster. */

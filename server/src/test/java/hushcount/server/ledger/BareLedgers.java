@@ -3,8 +3,8 @@ package hushcount.server.ledger;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.NOON;
-import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.Eventually;
 import hushcount.privacy.Caps;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
@@ -39,15 +39,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Ledger services on real Raft in one process, with the test in the controller's place. */
 final class BareLedgers extends StagedViews implements AutoCloseable {
     private static final Caps CAPS = new Caps(100, 2, 0);
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private record Node(FileCopier copier, RatisHost raft, LedgerService service) {}
 
@@ -137,32 +134,23 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
 
     /** Offers the events to each node in turn until one judges them. */
     Verdicts send(int shard, Event... events) {
-        return await(() -> Stream.of(nodes.keySet().toArray(String[]::new))
-                .map(id -> offer(id, shard, events))
-                .filter(Ingest.Judged.class::isInstance)
-                .map(outcome -> ((Ingest.Judged) outcome).verdicts())
-                .findFirst());
+        return Eventually.obtain(
+                "a leader",
+                () -> Stream.of(nodes.keySet().toArray(String[]::new))
+                        .map(id -> offer(id, shard, events))
+                        .filter(Ingest.Judged.class::isInstance)
+                        .map(outcome -> ((Ingest.Judged) outcome).verdicts())
+                        .findFirst());
     }
 
     static void until(BooleanSupplier condition) {
-        await(() -> Optional.of(true).filter(_ -> condition.getAsBoolean()));
+        Eventually.await("the ledgers", condition::getAsBoolean);
     }
 
     @Override
     public void close() throws IOException {
         for (String id : List.copyOf(nodes.keySet())) {
             stop(id);
-        }
-    }
-
-    private static <T> T await(Supplier<Optional<T>> attempt) {
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
-        for (Optional<T> result = attempt.get(); ; result = attempt.get()) {
-            if (result.isPresent()) {
-                return result.get();
-            }
-            assertThat(System.nanoTime() - deadline).as("waited in vain").isNegative();
-            LockSupport.parkNanos(20_000_000);
         }
     }
 

@@ -3,19 +3,18 @@ package hushcount.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.Loopback;
 import hushcount.server.config.NodeAddress;
 import hushcount.server.tls.Certificates;
 import hushcount.server.tls.TlsFiles;
 import hushcount.wire.RpcConnection;
 import java.io.IOException;
-import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,15 +50,10 @@ class PeerNetworkTest {
     }
 
     private PeerNetwork listen() throws IOException {
-        while (true) {
-            address = new InetSocketAddress(
-                    InetAddress.ofLiteral(HOST), ThreadLocalRandom.current().nextInt(20_000, 32_768));
-            try {
-                return new PeerNetwork("n1", address, TlsFiles.load(dir.resolve("n1")));
-            } catch (BindException taken) {
-                // Another port, then.
-            }
-        }
+        return Loopback.bind(free -> {
+            address = new InetSocketAddress(InetAddress.ofLiteral(HOST), free.getPort());
+            return new PeerNetwork("n1", address, TlsFiles.load(dir.resolve("n1")));
+        });
     }
 
     private static byte[] call(RpcConnection connection, int method) {

@@ -3,6 +3,7 @@ package hushcount.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import hushcount.fixtures.Eventually;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
@@ -32,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.awaitility.core.ConditionTimeoutException;
 
 /** One group on in-process nodes with real files, and a record of what it has acknowledged. */
 final class TestGroup implements AutoCloseable {
@@ -40,7 +42,6 @@ final class TestGroup implements AutoCloseable {
     /** A dozen of these fill the log. */
     static final int LARGE = 30 << 10;
 
-    private static final Duration PATIENCE = Duration.ofSeconds(40);
     /** Ratis keeps static tables by node and group, so groups in one process must differ. */
     private static final AtomicLong GROUP_IDS = new AtomicLong();
 
@@ -244,17 +245,11 @@ final class TestGroup implements AutoCloseable {
     }
 
     void await(String what, Callable<Boolean> condition) {
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
         try {
-            while (!condition.call()) {
-                if (System.nanoTime() > deadline) {
-                    var statuses = running().stream().map(name -> name + ": " + status(name));
-                    fail("group %d waited in vain for %s%n%s", id, what, statuses.collect(Collectors.joining("\n")));
-                }
-                Thread.sleep(10);
-            }
-        } catch (Exception e) {
-            throw new AssertionError("while waiting for " + what, e);
+            Eventually.await(what, Duration.ofSeconds(40), condition);
+        } catch (ConditionTimeoutException e) {
+            var statuses = running().stream().map(name -> name + ": " + status(name));
+            fail("group %d waited in vain for %s%n%s", id, what, statuses.collect(Collectors.joining("\n")));
         }
     }
 
