@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -69,7 +70,8 @@ public final class PeerNetwork implements Peers, AutoCloseable {
     @Override
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
         if (node.equals(self)) {
-            return callSelf(method, request, timeout);
+            // A look-up has milliseconds, and on a busy core each hand-over takes some.
+            return callSelf(method, request, timeout, lane == Lane.READS ? Runnable::run : localCalls);
         }
         Route route = routes.get(node);
         if (route == null) {
@@ -114,15 +116,15 @@ public final class PeerNetwork implements Peers, AutoCloseable {
         know(List.of(), List.of());
     }
 
-    /** Behaves as a remote call does: the handler runs on another thread, and failures are {@link RpcException}s. */
-    private CompletableFuture<byte[]> callSelf(int method, byte[] request, Duration timeout) {
+    /** Behaves as a remote call does: there is a time-out, and failures are {@link RpcException}s. */
+    private CompletableFuture<byte[]> callSelf(int method, byte[] request, Duration timeout, Executor thread) {
         RpcHandler handler = handlers.get(method);
         if (handler == null) {
             return CompletableFuture.failedFuture(
                     new RpcException(RpcException.Kind.REMOTE, "method " + method + " is not served yet"));
         }
         return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(handler::handle, localCalls)
+                .thenComposeAsync(handler::handle, thread)
                 .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new RpcException(
                         failure instanceof TimeoutException ? RpcException.Kind.TIMEOUT : RpcException.Kind.REMOTE,

@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * may be a moment behind the release. It has no thread, as on a busy core each hand-over costs milliseconds.
  */
 final class ClusterRead {
-    private static final Duration PING_TIMEOUT = Duration.ofMillis(700);
-
     /** How long a long read waits for a node that still answers pings. Asking another too would double the work. */
     private static final Duration PATIENCE = Duration.ofSeconds(8);
 
@@ -137,8 +135,7 @@ final class ClusterRead {
     private boolean ping(String node) {
         CompletableFuture<byte[]> last = pings.get(node);
         if (last == null || last.state() == Future.State.SUCCESS) {
-            byte[] empty = new ReadRequest(false, false, whole.proofMinute(), List.of()).encode();
-            pings.put(node, peers.call(Peers.Lane.READS, node, ReadRequest.METHOD, empty, PING_TIMEOUT));
+            pings.put(node, ReadLinks.ping(peers, node));
             return true;
         }
         return !last.isDone();

@@ -34,6 +34,7 @@ public final class ReadServer implements AutoCloseable {
     private final ClusterView views;
     private final KeyHasher hasher;
     private final IntFunction<Optional<ShardStore>> stores;
+    private final ReadLinks links;
     private final Releases releases = new Releases();
     private final Queue small = new Queue("counter-read-");
     private final Queue bulk = new Queue("counter-bulk-read-");
@@ -52,10 +53,12 @@ public final class ReadServer implements AutoCloseable {
         this.hasher = hasher;
         this.stores = stores;
         peers.register(ReadRequest.METHOD, bytes -> handle(ReadRequest.decode(bytes)));
+        links = new ReadLinks(peers, views);
     }
 
     @Override
     public void close() {
+        links.close();
         small.threads().shutdownNow();
         bulk.threads().shutdownNow();
     }

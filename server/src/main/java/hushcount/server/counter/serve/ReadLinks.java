@@ -1,0 +1,53 @@
+package hushcount.server.counter.serve;
+
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.View;
+import hushcount.server.cluster.Worker;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.peer.Peers;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps the connections for small reads open, so that a first top does not wait for a TLS handshake with every node. A
+ * large cluster would hold too many, and opens them only where analysts ask.
+ */
+final class ReadLinks implements AutoCloseable {
+    private static final int MOST_NODES = 128;
+    private static final Duration ROUND = Duration.ofSeconds(20);
+    private static final Duration PING_TIMEOUT = Duration.ofMillis(700);
+
+    private final Peers peers;
+    private final ClusterView views;
+    private final Worker worker = new Worker("read-links", this::pingNext);
+    private int turn;
+
+    ReadLinks(Peers peers, ClusterView views) {
+        this.peers = peers;
+        this.views = views;
+        turn = peers.self().hashCode();
+        worker.start();
+    }
+
+    /** An empty read. */
+    static CompletableFuture<byte[]> ping(Peers peers, String node) {
+        byte[] empty = new ReadRequest(false, false, 0, List.of()).encode();
+        return peers.call(Peers.Lane.READS, node, ReadRequest.METHOD, empty, PING_TIMEOUT);
+    }
+
+    private Duration pingNext() {
+        View view = views.current();
+        List<NodeAddress> nodes =
+                view == null ? List.of() : view.topology().roster().nodes();
+        if (!nodes.isEmpty() && nodes.size() <= MOST_NODES) {
+            var _ = ping(peers, nodes.get(Math.floorMod(turn++, nodes.size())).id());
+        }
+        return ROUND.dividedBy(Math.clamp(nodes.size(), 10, MOST_NODES));
+    }
+
+    @Override
+    public void close() {
+        worker.close();
+    }
+}
