@@ -27,6 +27,7 @@ import picocli.CommandLine.Option;
 final class LedgerBenchmark implements Runnable {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int EVENTS_PER_ENTRY = 5_000;
+    private static final int WARM_UP_EVENTS = 3_000_000;
     private static final int MILLIS_PER_ENTRY = 125;
     private static final int DAY = 20_517;
     private static final double TRACKS = 1e7;
@@ -35,31 +36,40 @@ final class LedgerBenchmark implements Runnable {
     private int events = 60_000_000;
 
     @Option(names = "--each", split = ",", description = "Counted events per listener, for each kind.")
-    private int[] kinds = {30, 3_000};
+    private int[] kinds = {8, 30, 3_000};
 
     private final Genesis genesis = Genesis.create(List.of(), Settings.DEFAULT, List.of(), null);
     private final Origin.Shard shard = new Origin.Shard(1, HashRange.ALL);
-    private final Parameters parameters = Parameters.DEFAULT.withCaps(new Caps(Caps.MAX_POINTS, Caps.MAX_PER_KEY, 0));
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Override
     public void run() {
         Figures figures = new Figures();
         for (int each : kinds) {
-            figures.put("each_" + each, measure(events / each));
+            measure(WARM_UP_EVENTS, each);
+            figures.put("each_" + each, measure(events, each));
         }
         figures.print();
     }
 
-    private Figures measure(int listeners) {
+    /** The caps are the default ones wherever those refuse next to nothing. */
+    private static Parameters parametersFor(int each) {
+        return each <= Caps.DEFAULT.points() / 4
+                ? Parameters.DEFAULT
+                : Parameters.DEFAULT.withCaps(new Caps(Caps.MAX_POINTS, Caps.MAX_PER_KEY, 0));
+    }
+
+    private Figures measure(int total, int each) {
+        int listeners = Math.ceilDiv(total, each);
         long time = Minutes.startMillis(Minutes.firstOf(DAY));
         try (Ledger ledger = Ledger.empty(genesis, new Origin(Minutes.of(time), 0, List.of(shard)), shard)) {
-            DayRules rules = new DayRules(DAY, Calibration.of(parameters), Minutes.MILLIS, Minutes.MILLIS);
+            DayRules rules = new DayRules(DAY, Calibration.of(parametersFor(each)), Minutes.MILLIS, Minutes.MILLIS);
             ledger.apply(new Entry(List.of(rules), time, 0, List.of()));
             long nanos = 0;
             long slowest = 0;
             long counted = 0;
-            for (int sent = 0; sent < events; sent += EVENTS_PER_ENTRY, time += MILLIS_PER_ENTRY) {
+            long kernel = -kernelNanos();
+            for (int sent = 0; sent < total; sent += EVENTS_PER_ENTRY, time += MILLIS_PER_ENTRY) {
                 byte[] entry = new Entry(List.of(), time, 0, List.of(batch(listeners, time))).encode();
                 long start = THREADS.getCurrentThreadCpuTime();
                 Ledger.Effects effects = ledger.apply(Entry.decode(entry));
@@ -68,18 +78,26 @@ final class LedgerBenchmark implements Runnable {
                 slowest = Math.max(slowest, took);
                 counted += effects.verdicts().getFirst().count(Verdict.COUNTED);
             }
+            kernel += kernelNanos();
             return new Figures()
                     .put("listeners", listeners)
+                    .put("counted_share", (double) counted / total)
                     .put("ns_per_event", (double) nanos / counted)
+                    .put("kernel_ns_per_event", (double) kernel / counted)
                     .put("slowest_entry_ms", slowest / 1e6)
                     .put("bytes_per_event", (double) ledger.listenerBytes() / counted)
                     .put("image", copy(ledger, counted));
         }
     }
 
+    /** Nearly all of it goes to taking fresh pages, whose price depends on a virtual machine's host. */
+    private static long kernelNanos() {
+        return THREADS.getCurrentThreadCpuTime() - THREADS.getCurrentThreadUserTime();
+    }
+
     /** Tracks follow Zipf's law, and have ids of 22 characters. */
     private EventBatch batch(int listeners, long time) {
-        EventBatch.Writer writer = new EventBatch.Writer(parameters.fields());
+        EventBatch.Writer writer = new EventBatch.Writer(Parameters.DEFAULT.fields());
         for (int event = 0; event < EVENTS_PER_ENTRY; event++) {
             int listener = random.nextInt(listeners);
             writer.add(new SplittableRandom(listener).nextLong(), listener, random.nextLong(), time)

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Joins a {@link Ledger} to Raft and the disk. A snapshot is its image in one file, and links to the outbox's files. */
 final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private static final String IMAGE_FILE = "ledger";
-    private static final FileFormat IMAGE_FORMAT = new FileFormat("HCLI", 1);
+    private static final FileFormat IMAGE_FORMAT = new FileFormat("HCLI", 2);
 
     /** What the machine needs of its node. It calls these while it applies an entry. */
     interface Surroundings {

@@ -6,11 +6,13 @@ import hushcount.privacy.KeySpec;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
 import java.util.List;
+import java.util.function.IntBinaryOperator;
 
 /** A day's rules, made ready for the events of batches with given fields. */
 final class Book {
     final DayRules rules;
     final CapRule caps;
+    final IntBinaryOperator nextKeyState;
     /** Room for the states of one event's keys. */
     final int[] keyStates;
 
@@ -25,6 +27,7 @@ final class Book {
     Book(DayRules rules) {
         this.rules = rules;
         this.caps = new CapRule(rules.calibration());
+        this.nextKeyState = caps::nextKeyState;
         this.keys = rules.calibration().parameters().keys();
         this.keyStates = new int[keys.size()];
         this.groupFields = rules.calibration().parameters().estimation().by().stream()

@@ -1,6 +1,6 @@
 package hushcount.server.ledger.state;
 
-import hushcount.server.ledger.table.ListenerDay;
+import hushcount.server.ledger.table.Dump;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
  * during one. The first piece holds all but the listeners; each later one is a day and some of its listeners.
  */
 public final class Image implements AutoCloseable {
-    private record DayDump(int day, ListenerDay.Dump dump) {}
+    private record DayDump(int day, Dump dump) {}
 
     private final Deque<DayDump> left = new ArrayDeque<>();
     private final ByteWriter piece = new ByteWriter();
-    private final long listeners;
+    private final long work;
     private boolean started;
     private boolean closed;
 
@@ -25,7 +25,7 @@ public final class Image implements AutoCloseable {
         for (int index = 0; index < days.size(); index++) {
             left.add(new DayDump(days.day(index), days.table(index).dump(standing.range())));
         }
-        listeners = listenersLeft();
+        work = workLeft();
     }
 
     /**
@@ -34,7 +34,7 @@ public final class Image implements AutoCloseable {
      */
     public boolean isOvertaken(long mostUndoBytes) {
         long undoBytes = left.stream().mapToLong(day -> day.dump().undoBytes()).sum();
-        return listenersLeft() > 0 && undoBytes > mostUndoBytes * (1 - 0.75 * listenersLeft() / listeners);
+        return workLeft() > 0 && undoBytes > mostUndoBytes * (1 - 0.75 * workLeft() / work);
     }
 
     /** The next piece, or null after the last. */
@@ -62,7 +62,7 @@ public final class Image implements AutoCloseable {
         left.clear();
     }
 
-    private long listenersLeft() {
-        return left.stream().mapToLong(day -> day.dump().listenersLeft()).sum();
+    private long workLeft() {
+        return left.stream().mapToLong(day -> day.dump().left()).sum();
     }
 }

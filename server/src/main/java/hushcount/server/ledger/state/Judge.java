@@ -122,34 +122,31 @@ final class Judge {
 
     private void decide(int event, Verdicts verdicts) {
         int day = Minutes.day(minutes[event]);
-        int listener = ListenerDay.NONE;
+        Book book = provisional[event] == Verdict.COUNTED ? bookOf(day) : null;
+        ListenerDay table = book == null ? null : days.open(day);
         for (int index = 0; index < days.size(); index++) {
-            ListenerDay table = days.table(index);
-            int found = table.find(block, event);
-            int counted = table.countedMinute(found, block, event);
+            int counted = days.table(index).turnTo(block, event);
             if (counted >= 0) {
                 verdicts.set(indexes[event], Verdict.DUPLICATE, Minutes.firstOf(days.day(index)) + counted);
                 return;
             }
-            listener = days.day(index) == day ? found : listener;
         }
-        Book book = provisional[event] == Verdict.COUNTED ? bookOf(day) : null;
-        Verdict verdict = book == null ? provisional[event] : charge(event, book, days.open(day), listener);
+        Verdict verdict = book == null || table == null ? provisional[event] : charge(event, book, table);
         verdicts.set(indexes[event], verdict, minutes[event]);
     }
 
-    private Verdict charge(int event, Book book, ListenerDay table, int listener) {
+    private Verdict charge(int event, Book book, ListenerDay table) {
         int minuteOfDay = Minutes.ofDay(minutes[event]);
         int[] keyStates = book.keyStates;
-        long capState = table.capState(listener);
-        table.keyStates(listener, block, event, keyStates);
+        long capState = table.capState();
+        table.keyStates(block, event, book.nextKeyState, keyStates);
         CapRule.Fit fit = book.caps.fit(capState, keyStates, minuteOfDay);
         if (fit != CapRule.Fit.FITS) {
-            if (book.caps.tallies(capState, block.id(event)) && !table.wasTallied(listener, block, event)) {
+            if (book.caps.tallies(capState, block.id(event)) && !table.wasTallied(block, event)) {
                 if (!hasRoom(table, event)) {
                     return Verdict.RETRY;
                 }
-                table.noteTallied(listener, block, event, book.caps.afterTally(capState));
+                table.noteTallied(block, event, book.nextKeyState, keyStates, book.caps.afterTally(capState));
                 tally(event, book, Tallies.ALL_CAPPED, Tallies.GROUP_CAPPED);
             }
             return verdictFor(fit);
@@ -159,7 +156,6 @@ final class Judge {
         }
         long charged = book.caps.charge(capState, keyStates, minuteOfDay);
         for (int key = 0; key < keyStates.length; key++) {
-            keyStates[key] = book.caps.nextKeyState(keyStates[key], minuteOfDay);
             int at = key * EventBlock.CAPACITY + event;
             outflow.add(minutes[event], keyHashes[at], keyBytes.array(), keyStarts[at], keyLengths[at]);
         }
@@ -167,7 +163,7 @@ final class Judge {
             charged = book.caps.afterTally(charged);
             tally(event, book, Tallies.ALL_COUNTED, Tallies.GROUP_COUNTED);
         }
-        table.count(listener, block, event, minuteOfDay, charged, keyStates);
+        table.count(block, event, book.nextKeyState, keyStates, minuteOfDay, charged);
         return Verdict.COUNTED;
     }
 

@@ -38,10 +38,10 @@ public final class EventBlock {
 
     /** A key's fingerprint depends on the listener too, so that no two keys are confused for everyone. */
     public void setKey(int event, int keyIndex, long keyHash) {
-        keys[event * mostKeys + keyIndex] = (int) (Scramble.of(keyHash ^ hashes[event]) >>> Integer.SIZE);
+        keys[event * mostKeys + keyIndex] = Scramble.spread(keyHash, hashes[event]);
     }
 
-    long key(int event, int keyIndex) {
-        return Integer.toUnsignedLong(keys[event * mostKeys + keyIndex]);
+    int key(int event, int keyIndex) {
+        return keys[event * mostKeys + keyIndex];
     }
 }

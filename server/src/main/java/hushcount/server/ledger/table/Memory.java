@@ -4,20 +4,24 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import hushcount.server.store.GrowingMemory;
+import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
 /**
- * Off-heap memory that only grows, and is freed as a whole. An address is a native one, with its slab's number in the
- * top 16 bits so that it can be stored in four bytes. A zeroed cell points to a line of zeros.
+ * Off-heap pages, which are freed as a whole. An address is a native one, with its slab's number in the top 16 bits so
+ * that it can be shortened to a reference of four bytes. Reference 0 leads to a page of zeros.
  *
- * <p>Accesses are not checked, as that cost a third of the ledger's time. Addresses come from {@link #allocate} alone,
+ * <p>Accesses are not checked, as that cost a third of the ledger's time. Addresses come from {@link #takePage} alone,
  * never from input, and none may be used after {@link #close}.
  */
 final class Memory implements AutoCloseable {
     static final int LINE_BYTES = 64;
+    static final int UNIT_BITS = 5;
+    static final int UNIT_BYTES = 1 << UNIT_BITS;
+    static final int PAGE_BYTES = 1 << 15;
 
     @SuppressWarnings("restricted")
     private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
@@ -29,25 +33,26 @@ final class Memory implements AutoCloseable {
     private static final int NATIVE_BITS = 48;
     private static final long NATIVE_MASK = (1L << NATIVE_BITS) - 1;
     private static final int SLAB_BYTES = 1 << 20;
-    // A cell holds a slab's number above an offset in units of four bytes, which reaches 16 GiB.
-    private static final int OFFSET_BITS = 18;
-    private static final int ALIGNMENT = 32;
+    private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(SLAB_BYTES) - UNIT_BITS;
 
     private final GrowingMemory source = new GrowingMemory(SLAB_BYTES);
     private long[] slabs = new long[8];
     private int slabCount;
     private int used = SLAB_BYTES;
+    private long firstFreePage;
 
     Memory() {
-        allocate(LINE_BYTES);
+        takePage();
     }
 
-    /** Returns the address of that many zero bytes, a megabyte at most. */
-    long allocate(int bytes) {
-        if (bytes > SLAB_BYTES) {
-            throw new IllegalArgumentException(bytes + " bytes do not fit in a slab");
+    /** Returns the address of a page with arbitrary content. */
+    long takePage() {
+        if (firstFreePage != 0) {
+            long page = firstFreePage;
+            firstFreePage = getLong(page);
+            return page;
         }
-        if (used + bytes > SLAB_BYTES) {
+        if (used == SLAB_BYTES) {
             if (slabCount == slabs.length) {
                 slabs = Arrays.copyOf(slabs, 2 * slabCount);
             }
@@ -55,29 +60,31 @@ final class Memory implements AutoCloseable {
             slabCount++;
             used = 0;
         }
-        long address = slabs[slabCount - 1] + used;
-        used += Math.ceilDiv(bytes, ALIGNMENT) * ALIGNMENT;
-        return address;
+        used += PAGE_BYTES;
+        return slabs[slabCount - 1] + used - PAGE_BYTES;
+    }
+
+    void giveBack(long page) {
+        putLong(page, firstFreePage);
+        firstFreePage = page;
     }
 
     long bytes() {
         return source.bytes();
     }
 
-    /** Reads an address from the four bytes of a cell. */
-    long getAddress(long cell) {
-        int stored = getInt(cell);
-        return slabs[stored >>> OFFSET_BITS] + (stored << 2 & SLAB_BYTES - 1);
+    /** The short form of an address that is a whole number of units into its page. */
+    int referenceTo(long address) {
+        int slab = (int) (address >>> NATIVE_BITS);
+        return slab << OFFSET_BITS | (int) (address - slabs[slab]) >>> UNIT_BITS;
     }
 
-    /** The address is a multiple of 4. */
-    void putAddress(long cell, long address) {
-        int slab = (int) (address >>> NATIVE_BITS);
-        putInt(cell, slab << OFFSET_BITS | (int) (address - slabs[slab]) >>> 2);
+    long addressOf(int reference) {
+        return slabs[reference >>> OFFSET_BITS] + (reference << UNIT_BITS & SLAB_BYTES - 1);
     }
 
     static int getByte(long address) {
-        return ALL.get(JAVA_BYTE, address & NATIVE_MASK);
+        return ALL.get(JAVA_BYTE, address & NATIVE_MASK) & 0xff;
     }
 
     static void putByte(long address, int value) {
@@ -112,9 +119,34 @@ final class Memory implements AutoCloseable {
         MemorySegment.copy(ALL, from & NATIVE_MASK, ALL, to & NATIVE_MASK, bytes);
     }
 
+    static void copyUnit(long from, long to) {
+        putLong(to, getLong(from));
+        putLong(to + 8, getLong(from + 8));
+        putLong(to + 16, getLong(from + 16));
+        putLong(to + 24, getLong(from + 24));
+    }
+
+    /** Loads the lines from one address up to another, for the effect on the cache. */
+    static int touch(long from, long to) {
+        int sum = 0;
+        int bytes = (int) (to - from) + (int) (from & LINE_BYTES - 1);
+        for (int offset = 0; offset < bytes; offset += LINE_BYTES) {
+            sum += getByte((from & -LINE_BYTES) + offset);
+        }
+        return sum;
+    }
+
     static void copyTo(ByteWriter out, long from, int bytes) {
         int at = out.reserve(bytes);
         MemorySegment.copy(ALL, JAVA_BYTE, from & NATIVE_MASK, out.array(), at, bytes);
+    }
+
+    static void copyFrom(ByteReader in, long to, int bytes) {
+        MemorySegment.copy(in.array(), in.skip(bytes), ALL, JAVA_BYTE, to & NATIVE_MASK, bytes);
+    }
+
+    static void clearPage(long page) {
+        ALL.asSlice(page & NATIVE_MASK, PAGE_BYTES).fill((byte) 0);
     }
 
     @Override

@@ -8,4 +8,9 @@ final class Scramble {
         long mixed = (value ^ value >>> 32) * 0x9e3779b97f4a7c15L;
         return (mixed ^ mixed >>> 29) * 0xbf58476d1ce4e5b9L;
     }
+
+    /** Evenly spread bits, which one who chooses the value but lacks the salt cannot steer. */
+    static int spread(long value, long salt) {
+        return (int) (of(value ^ salt) >>> Integer.SIZE);
+    }
 }

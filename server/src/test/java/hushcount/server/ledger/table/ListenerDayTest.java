@@ -6,9 +6,12 @@ import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
 import java.util.SplittableRandom;
+import java.util.function.IntBinaryOperator;
 import org.junit.jupiter.api.Test;
 
 class ListenerDayTest {
+    private static final IntBinaryOperator NEXT = (state, minute) -> state + 1 + minute % 3;
+
     private final EventBlock block = new EventBlock(1);
 
     @Test
@@ -16,11 +19,11 @@ class ListenerDayTest {
         int before = 300_000;
         int after = before;
         try (ListenerDay day = new ListenerDay(1);
-                ListenerDay restored = new ListenerDay(2)) {
+                ListenerDay restored = new ListenerDay(1)) {
             for (int event = 0; event < before; event++) {
                 count(day, event);
             }
-            try (ListenerDay.Dump dump = day.dump(HashRange.ALL)) {
+            try (Dump dump = day.dump(HashRange.ALL)) {
                 for (boolean more = true; more; ) {
                     for (int stop = after + 1_000; after < stop; after++) {
                         count(day, after);
@@ -47,11 +50,11 @@ class ListenerDayTest {
     @Test
     void everyBitOfAnIdCounts() {
         try (ListenerDay day = new ListenerDay(1)) {
-            day.count(ListenerDay.NONE, load(5, 0, 0), 0, 9, 1, new int[] {1});
+            count(day, load(5, 0, 0), 9);
             for (int bit = 0; bit < Long.SIZE; bit++) {
-                assertThat(day.countedMinute(1, load(5, 1L << bit, 0), 0)).isEqualTo(-1);
+                assertThat(day.turnTo(load(5, 1L << bit, 0), 0)).isEqualTo(-1);
             }
-            assertThat(day.countedMinute(1, load(5, 0, 0), 0)).isEqualTo(9);
+            assertThat(day.turnTo(load(5, 0, 0), 0)).isEqualTo(9);
         }
     }
 
@@ -62,10 +65,9 @@ class ListenerDayTest {
         for (int each : new int[] {30, 3_000}) {
             try (ListenerDay day = new ListenerDay(1)) {
                 for (int event = 0; event < events; event++) {
-                    load(event % (events / each), event, event);
-                    day.count(day.find(block, 0), block, 0, 0, 1, new int[] {1});
+                    count(day, load(event % (events / each), event, event), 0);
                 }
-                assertThat(day.bytes()).isLessThan(18L * events + 64L * events / each + (2 << 20));
+                assertThat(day.bytes()).isLessThan(17L * events + 64L * events / each + (2 << 20));
             }
         }
     }
@@ -74,7 +76,7 @@ class ListenerDayTest {
     void aDumpOutlivesItsDay() {
         ListenerDay day = new ListenerDay(1);
         count(day, 1);
-        try (ListenerDay.Dump dump = day.dump(HashRange.ALL);
+        try (Dump dump = day.dump(HashRange.ALL);
                 ListenerDay restored = new ListenerDay(1)) {
             day.close();
             ByteWriter piece = new ByteWriter();
@@ -97,22 +99,25 @@ class ListenerDayTest {
     }
 
     private void count(ListenerDay day, int event) {
-        day.prefetch(load(event), 1);
-        int listener = day.find(block, 0);
+        count(day, load(event), event % 1440);
+    }
+
+    private static void count(ListenerDay day, EventBlock block, int minute) {
+        day.prefetch(block, 1);
+        day.turnTo(block, 0);
         int[] states = new int[1];
-        day.keyStates(listener, block, 0, states);
-        states[0]++;
-        day.count(listener, block, 0, event % 1440, day.capState(listener) + 1, states);
+        day.keyStates(block, 0, NEXT, states);
+        day.count(block, 0, NEXT, states, minute, day.capState() + 1);
     }
 
     private int minuteOf(ListenerDay day, int event) {
-        return day.countedMinute(day.find(load(event), 0), block, 0);
+        return day.turnTo(load(event), 0);
     }
 
     private long statesOf(ListenerDay day, int event) {
-        int listener = day.find(load(event), 0);
+        day.turnTo(load(event), 0);
         int[] states = new int[1];
-        day.keyStates(listener, block, 0, states);
-        return (day.capState(listener) << Character.SIZE) + states[0];
+        day.keyStates(block, 0, NEXT, states);
+        return (day.capState() << Character.SIZE) + states[0];
     }
 }
