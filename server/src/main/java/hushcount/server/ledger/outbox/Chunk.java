@@ -125,8 +125,8 @@ public final class Chunk {
             this.starts = new int[counterShards + 1];
         }
 
-        void measure(long keyHash, int keyLength, long delta) {
-            starts[genesis.counterShardOf(keyHash) + 1] += Slice.rowBytes(keyLength, delta);
+        void measure(long keyHash, int rowBytes) {
+            starts[genesis.counterShardOf(keyHash) + 1] += rowBytes;
         }
 
         void allocate() {
@@ -137,9 +137,10 @@ public final class Chunk {
             body = new byte[starts[counterShards]];
         }
 
-        void put(long keyHash, byte[] key, int offset, int length, long delta) {
+        void put(long keyHash, byte[] row, int offset, int rowBytes, long delta) {
             int shard = genesis.counterShardOf(keyHash);
-            positions[shard] = Slice.putRow(body, positions[shard], key, offset, length, delta);
+            System.arraycopy(row, offset, body, positions[shard], rowBytes);
+            positions[shard] += rowBytes;
             digest += (keyHash | 1) * delta;
         }
 

@@ -3,65 +3,97 @@ package hushcount.server.ledger.outbox;
 import hushcount.server.config.Genesis;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
-import hushcount.wire.LittleEndian;
+import hushcount.wire.Varint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** One minute's counted keys that are not in a chunk yet, summed, in the order in which they first came. */
+/**
+ * One minute's counted keys that are not in a chunk yet, as finished rows in the order in which they came. Most keys come
+ * once, so only a small cache of recent rows is searched, and a key may get several rows. What the cache holds follows
+ * from the list of rows alone, so a restored copy goes on to make the same ones.
+ */
 public final class RowSums {
     /** A chunk holds about this much. */
     public static final int CHUNK_BYTES = 1 << 20;
 
-    // A row: the key's hash, its sum, its length, and the key.
-    private static final int SUM = 8;
-    private static final int LENGTH = 16;
-    private static final int KEY = 20;
+    /** The most that a varint of one byte holds, so that adding to a row never moves it. */
+    private static final int MOST_IN_ROW = 127;
 
-    private static final long HASH_HALF = -1L << Integer.SIZE;
+    private static final int FEWEST_SLOTS = 1 << 5;
+    private static final int MOST_SLOTS = 1 << 15;
+    private static final int OFFSET_BITS = 25;
+    private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
 
     private final ByteWriter rows = new ByteWriter();
-    /** Half of a row's hash above its offset plus one. */
-    private long[] slots = new long[16];
+    private long[] hashes = new long[FEWEST_SLOTS];
+    /** Where each row starts, and the last ends. */
+    private int[] starts = new int[FEWEST_SLOTS + 1];
+    /** For the last row whose hash led here: some other bits of that hash, above the row's offset plus one. */
+    private int[] slots = new int[FEWEST_SLOTS];
 
     private int count;
 
+    /** The memory that the rows take. Callers keep it under 32 MiB. */
     public int bytes() {
-        return rows.size();
+        return rows.size() + count * (Long.BYTES + Integer.BYTES);
     }
 
     /** Loads what adding keys with these hashes will need, and returns a number that only shows that it did. */
-    public long touch(long[] hashes, int from, int to) {
+    public long touch(long[] keyHashes, int from, int to) {
+        byte[] bytes = rows.array();
         long sum = 0;
         for (int index = from; index < to; index++) {
-            sum += slots[(int) hashes[index] & slots.length - 1];
-        }
-        byte[] bytes = rows.array();
-        for (int index = from; index < to; index++) {
-            long slot = slots[(int) hashes[index] & slots.length - 1];
-            int row = (slot & HASH_HALF) == hashes[index] << Integer.SIZE ? (int) slot : 0;
-            sum += (long) bytes[row] + bytes[Math.min(row + 2 * KEY, bytes.length - 1)];
+            int found = slots[(int) keyHashes[index] & (slots.length - 1)] ^ check(keyHashes[index]);
+            int ifFound = ((found >>> OFFSET_BITS) - 1) >> (Integer.SIZE - 1);
+            sum += bytes[found & ifFound];
         }
         return sum;
     }
 
-    public void add(long hash, byte[] key, int offset, int length, long delta) {
-        long half = hash << Integer.SIZE;
+    /** Counts one event on a key. */
+    public void add(long hash, byte[] key, int offset, int length) {
+        int found = slots[(int) hash & (slots.length - 1)] ^ check(hash);
+        if (found <= 0 || found > OFFSET_MASK || !addToRow(found - 1, key, offset, length)) {
+            append(hash, key, offset, length, 1);
+        }
+    }
+
+    private boolean addToRow(int row, byte[] key, int offset, int length) {
         byte[] bytes = rows.array();
-        int slot = (int) hash & slots.length - 1;
-        for (; slots[slot] != 0; slot = slot + 1 & slots.length - 1) {
-            int row = (int) slots[slot] - 1;
-            if ((slots[slot] & HASH_HALF) == half
-                    && Arrays.equals(bytes, row + KEY, end(row), key, offset, offset + length)) {
-                LittleEndian.putLong(bytes, row + SUM, sum(row) + delta);
-                return;
+        ByteReader in = new ByteReader(bytes, row, rows.size() - row);
+        int rowLength = in.readVarint();
+        int sum = in.position() + rowLength;
+        if (bytes[sum] == MOST_IN_ROW || !Arrays.equals(bytes, in.position(), sum, key, offset, offset + length)) {
+            return false;
+        }
+        bytes[sum]++;
+        return true;
+    }
+
+    private void append(long hash, byte[] key, int offset, int length, int sum) {
+        if (count == hashes.length) {
+            hashes = Arrays.copyOf(hashes, 2 * count);
+            starts = Arrays.copyOf(starts, 2 * count + 1);
+        }
+        int at = rows.reserve(Varint.size(length) + length + 1);
+        starts[count + 1] = Slice.putRow(rows.array(), at, key, offset, length, sum);
+        hashes[count] = hash;
+        remember(count++);
+        if (slots.length < MOST_SLOTS && count > slots.length / 8) {
+            slots = new int[Math.min(8 * slots.length, MOST_SLOTS)];
+            for (int row = 0; row < count; row++) {
+                remember(row);
             }
         }
-        slots[slot] = half | rows.size() + 1;
-        rows.writeLong(hash).writeLong(delta).writeInt(length).writeRaw(key, offset, length);
-        if (++count > slots.length / 2) {
-            grow();
-        }
+    }
+
+    private void remember(int row) {
+        slots[(int) hashes[row] & (slots.length - 1)] = check(hashes[row]) | (starts[row] + 1);
+    }
+
+    private static int check(long hash) {
+        return (int) hash & ~OFFSET_MASK;
     }
 
     /**
@@ -77,66 +109,41 @@ public final class RowSums {
         do {
             Chunk.Builder builder = new Chunk.Builder(genesis);
             int first = row;
-            for (; row < rows.size() && row - first < CHUNK_BYTES; row = end(row)) {
-                builder.measure(hash(row), length(row), sum(row));
+            for (; row < count && starts[row] - starts[first] < CHUNK_BYTES; row++) {
+                builder.measure(hashes[row], starts[row + 1] - starts[row]);
             }
             builder.allocate();
-            for (int again = first; again < row; again = end(again)) {
-                builder.put(hash(again), rows.array(), again + KEY, length(again), sum(again));
+            for (int again = first; again < row; again++) {
+                builder.put(hashes[again], rows.array(), starts[again], starts[again + 1] - starts[again], sum(again));
             }
-            boolean last = row == rows.size();
+            boolean last = row == count;
             chunks.add(builder.build(at, last ? sealedMinute : at.sealedMinute(), last ? child : 0));
             at = chunks.getLast().header().next();
-        } while (row < rows.size());
+        } while (row < count);
         rows.clear();
-        Arrays.fill(slots, 0);
+        slots = new int[FEWEST_SLOTS];
         count = 0;
         return chunks;
     }
 
+    private int sum(int row) {
+        return rows.array()[starts[row + 1] - 1];
+    }
+
     public void writeTo(ByteWriter out) {
-        out.writeBytes(rows.array(), 0, rows.size());
+        out.writeVarint(count);
+        for (int row = 0; row < count; row++) {
+            out.writeLong(hashes[row]).writeRaw(rows.array(), starts[row], starts[row + 1] - starts[row]);
+        }
     }
 
     public static RowSums readFrom(ByteReader in) {
         RowSums sums = new RowSums();
-        ByteReader rows = new ByteReader(in.readBytes());
-        while (rows.hasRemaining()) {
-            long hash = rows.readLong();
-            long sum = rows.readLong();
-            int length = rows.readInt();
-            sums.add(hash, rows.array(), rows.skip(length), length, sum);
+        for (int left = in.readCount(); left > 0; left--) {
+            long hash = in.readLong();
+            int length = in.readVarint();
+            sums.append(hash, in.array(), in.skip(length), length, in.readByte());
         }
         return sums;
-    }
-
-    private void grow() {
-        long[] old = slots;
-        slots = new long[2 * old.length];
-        for (long entry : old) {
-            if (entry != 0) {
-                int slot = (int) (entry >>> Integer.SIZE) & slots.length - 1;
-                while (slots[slot] != 0) {
-                    slot = slot + 1 & slots.length - 1;
-                }
-                slots[slot] = entry;
-            }
-        }
-    }
-
-    private long hash(int row) {
-        return LittleEndian.getLong(rows.array(), row);
-    }
-
-    private long sum(int row) {
-        return LittleEndian.getLong(rows.array(), row + SUM);
-    }
-
-    private int length(int row) {
-        return LittleEndian.getInt(rows.array(), row + LENGTH);
-    }
-
-    private int end(int row) {
-        return row + KEY + length(row);
     }
 }

@@ -7,6 +7,7 @@ import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
 
 /** A day's rules, made ready for the events of batches with given fields. */
 final class Book {
@@ -21,8 +22,8 @@ final class Book {
     private final int[] groupFields;
 
     private List<String> fields = List.of();
-    /** For each key, where its fields are in the batch; no keys if the batch lacks one. */
-    private int[][] places = {};
+    /** For each key, its fields in the batch as runs of neighbours, first and last; no keys if the batch lacks one. */
+    private int[][] runs = {};
 
     Book(DayRules rules) {
         this.rules = rules;
@@ -38,23 +39,42 @@ final class Book {
     void turnTo(EventBatch batch) {
         if (!batch.fields().equals(fields)) {
             fields = batch.fields();
-            places = keys.stream()
+            runs = keys.stream()
                     .filter(_ ->
                             fields.containsAll(rules.calibration().parameters().fields()))
-                    .map(key -> key.fields().stream().mapToInt(fields::indexOf).toArray())
+                    .map(key -> runsOf(
+                            key.fields().stream().mapToInt(fields::indexOf).toArray()))
                     .toArray(int[][]::new);
         }
     }
 
+    private static int[] runsOf(int[] places) {
+        IntStream.Builder ends = IntStream.builder();
+        for (int at = 0; at < places.length; at++) {
+            if (at == 0 || places[at] != places[at - 1] + 1) {
+                ends.add(places[at]);
+            }
+            if (at == places.length - 1 || places[at + 1] != places[at] + 1) {
+                ends.add(places[at]);
+            }
+        }
+        return ends.build().toArray();
+    }
+
     boolean hasAllFields() {
-        return places.length > 0;
+        return runs.length > 0;
     }
 
     /** A batch holds each value as {@code KeyCodec} encodes it, so a key is put together from copies. */
     void writeKey(int keyIndex, EventBatch.Cursor event, ByteWriter out) {
         out.writeByte(keyIndex);
-        for (int field : places[keyIndex]) {
-            out.writeRaw(event.array(), event.encodedOffset(field), event.encodedLength(field));
+        int[] ends = runs[keyIndex];
+        for (int run = 0; run < ends.length; run += 2) {
+            int from = event.encodedOffset(ends[run]);
+            out.writeRaw(
+                    event.array(),
+                    from,
+                    event.encodedOffset(ends[run + 1]) + event.encodedLength(ends[run + 1]) - from);
         }
     }
 

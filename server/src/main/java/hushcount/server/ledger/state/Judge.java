@@ -36,6 +36,7 @@ final class Judge {
 
     private final ByteWriter keyBytes = new ByteWriter();
     private final ByteWriter tallyKey = new ByteWriter();
+    private final int[] keyCounts = new int[EventBlock.CAPACITY];
     private final int[] keyStarts = new int[EventBlock.CAPACITY * MOST_KEYS];
     private final int[] keyLengths = new int[EventBlock.CAPACITY * MOST_KEYS];
     private final long[] keyHashes = new long[EventBlock.CAPACITY * MOST_KEYS];
@@ -63,6 +64,7 @@ final class Judge {
         if (today != null && now.hasBegun()) {
             long latestMillis = now.timeMillis() + today.rules.earlinessMillis();
             for (EventBatch.Cursor events = batch.cursor(); readBlock(events, now, latestMillis); ) {
+                hashKeys();
                 prefetch(today);
                 for (int event = 0; event < block.size(); event++) {
                     decide(event, verdicts);
@@ -79,6 +81,7 @@ final class Judge {
             if (now.range().contains(events.listenerHash())) {
                 int event = block.add(events.listenerHash(), events.listenerTag(), events.fingerprint());
                 indexes[event] = events.index();
+                keyCounts[event] = 0;
                 minutes[event] = now.minuteFor(events.timeMillis());
                 if (events.timeMillis() < now.horizonMillis()) {
                     provisional[event] = Verdict.LATE;
@@ -102,11 +105,24 @@ final class Judge {
             keyStarts[at] = keyBytes.size();
             book.writeKey(key, source, keyBytes);
             keyLengths[at] = keyBytes.size() - keyStarts[at];
-            keyHashes[at] =
-                    SipHash.hash64(countKey.k0(), countKey.k1(), keyBytes.array(), keyStarts[at], keyLengths[at]);
-            block.setKey(event, key, keyHashes[at]);
         }
+        keyCounts[event] = book.keyStates.length;
         return true;
+    }
+
+    /** Apart from the copying, so that hashes overlap and none waits for the bytes that were just stored. */
+    private void hashKeys() {
+        for (int key = 0, mostKeys = 1; key < mostKeys; key++) {
+            for (int event = 0; event < block.size(); event++) {
+                if (key < keyCounts[event]) {
+                    int at = key * EventBlock.CAPACITY + event;
+                    keyHashes[at] = SipHash.hash64(
+                            countKey.k0(), countKey.k1(), keyBytes.array(), keyStarts[at], keyLengths[at]);
+                    block.setKey(event, key, keyHashes[at]);
+                    mostKeys = Math.max(mostKeys, keyCounts[event]);
+                }
+            }
+        }
     }
 
     private void prefetch(Book today) {
@@ -122,17 +138,25 @@ final class Judge {
 
     private void decide(int event, Verdicts verdicts) {
         int day = Minutes.day(minutes[event]);
-        Book book = provisional[event] == Verdict.COUNTED ? bookOf(day) : null;
-        ListenerDay table = book == null ? null : days.open(day);
+        ListenerDay table = null;
         for (int index = 0; index < days.size(); index++) {
             int counted = days.table(index).turnTo(block, event);
             if (counted >= 0) {
                 verdicts.set(indexes[event], Verdict.DUPLICATE, Minutes.firstOf(days.day(index)) + counted);
                 return;
             }
+            table = days.day(index) == day ? days.table(index) : table;
         }
-        Verdict verdict = book == null || table == null ? provisional[event] : charge(event, book, table);
+        Book book = provisional[event] == Verdict.COUNTED ? bookOf(day) : null;
+        Verdict verdict =
+                book == null ? provisional[event] : charge(event, book, table == null ? begin(day, event) : table);
         verdicts.set(indexes[event], verdict, minutes[event]);
+    }
+
+    private ListenerDay begin(int day, int event) {
+        ListenerDay table = days.open(day);
+        table.turnTo(block, event);
+        return table;
     }
 
     private Verdict charge(int event, Book book, ListenerDay table) {

@@ -49,11 +49,11 @@ final class Outflow {
         if (minute != end.openMinute()) {
             RowSums sums = future.computeIfAbsent(minute, _ -> new RowSums());
             futureBytes -= sums.bytes();
-            sums.add(keyHash, key, offset, length, 1);
+            sums.add(keyHash, key, offset, length);
             futureBytes += sums.bytes();
             return;
         }
-        open.add(keyHash, key, offset, length, 1);
+        open.add(keyHash, key, offset, length);
         if (open.bytes() >= RowSums.CHUNK_BYTES) {
             cut(end.sealedMinute(), 0);
         }

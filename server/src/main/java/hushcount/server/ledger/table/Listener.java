@@ -79,7 +79,7 @@ final class Listener {
             return ids.get(first, id) - 1;
         }
         long sheet = first;
-        long pattern = Integer.toUnsignedLong(mainKey << Character.SIZE | (int) id & Sheet.MARK_MASK);
+        long pattern = Integer.toUnsignedLong(mainKey << Character.SIZE | ((int) id & Sheet.MARK_MASK));
         pattern |= pattern << Integer.SIZE;
         int entries = Sheet.entries(sheet);
         int group = 0;
@@ -129,8 +129,7 @@ final class Listener {
     }
 
     void setRollupState(int key, int state) {
-        rollups.put(first, key, state);
-        findAgain();
+        put(rollups, key, state);
     }
 
     /** Adds an absent id, and an event on the main key unless the minute is {@link #UNCOUNTED}. */
@@ -147,10 +146,18 @@ final class Listener {
     }
 
     private void addToParts(long id, int minute, int mainKey, IntBinaryOperator nextState) {
-        ids.add(first, id, minute + 1);
-        findAgain();
+        put(ids, id, minute + 1);
         if (minute != UNCOUNTED) {
-            keys.put(first, mainKey, nextState.applyAsInt(keys.get(first, mainKey), minute));
+            put(keys, mainKey, nextState.applyAsInt(keys.get(first, mainKey), minute));
+        }
+    }
+
+    private void put(Parts parts, long fingerprint, int value) {
+        int splits = index.splits();
+        parts.put(first, fingerprint, value);
+        if (index.splits() == splits) {
+            first = index.sheetAt(slot);
+        } else {
             findAgain();
         }
     }
@@ -158,8 +165,8 @@ final class Listener {
     /** Undoes the latest {@link #add}. */
     void remove(long id, int mainKey, int stateBefore) {
         if (isUnpacked()) {
-            ids.put(first, id, 0);
-            keys.put(first, mainKey, stateBefore);
+            put(ids, id, 0);
+            put(keys, mainKey, stateBefore);
         } else {
             Sheet.addEntries(first, -1);
         }

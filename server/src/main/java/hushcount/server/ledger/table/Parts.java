@@ -13,6 +13,15 @@ final class Parts {
     private final SheetPools pools;
     private final long salt;
 
+    // The last search, which the change after it need not repeat. It holds until a change here or a split of the index.
+    private boolean searched;
+    private long searchedHash;
+    private int searchedTag;
+    private long searchedFingerprint;
+    private int searchedSplits;
+    private long slot;
+    private int entry;
+
     Parts(SheetIndex index, SheetPools pools, int kind, long salt) {
         this.index = index;
         this.pools = pools;
@@ -27,44 +36,45 @@ final class Parts {
 
     /** 0 if the fingerprint is absent. */
     int get(long first, long fingerprint) {
-        long slot = slotOf(first, fingerprint);
-        if (slot == ABSENT) {
-            return 0;
-        }
-        long sheet = index.sheetAt(slot);
-        int entry = Sheet.find(sheet, kind, fingerprint);
-        return entry < 0 ? 0 : Sheet.value(sheet, kind, entry);
+        search(first, fingerprint);
+        return entry < 0 ? 0 : Sheet.value(index.sheetAt(slot), kind, entry);
     }
 
-    /** The fingerprint is absent. */
-    void add(long first, long fingerprint, int value) {
-        long slot = slotOf(first, fingerprint);
-        if (slot == ABSENT || Sheet.entries(index.sheetAt(slot)) == Sheet.MOST_IN_PART) {
-            add(multiply(first), fingerprint, value);
+    /** A value of 0 removes the fingerprint. */
+    void put(long first, long fingerprint, int value) {
+        search(first, fingerprint);
+        searched = false;
+        long sheet = index.sheetAt(slot);
+        if (value == 0) {
+            if (entry >= 0) {
+                Sheet.remove(sheet, kind, entry);
+            }
+        } else if (entry >= 0) {
+            Sheet.setValue(sheet, kind, entry, value);
+        } else if (slot == ABSENT || Sheet.entries(sheet) == Sheet.MOST_IN_PART) {
+            put(multiply(first), fingerprint, value);
         } else {
             Sheet.appendToPart(pools.withRoom(slot, kind), kind, fingerprint, value);
         }
     }
 
-    /** A value of 0 removes the fingerprint. */
-    void put(long first, long fingerprint, int value) {
-        long slot = slotOf(first, fingerprint);
-        int entry = slot == ABSENT ? -1 : Sheet.find(index.sheetAt(slot), kind, fingerprint);
-        if (entry < 0) {
-            if (value != 0) {
-                add(first, fingerprint, value);
-            }
-        } else if (value == 0) {
-            Sheet.remove(index.sheetAt(slot), kind, entry);
-        } else {
-            Sheet.setValue(index.sheetAt(slot), kind, entry, value);
+    private void search(long first, long fingerprint) {
+        long hash = Sheet.hash(first);
+        int tag = Sheet.tag(first);
+        if (searched
+                && fingerprint == searchedFingerprint
+                && hash == searchedHash
+                && tag == searchedTag
+                && index.splits() == searchedSplits) {
+            return;
         }
-    }
-
-    private long slotOf(long first, long fingerprint) {
-        return Sheet.parts(first, kind) == 0
-                ? ABSENT
-                : index.find(Sheet.hash(first), Sheet.tag(first), partFor(first, fingerprint));
+        slot = Sheet.parts(first, kind) == 0 ? ABSENT : index.find(hash, tag, partFor(first, fingerprint));
+        entry = Sheet.find(index.sheetAt(slot), kind, fingerprint);
+        searched = true;
+        searchedFingerprint = fingerprint;
+        searchedHash = hash;
+        searchedTag = tag;
+        searchedSplits = index.splits();
     }
 
     /** Makes the listener's first part, or doubles its parts. Returns where its first sheet now is. */
@@ -83,20 +93,20 @@ final class Parts {
     }
 
     private void split(long hash, int tag, int number, int bit) {
-        long slot = index.find(hash, tag, Sheet.partOf(kind, number));
-        long whole = index.sheetAt(slot);
+        long wholeSlot = index.find(hash, tag, Sheet.partOf(kind, number));
+        long whole = index.sheetAt(wholeSlot);
         int entries = Sheet.entries(whole);
         int moving = 0;
-        for (int entry = 0; entry < entries; entry++) {
-            moving += Integer.bitCount(Scramble.spread(Sheet.fingerprint(whole, kind, entry), salt) & bit);
+        for (int at = 0; at < entries; at++) {
+            moving += Integer.bitCount(Scramble.spread(Sheet.fingerprint(whole, kind, at), salt) & bit);
         }
         long[] halves = {begin(hash, tag, number, entries - moving), begin(hash, tag, number + bit, moving)};
-        for (int entry = 0; entry < entries; entry++) {
-            long fingerprint = Sheet.fingerprint(whole, kind, entry);
+        for (int at = 0; at < entries; at++) {
+            long fingerprint = Sheet.fingerprint(whole, kind, at);
             long half = halves[Integer.bitCount(Scramble.spread(fingerprint, salt) & bit)];
-            Sheet.appendToPart(half, kind, fingerprint, Sheet.value(whole, kind, entry));
+            Sheet.appendToPart(half, kind, fingerprint, Sheet.value(whole, kind, at));
         }
-        index.point(slot, halves[0]);
+        index.point(wholeSlot, halves[0]);
         index.add(halves[1]);
         pools.giveBack(whole);
     }

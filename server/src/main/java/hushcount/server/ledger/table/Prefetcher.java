@@ -94,7 +94,7 @@ final class Prefetcher {
             int bytes = Sheet.bytes(sheet);
             int free = bytes - Sheet.bytesFor(kind, entries + 1);
             int marksEnd = (int) (Sheet.markAt(sheet, kind, entries + 1) - sheet);
-            int last = Math.max(marksEnd, bytes & free >> Integer.SIZE - 1) - 1;
+            int last = Math.max(marksEnd, bytes & free >> (Integer.SIZE - 1)) - 1;
             long rest = sheet + Math.max(0, marksEnd + free);
             sum += Memory.getByte(sheet + Math.min(LINE, last)) + Memory.getByte(sheet + Math.min(2 * LINE, last));
             sum += Memory.getByte(sheet + last)

@@ -28,7 +28,7 @@ final class Sheet {
     /** Enough for all that the default caps let a listener have counted and tallied. */
     static final int MOST_EVENTS = 160;
 
-    static final int MOST_IN_PART = Integer.getInteger("most", 128);
+    static final int MOST_IN_PART = 128;
     static final int HEAD_BYTES = 24;
     static final int MARK_MASK = 0xffff;
     /** Marks are compared this many bytes at a time. */
@@ -188,7 +188,7 @@ final class Sheet {
     /** An entry's id, or in a part with keys its key. */
     static long fingerprint(long sheet, int kind, int entry) {
         long rest = restAt(sheet, kind, entry);
-        return (kind >= KEYS ? Memory.getInt(rest) : Memory.getLong(rest)) & ~MARK_MASK
+        return ((kind >= KEYS ? Memory.getInt(rest) : Memory.getLong(rest)) & ~MARK_MASK)
                 | Memory.getChar(markAt(sheet, kind, entry));
     }
 
@@ -210,8 +210,8 @@ final class Sheet {
         int entry = entries(sheet);
         long rest = restAt(sheet, EVENTS, entry);
         addEntries(sheet, 1);
-        Memory.putInt(markAt(sheet, EVENTS, entry), key << Character.SIZE | (int) id & MARK_MASK);
-        Memory.putLong(rest, id & ~MARK_MASK | value);
+        Memory.putInt(markAt(sheet, EVENTS, entry), key << Character.SIZE | ((int) id & MARK_MASK));
+        Memory.putLong(rest, (id & ~MARK_MASK) | value);
         Memory.putChar(rest + Long.BYTES, key >>> Character.SIZE);
     }
 
@@ -221,9 +221,9 @@ final class Sheet {
         addEntries(sheet, 1);
         Memory.putChar(markAt(sheet, kind, entry), (int) fingerprint);
         if (kind >= KEYS) {
-            Memory.putInt(rest, (int) fingerprint & ~MARK_MASK | value);
+            Memory.putInt(rest, ((int) fingerprint & ~MARK_MASK) | value);
         } else {
-            Memory.putLong(rest, fingerprint & ~MARK_MASK | value);
+            Memory.putLong(rest, (fingerprint & ~MARK_MASK) | value);
         }
     }
 
@@ -262,7 +262,7 @@ final class Sheet {
     }
 
     private static void restoreSize(long sheet, int bytes) {
-        Memory.putInt(sheet + SHAPE, shape(sheet) + (bytes - bytes(sheet) >> Memory.UNIT_BITS << UNITS_SHIFT));
+        Memory.putInt(sheet + SHAPE, shape(sheet) + ((bytes - bytes(sheet)) >> Memory.UNIT_BITS << UNITS_SHIFT));
     }
 
     /** Leaves out the free space, which holds scraps of other sheets. */

@@ -43,7 +43,7 @@ final class SheetIndex {
             long marks = Memory.getLong(line);
             int place = Long.bitCount(marks & ALL_IN_USE);
             long slot = slot(line, place);
-            Memory.putLong(line, marks | (code & 0xffL) << place * Byte.SIZE);
+            Memory.putLong(line, marks | (code & 0xffL) << (place * Byte.SIZE));
             // The mark lands on the reference's last byte, which is then written over.
             Memory.putInt(slot + Integer.BYTES - 1, code);
             Memory.putInt(slot, reference);
@@ -56,7 +56,7 @@ final class SheetIndex {
         }
 
         long after(long line) {
-            return address + (line + Memory.LINE_BYTES - address & Memory.PAGE_BYTES - 1);
+            return address + ((line + Memory.LINE_BYTES - address) & (Memory.PAGE_BYTES - 1));
         }
     }
 
@@ -143,7 +143,7 @@ final class SheetIndex {
 
     /** How many codes the page of this one covers. */
     long span(int code) {
-        return 1L << Integer.SIZE - pageOf(code).depth;
+        return 1L << (Integer.SIZE - pageOf(code).depth);
     }
 
     /** Lists the sheets of a run of codes within one page, and returns their number. */
@@ -172,7 +172,7 @@ final class SheetIndex {
             Arrays.setAll(pages, index -> fewer[index / 2]);
             depth++;
         }
-        int half = 1 << depth - full.depth - 1;
+        int half = 1 << (depth - full.depth - 1);
         int first = numberOf(code) & -2 * half;
         Arrays.fill(pages, first, first + half, new Page(memory, full.depth + 1));
         Arrays.fill(pages, first + half, first + 2 * half, new Page(memory, full.depth + 1));
@@ -192,7 +192,7 @@ final class SheetIndex {
     }
 
     private int numberOf(int code) {
-        return (int) (Integer.toUnsignedLong(code) >>> Integer.SIZE - depth);
+        return (int) (Integer.toUnsignedLong(code) >>> (Integer.SIZE - depth));
     }
 
     /** The top bit of each mark that is the code's, and of no other. */
@@ -218,6 +218,6 @@ final class SheetIndex {
     }
 
     private static int codeAt(long line, int place) {
-        return Memory.getInt(slot(line, place) + Integer.BYTES - 1) & ~0xff | Memory.getByte(line + place);
+        return (Memory.getInt(slot(line, place) + Integer.BYTES - 1) & ~0xff) | Memory.getByte(line + place);
     }
 }

@@ -8,9 +8,10 @@ import java.util.Arrays;
  * with two pages' worth of holes empties a page into them, and gives it back.
  */
 final class SheetPools {
-    private static final int LEAST = Integer.getInteger("least", 64);
-    private static final int FINE = Integer.getInteger("fine", 256);
-    private static final int STEP = Integer.getInteger("step", 64);
+    // Sizes go up by a unit at first, where free space weighs most, and then by a cache line.
+    private static final int LEAST = Sheet.HEAD_BYTES + Sheet.GROUP_BYTES;
+    private static final int MOST_IN_UNITS = 256;
+    private static final int STEP = Memory.LINE_BYTES;
 
     private final Memory memory;
     private final SheetIndex index;
@@ -26,7 +27,8 @@ final class SheetPools {
         this.index = index;
         for (int units = 0; units < pools.length; units++) {
             int needed = Math.max(units * Memory.UNIT_BYTES, LEAST);
-            int bytes = needed <= FINE ? needed : Math.ceilDiv(needed, STEP) * STEP;
+            int step = needed <= MOST_IN_UNITS ? Memory.UNIT_BYTES : STEP;
+            int bytes = Math.ceilDiv(needed, step) * step;
             pools[units] = units > 0 && pools[units - 1].bytes == bytes ? pools[units - 1] : new Pool(bytes);
         }
     }

@@ -96,8 +96,8 @@ class OutboxTest {
 
     private Cursor append(int sealedMinute) throws IOException {
         RowSums sums = new RowSums();
-        sums.add(1, new byte[] {0, 1, 'a'}, 0, 3, 1L << 40);
-        sums.add(-1, new byte[] {0, 1, 'b'}, 0, 3, 1);
+        sums.add(1, new byte[] {0, 1, 'a'}, 0, 3);
+        sums.add(-1, new byte[] {0, 1, 'b'}, 0, 3);
         outbox.append(sums.cut(Objects.requireNonNull(outbox.end()), GENESIS, sealedMinute, 0)
                 .getFirst());
         return Objects.requireNonNull(outbox.end());

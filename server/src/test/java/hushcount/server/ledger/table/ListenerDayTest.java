@@ -6,12 +6,9 @@ import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
 import java.util.SplittableRandom;
-import java.util.function.IntBinaryOperator;
 import org.junit.jupiter.api.Test;
 
 class ListenerDayTest {
-    private static final IntBinaryOperator NEXT = (state, minute) -> state + 1 + minute % 3;
-
     private final EventBlock block = new EventBlock(1);
 
     @Test
@@ -67,7 +64,7 @@ class ListenerDayTest {
                 for (int event = 0; event < events; event++) {
                     count(day, load(event % (events / each), event, event), 0);
                 }
-                assertThat(day.bytes()).isLessThan(17L * events + 64L * events / each + (2 << 20));
+                assertThat(day.bytes()).isLessThan(18L * events + 64L * events / each + (2 << 20));
             }
         }
     }
@@ -106,8 +103,12 @@ class ListenerDayTest {
         day.prefetch(block, 1);
         day.turnTo(block, 0);
         int[] states = new int[1];
-        day.keyStates(block, 0, NEXT, states);
-        day.count(block, 0, NEXT, states, minute, day.capState() + 1);
+        day.keyStates(block, 0, ListenerDayTest::next, states);
+        day.count(block, 0, ListenerDayTest::next, states, minute, day.capState() + 1);
+    }
+
+    private static int next(int state, int minute) {
+        return state + 1 + minute % 3;
     }
 
     private int minuteOf(ListenerDay day, int event) {
@@ -117,7 +118,7 @@ class ListenerDayTest {
     private long statesOf(ListenerDay day, int event) {
         day.turnTo(load(event), 0);
         int[] states = new int[1];
-        day.keyStates(block, 0, NEXT, states);
+        day.keyStates(block, 0, ListenerDayTest::next, states);
         return (day.capState() << Character.SIZE) + states[0];
     }
 }
