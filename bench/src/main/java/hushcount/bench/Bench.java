@@ -9,7 +9,9 @@ import hushcount.bench.faults.FaultsBenchmark;
 import hushcount.bench.fleet.DayBenchmark;
 import hushcount.bench.fleet.FleetBenchmark;
 import hushcount.bench.interfaces.InterfacesBenchmark;
+import hushcount.bench.scale.ControllerBenchmark;
 import hushcount.bench.scale.ScaleBenchmark;
+import hushcount.bench.scale.ShuffleBenchmark;
 import hushcount.bench.speed.MainBenchmark;
 import hushcount.bench.speed.PeerBenchmark;
 import hushcount.bench.speed.TallyCheck;
@@ -39,7 +41,9 @@ import picocli.CommandLine.ScopeType;
             LookUpTiming.class,
             MainBenchmark.class,
             PeerBenchmark.class,
+            ControllerBenchmark.class,
             ScaleBenchmark.class,
+            ShuffleBenchmark.class,
             TallyCheck.class,
         })
 public final class Bench {

@@ -150,7 +150,12 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         CompletableFuture<Void> next = view == null
                 ? fetch(Protocol.FRESH_VIEW, SLOW, QUICK)
                 : fetch(Protocol.WATCH, heartbeat().plus(QUICK), QUICK);
-        return succeeds(next) ? Duration.ZERO : leader.pause();
+        if (succeeds(next)) {
+            return Duration.ZERO;
+        }
+        // A new leader can publish nothing until it has heard from the nodes.
+        reportSoon();
+        return leader.pause();
     }
 
     private Duration report(Supplier<NodeReport> reports) throws InterruptedException {
@@ -158,7 +163,8 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         View seen = view;
         byte[] heartbeat =
                 Json.write(new Heartbeat(reports.get(), witness.minute(), seen == null ? 0 : seen.version()));
-        boolean heard = succeeds(leader.call(Protocol.REPORT, heartbeat, heartbeat(), QUICK));
+        Duration attempt = QUICK.plus(heartbeat()).dividedBy(2);
+        boolean heard = succeeds(leader.call(Protocol.REPORT, heartbeat, attempt, heartbeat()));
         // Shards close their minute one after another; this merges their wake-ups.
         Thread.sleep(heard ? BETWEEN_REPORTS : leader.pause());
         return heard ? heartbeat() : Duration.ZERO;

@@ -5,10 +5,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Calls whichever node leads the controller, trying its members in turn until a deadline. */
 final class LeaderCaller {
-    private static final int SHORTEST_PAUSE_MILLIS = 20;
+    private static final int SHORTEST_PAUSE_MILLIS = 50;
+    private static final int PAUSE_MILLIS_PER_NODE = 2;
 
     private final Peers peers;
     private final RosterKeeper rosters;
@@ -25,13 +27,17 @@ final class LeaderCaller {
      * @param patience after this no further attempt starts
      */
     CompletableFuture<byte[]> call(int method, byte[] request, Duration attempt, Duration patience) {
-        return callFrom(leader, method, request, attempt, System.nanoTime() + patience.toNanos());
+        return callFrom(
+                leader,
+                0,
+                node -> peers.call(Peers.Lane.CONTROL, node, method, request, attempt),
+                System.nanoTime() + patience.toNanos());
     }
 
-    /** Between attempts. While there is no leader, every node of a large cluster is trying. */
+    /** Between rounds of all members. While there is no leader, every node of a large cluster is trying. */
     Duration pause() {
         return Duration.ofMillis(
-                Math.max(SHORTEST_PAUSE_MILLIS, rosters.current().nodes().size() / 2));
+                Math.max(SHORTEST_PAUSE_MILLIS, rosters.current().nodes().size() * PAUSE_MILLIS_PER_NODE));
     }
 
     boolean heardWithin(Duration time) {
@@ -39,11 +45,11 @@ final class LeaderCaller {
     }
 
     private CompletableFuture<byte[]> callFrom(
-            String guess, int method, byte[] request, Duration attempt, long deadlineNanos) {
+            String guess, int failures, Function<String, CompletableFuture<byte[]>> ask, long deadlineNanos) {
         List<String> members = rosters.current().controller().holders();
         int index = Math.max(0, members.indexOf(guess));
         String node = members.get(index);
-        return peers.call(Peers.Lane.CONTROL, node, method, request, attempt)
+        return ask.apply(node)
                 .thenApply(answer -> {
                     leader = node;
                     heardAtNanos = System.nanoTime();
@@ -51,15 +57,18 @@ final class LeaderCaller {
                 })
                 .exceptionallyCompose(failure -> {
                     String following = members.get((index + 1) % members.size());
-                    String known = leader;
-                    if (System.nanoTime() - deadlineNanos > 0) {
-                        leader = known.equals(node) || known.isEmpty() ? following : known;
+                    // The next call must go on from here, or a short patience would never reach the last members.
+                    if (leader.equals(node) || !members.contains(leader)) {
+                        leader = following;
+                    }
+                    long pauseNanos = (failures + 1) % members.size() == 0 ? pause().toNanos() : 0;
+                    if (System.nanoTime() + pauseNanos - deadlineNanos > 0) {
                         return CompletableFuture.failedFuture(failure);
                     }
                     return CompletableFuture.completedFuture(following)
                             .thenComposeAsync(
-                                    next -> callFrom(next, method, request, attempt, deadlineNanos),
-                                    CompletableFuture.delayedExecutor(pause().toMillis(), TimeUnit.MILLISECONDS));
+                                    next -> callFrom(next, failures + 1, ask, deadlineNanos),
+                                    CompletableFuture.delayedExecutor(pauseNanos, TimeUnit.NANOSECONDS));
                 });
     }
 }

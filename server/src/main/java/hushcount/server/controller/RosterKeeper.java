@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -32,6 +33,8 @@ public final class RosterKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(RosterKeeper.class);
     private static final FileFormat FORMAT = new FileFormat("HCRO", 1);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    /** Asking another node opens a connection, so a large cluster does it only every so many rounds. */
+    private static final int NODES_PER_ROUND_WITHOUT_OTHER = 32;
 
     private final Path file;
     private final Peers peers;
@@ -43,6 +46,7 @@ public final class RosterKeeper {
     private volatile boolean confirmed;
     private long savedVersion;
     private int nextOther;
+    private int rounds;
 
     /** The address book is told the roster's nodes, and the others that this one may need to ask for a newer roster. */
     public RosterKeeper(
@@ -109,11 +113,13 @@ public final class RosterKeeper {
     /** Asks the controller's members, and one other node in turn in case they are all gone. */
     void askAround() {
         Roster roster = current();
-        List<NodeAddress> others =
-                Stream.concat(seeds.stream(), roster.nodes().stream()).toList();
-        String other = others.get(Math.floorMod(nextOther++, others.size())).id();
-        for (String node : Stream.concat(roster.controller().holders().stream(), Stream.of(other))
-                .toList()) {
+        List<String> asked = new ArrayList<>(roster.controller().holders());
+        if (++rounds % Math.ceilDiv(roster.nodes().size(), NODES_PER_ROUND_WITHOUT_OTHER) == 0) {
+            List<NodeAddress> others =
+                    Stream.concat(seeds.stream(), roster.nodes().stream()).toList();
+            asked.add(others.get(Math.floorMod(nextOther++, others.size())).id());
+        }
+        for (String node : asked) {
             if (asking.add(node)) {
                 var _ = peers.call(Peers.Lane.CONTROL, node, Protocol.ROSTER, Json.write(roster.version()), TIMEOUT)
                         .thenAccept(

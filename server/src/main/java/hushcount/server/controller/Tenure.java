@@ -43,7 +43,11 @@ final class Tenure {
     private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(3);
     private static final long WITHHELD_AFTER_MILLIS = 3000;
-    private static final long PLAN_EVERY_MILLIS = 250;
+    /** Every change goes to every node, so a large cluster plans as much more rarely as it reports. */
+    private static final int PLANS_PER_HEARTBEAT = 4;
+    /** After a minute's end, planning waits this long at most for the release. */
+    private static final long RELEASE_FIRST_MILLIS = 2000;
+
     private static final int PLANNING_TIME_DIVISOR = 20;
 
     /** What outlasts a term. */
@@ -111,7 +115,9 @@ final class Tenure {
         if (now.isPresent()) {
             commit(Calendar.freeze(state, now.getAsLong(), () -> DaySecret.generate(new SecureRandom())));
         }
-        if (steadyMillis() >= planAtMillis) {
+        boolean releasing =
+                !office.genesis().onTestClock() && lagMillis(now) >= 0 && lagMillis(now) < RELEASE_FIRST_MILLIS;
+        if (steadyMillis() >= planAtMillis && !releasing) {
             plan();
         }
     }
@@ -174,7 +180,9 @@ final class Tenure {
         Optional<ControllerState> next =
                 Planner.next(state, census, group.membersSettled() ? group.members() : List.of());
         long end = steadyMillis();
-        planAtMillis = end + Math.max(PLAN_EVERY_MILLIS, PLANNING_TIME_DIVISOR * (end - start));
+        Duration gap =
+                Census.heartbeat(state.topology().roster().nodes().size()).dividedBy(PLANS_PER_HEARTBEAT);
+        planAtMillis = end + Math.max(gap.toMillis(), PLANNING_TIME_DIVISOR * (end - start));
         commit(next);
         List<String> target = state.topology().roster().controller().target();
         if (!Set.copyOf(group.members()).equals(Set.copyOf(target))) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** Waits until every shard judges events by a given time. One replica that has applied it shows that it is committed. */
@@ -20,7 +21,8 @@ final class TimeBarrier {
     private static final int VERSION = 1;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
-    private static final long ASK_AGAIN_MILLIS = 5;
+    private static final Executor SOON = CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS);
+    private static final int MOST_LOOKS = 40;
 
     private final Peers peers;
     private final ClusterView cluster;
@@ -30,7 +32,7 @@ final class TimeBarrier {
         this.peers = peers;
         this.cluster = cluster;
         this.copies = copies;
-        peers.register(METHOD, request -> CompletableFuture.completedFuture(shardsThatReached(request)));
+        peers.register(METHOD, this::hold);
     }
 
     CompletableFuture<Void> await(long millis) {
@@ -39,15 +41,32 @@ final class TimeBarrier {
         return wait.done;
     }
 
-    /** A child that the view does not list yet was born at its parent's time, so it needs no asking. */
-    private byte[] shardsThatReached(byte[] request) {
+    private CompletableFuture<byte[]> hold(byte[] request) {
         ByteReader in = new ByteReader(request);
         in.expectVersion(VERSION, "a question about the ledgers' time");
-        long millis = in.readLong();
+        return answerOnceLedShardsReach(in.readLong(), MOST_LOOKS);
+    }
+
+    /** Waiting here spares the one who asks from asking every node again and again. */
+    private CompletableFuture<byte[]> answerOnceLedShardsReach(long millis, int looksLeft) {
+        if (looksLeft == 0
+                || copies.values().stream().allMatch(copy -> !copy.replica.isLeader() || hasReached(copy, millis))) {
+            return CompletableFuture.completedFuture(shardsThatReached(millis));
+        }
+        return CompletableFuture.completedFuture(looksLeft - 1)
+                .thenComposeAsync(left -> answerOnceLedShardsReach(millis, left), SOON);
+    }
+
+    private static boolean hasReached(Copy copy, long millis) {
+        Standing standing = copy.machine.standing();
+        return standing != null && standing.hasReached(millis);
+    }
+
+    /** A child that the view does not list yet was born at its parent's time, so it needs no asking. */
+    private byte[] shardsThatReached(long millis) {
         ByteWriter out = new ByteWriter().writeByte(VERSION);
         copies.forEach((shard, copy) -> {
-            Standing standing = copy.machine.standing();
-            if (standing != null && standing.hasReached(millis)) {
+            if (hasReached(copy, millis)) {
                 out.writeVarint(shard);
             }
         });
@@ -79,8 +98,7 @@ final class TimeBarrier {
                 nodes.stream().filter(asking::add).forEach(this::ask);
             }
             if (!done.isDone()) {
-                CompletableFuture.delayedExecutor(ASK_AGAIN_MILLIS, TimeUnit.MILLISECONDS)
-                        .execute(this::round);
+                SOON.execute(this::round);
             }
         }
 

@@ -1,0 +1,128 @@
+package hushcount.bench.scale;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.DaySecret;
+import hushcount.privacy.Parameters;
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.Day;
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.NodeReport.CounterCopy;
+import hushcount.server.cluster.Origin;
+import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.Progress;
+import hushcount.server.cluster.Publication;
+import hushcount.server.cluster.Roster;
+import hushcount.server.cluster.Schedule;
+import hushcount.server.cluster.Topology;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.counter.CounterService;
+import hushcount.server.ledger.feed.PeerFeed;
+import hushcount.server.peer.Peers;
+import hushcount.server.store.FileCopier;
+import hushcount.wire.HashRange;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One node's real counters and feed, in a view where every other node leads two ledger shards. It is its own controller. */
+final class MirrorNode implements ClusterView, AutoCloseable {
+    private final Topology topology;
+    private final Schedule schedule;
+    private final Semaphore reports = new Semaphore(0);
+    private final PeerFeed feed;
+    private final FileCopier copier;
+    private final CounterService counters;
+    private volatile Runnable listener = () -> {};
+    private volatile View view;
+
+    MirrorNode(Genesis genesis, Peers peers, Path directory) {
+        int minute = Minutes.of(System.currentTimeMillis());
+        List<NodeAddress> nodes = genesis.nodes();
+        List<HashRange> ranges = HashRange.ALL.split(2 * nodes.size());
+        List<LedgerShard> ledgers = IntStream.range(0, ranges.size())
+                .mapToObj(i -> new LedgerShard(
+                        i + 1,
+                        ranges.get(i),
+                        Placement.on(List.of(nodes.get(i / 2).id())),
+                        0,
+                        0,
+                        null))
+                .toList();
+        Origin origin = new Origin(
+                minute,
+                0,
+                ledgers.stream()
+                        .map(shard -> new Origin.Shard(shard.id(), shard.range()))
+                        .toList());
+        Placement here = Placement.on(List.of(peers.self()));
+        topology = new Topology(
+                1,
+                new Roster(1, nodes, here),
+                origin,
+                ledgers,
+                Collections.nCopies(genesis.counterShards(), here),
+                List.of());
+        DayPlan plan = new DayPlan(
+                Minutes.day(minute), Calibration.of(Parameters.DEFAULT), DaySecret.generate(new SecureRandom()));
+        schedule = new Schedule(1, minute, 0, List.of(new Day(plan, Duration.ZERO, Duration.ZERO, false, null)));
+        view = viewOf(null, minute);
+        feed = new PeerFeed(peers, this);
+        copier = new FileCopier(peers);
+        counters = new CounterService(genesis, directory, this, peers, feed, copier, new PrometheusRegistry());
+    }
+
+    /** Waits until every copy has closed the open minute, publishes it, and returns the seconds since it ended. */
+    double publish() throws InterruptedException {
+        List<CounterCopy> copies = List.of();
+        while (copies.isEmpty()
+                || copies.stream().anyMatch(copy -> copy.digests().isEmpty())) {
+            reports.acquire();
+            copies = counters.report();
+        }
+        int minute = view.progress().nextMinute();
+        double lag = Minutes.secondsSinceEnd(minute, System.currentTimeMillis());
+        view = viewOf(
+                new Publication(
+                        minute,
+                        copies.stream().map(copy -> copy.digests().getFirst()).toList()),
+                minute + 1);
+        listener.run();
+        return lag;
+    }
+
+    @Override
+    public View current() {
+        return view;
+    }
+
+    @Override
+    public void onChange(Runnable changed) {
+        listener = changed;
+    }
+
+    @Override
+    public void reportSoon() {
+        reports.release();
+    }
+
+    @Override
+    public void close() {
+        counters.close();
+        copier.close();
+        feed.close();
+    }
+
+    private View viewOf(@Nullable Publication published, int next) {
+        return new View(next, topology, schedule, new Progress(published, next, 0, 0, 0));
+    }
+}

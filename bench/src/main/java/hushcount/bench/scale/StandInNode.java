@@ -1,0 +1,118 @@
+package hushcount.bench.scale;
+
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.NodeReport;
+import hushcount.server.cluster.NodeReport.CounterCopy;
+import hushcount.server.cluster.NodeReport.LedgerCopy;
+import hushcount.server.cluster.Topology;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.config.NodeConfig;
+import hushcount.server.config.NodeDirectory;
+import hushcount.server.controller.ControllerLink;
+import hushcount.server.controller.RosterKeeper;
+import hushcount.server.peer.PeerNetwork;
+import hushcount.server.tls.TlsFiles;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A node's real link to the controller, with imagined shards that close each minute the moment it ends. */
+final class StandInNode implements AutoCloseable {
+    private static final long ROOM_BYTES = 1 << 30;
+
+    private final String self;
+    private final PeerNetwork peers;
+    private final ControllerLink link;
+    private volatile int nextMinute;
+    private volatile double lagSeconds;
+
+    StandInNode(NodeConfig config, NodeDirectory directory) throws IOException {
+        NodeAddress address = config.self();
+        self = address.id();
+        peers = new PeerNetwork(
+                self, new InetSocketAddress(address.host(), address.peerPort()), TlsFiles.load(directory.tls()));
+        link = new ControllerLink(
+                peers, new RosterKeeper(config, directory.roster(), peers, peers::know), directory.witness());
+        link.onChange(this::noteRelease);
+    }
+
+    void start() {
+        link.start(this::report);
+    }
+
+    void reportNow() {
+        link.reportSoon();
+    }
+
+    int nextMinute() {
+        return nextMinute;
+    }
+
+    /** From the end of the newest published minute until this node learned of it. */
+    double lagSeconds() {
+        return lagSeconds;
+    }
+
+    private synchronized void noteRelease() {
+        View view = link.current();
+        if (view != null && view.progress().nextMinute() > nextMinute) {
+            lagSeconds = Minutes.secondsSinceEnd(view.progress().nextMinute() - 1, System.currentTimeMillis());
+            nextMinute = view.progress().nextMinute();
+        }
+    }
+
+    private NodeReport report() {
+        View view = link.current();
+        if (view == null) {
+            return new NodeReport(self, false, ROOM_BYTES, List.of(), List.of());
+        }
+        Topology topology = view.topology();
+        int over = Minutes.of(System.currentTimeMillis()) - 1;
+        return new NodeReport(
+                self,
+                false,
+                ROOM_BYTES,
+                topology.ledgers().stream()
+                        .filter(shard -> shard.placement().heldBy(self))
+                        .map(shard -> ledger(shard, over))
+                        .toList(),
+                IntStream.range(0, topology.counters().size())
+                        .filter(shard -> topology.counters().get(shard).heldBy(self))
+                        .mapToObj(shard -> counter(view, shard, over))
+                        .toList());
+    }
+
+    private LedgerCopy ledger(LedgerShard shard, int over) {
+        List<String> members = shard.placement().target();
+        return new LedgerCopy(shard.id(), members.getFirst().equals(self), true, members, over, List.of(), 0, null);
+    }
+
+    private static CounterCopy counter(View view, int shard, int over) {
+        int next = view.progress().nextMinute();
+        return new CounterCopy(
+                shard,
+                view.topology().origin().firstMinute(),
+                next,
+                digests(shard + 1, next, over),
+                digests(0, next, over),
+                next - 1,
+                true,
+                0,
+                null);
+    }
+
+    private static List<Long> digests(long seed, int first, int last) {
+        return IntStream.rangeClosed(first, last)
+                .mapToObj(minute -> (seed << 32 | minute) * 0x9E3779B97F4A7C15L)
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        link.close();
+        peers.close();
+    }
+}

@@ -1,0 +1,43 @@
+package hushcount.server.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.config.Genesis;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.config.NodeConfig;
+import hushcount.server.config.Settings;
+import hushcount.server.peer.Peers;
+import hushcount.server.store.MemoryNetwork;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LeaderCallerTest {
+    private static final Duration ATTEMPT = Duration.ofMillis(200);
+
+    @Test
+    void callsWithPatienceForTwoSilentMembersStillReachTheLast(@TempDir Path dir) throws IOException {
+        List<NodeAddress> nodes =
+                IntStream.range(0, 6).mapToObj(i -> PaperCluster.node(i, 0)).toList();
+        NodeConfig config =
+                new NodeConfig(nodes.getLast(), nodes, false, Genesis.create(nodes, Settings.DEFAULT, List.of(), null));
+        MemoryNetwork network = new MemoryNetwork();
+        List<Peers> peers = nodes.stream().map(node -> network.join(node.id())).toList();
+        peers.get(4).register(Protocol.STATUS, CompletableFuture::completedFuture);
+        network.cut((from, to) -> !from.equals("n5") && !to.equals("n5"));
+        Peers self = peers.getLast();
+        LeaderCaller caller =
+                new LeaderCaller(self, new RosterKeeper(config, dir.resolve("roster"), self, (_, _) -> {}));
+
+        assertThat(IntStream.range(0, 5)
+                        .anyMatch(_ -> caller.call(Protocol.STATUS, Protocol.NOTHING, ATTEMPT, ATTEMPT.plusMillis(100))
+                                .handle((_, failure) -> failure == null)
+                                .join()))
+                .isTrue();
+    }
+}
