@@ -5,6 +5,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -20,7 +21,8 @@ final class Snapshotter {
     /** The last entry of the segment that was closed for an erasure, until a snapshot covers it. */
     private long erasureIndex = Long.MAX_VALUE;
 
-    private volatile long weightLimit;
+    private volatile LogLimit limit = new LogLimit(0, 0, 1);
+    private long measuredNanos;
     private long largestFileBytes;
     private long notBeforeNanos = System.nanoTime();
     private boolean purgeOwed;
@@ -35,7 +37,7 @@ final class Snapshotter {
 
     /** How far the applied part of the log may grow before the next snapshot. */
     long weightLimit() {
-        return weightLimit;
+        return limit.most();
     }
 
     /** Lowers the limit for the next snapshot. */
@@ -63,8 +65,9 @@ final class Snapshotter {
                 largestFileBytes = Math.max(largestFileBytes, Files.size(file));
             }
         }
-        weightLimit = (long) (Math.max(bytes * 3 / 2, tuning.leastLogBytes())
-                * ThreadLocalRandom.current().nextDouble(0.75, 1.25));
+        limit = new LogLimit(
+                bytes, tuning.leastLogBytes(), ThreadLocalRandom.current().nextDouble(0.75, 1.25));
+        measuredNanos = System.nanoTime();
     }
 
     void step(RatisRun run) throws IOException {
@@ -84,7 +87,8 @@ final class Snapshotter {
             purgeOwed = false;
         }
         MachineDriver driver = run.driver();
-        if ((requested || (driver.logWeight() > (hurried ? weightLimit / 4 : weightLimit) && mayFit()))
+        long allowed = limit.after(Duration.ofNanos(System.nanoTime() - measuredNanos));
+        if ((requested || (driver.logWeight() > (hurried ? allowed / 4 : allowed) && mayFit()))
                 && driver.appliedIndex() >= 0
                 && nodeTurn.tryAcquire()) {
             try {

@@ -6,7 +6,7 @@ import java.time.Duration;
  * The two numbers from which all of a host's timing and log length follow. Tests shrink them.
  *
  * @param electionTimeout how long a follower waits, at least, before it doubts a silent leader
- * @param leastLogBytes the log may grow to about this, or to 1.5 times the snapshot's size if that is more
+ * @param leastLogBytes the log may always grow to about this; see {@link LogLimit}
  */
 record Tuning(Duration electionTimeout, long leastLogBytes) {
     /** A longer log saves snapshots. It costs a dozen replicas a tenth of the disk, and a restart a second for each. */

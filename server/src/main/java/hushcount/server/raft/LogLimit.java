@@ -1,0 +1,23 @@
+package hushcount.server.raft;
+
+import java.time.Duration;
+
+/**
+ * How long a log may grow before the next snapshot. A long log saves snapshots under heavy load, but a restart must
+ * replay it. So once enough time has passed to make another snapshot cheap, only a short log is allowed.
+ *
+ * @param jitter a factor near 1
+ */
+record LogLimit(long snapshotBytes, long leastBytes, double jitter) {
+    /** The most that a replica writes for snapshots that only shorten a restart: 1 to 2% of a core. */
+    private static final long LEISURE_BYTES_PER_SECOND = 2 << 20;
+
+    long most() {
+        return (long) (jitter * Math.max(snapshotBytes * 3 / 2, leastBytes));
+    }
+
+    long after(Duration sinceSnapshot) {
+        boolean cheap = sinceSnapshot.toSeconds() * LEISURE_BYTES_PER_SECOND > jitter * snapshotBytes;
+        return cheap ? (long) (jitter * leastBytes) : most();
+    }
+}

@@ -1,0 +1,24 @@
+package hushcount.server.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class LogLimitTest {
+    @Test
+    void aLargeStatesLogIsLongOnlyWhileAnotherSnapshotWouldBeCostly() {
+        LogLimit limit = new LogLimit(240 << 20, 64 << 20, 1);
+
+        assertThat(limit.after(Duration.ofSeconds(119))).isEqualTo(360 << 20);
+        assertThat(limit.after(Duration.ofSeconds(121))).isEqualTo(64 << 20);
+    }
+
+    @Test
+    void aSmallStateAlwaysGetsTheLeastLog() {
+        LogLimit limit = new LogLimit(1 << 20, 64 << 20, 0.75);
+
+        assertThat(limit.after(Duration.ZERO)).isEqualTo(48 << 20);
+        assertThat(limit.after(Duration.ofDays(1))).isEqualTo(48 << 20);
+    }
+}
