@@ -1,5 +1,7 @@
 package hushcount.cli.e2e;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
 import java.io.IOException;
@@ -58,6 +60,12 @@ final class Broker implements AutoCloseable {
         if (kafka.tools.StorageTool.execute(format, System.out) == 0) {
             kafka.Kafka.main(arguments);
         }
+    }
+
+    /** Sends it STOP or CONT. */
+    void signal(String name) throws IOException {
+        Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start();
+        assertThat(kill.onExit().join().exitValue()).isZero();
     }
 
     static Map<String, String> login(String password) {

@@ -72,7 +72,7 @@ final class Drill implements AutoCloseable {
     private final Semaphore sendingTurn = new Semaphore(1, true);
     private volatile Instant now;
 
-    Drill(Path work, int size, String settings, Instant start) throws IOException {
+    Drill(Path work, int size, String settings, Instant start, String... moreJavaOptions) throws IOException {
         this.work = work;
         this.cli = Cli.in(work);
         this.now = start;
@@ -80,7 +80,8 @@ final class Drill implements AutoCloseable {
                 .nodes(size)
                 .settings(SettingsToml.parse(settings))
                 .testClock(start)
-                .javaOptions(JVM.toArray(String[]::new))
+                .javaOptions(
+                        Stream.concat(JVM.stream(), Stream.of(moreJavaOptions)).toArray(String[]::new))
                 .start();
         cluster.nodes().forEach(node -> nodes.put(node.id(), node));
     }

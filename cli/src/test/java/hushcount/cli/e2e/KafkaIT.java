@@ -8,6 +8,7 @@ import hushcount.cli.api.Deadline;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.server.config.Json;
+import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +18,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -97,8 +100,8 @@ class KafkaIT {
 
     @Test
     @Order(1)
-    void sendCommitsOnlyWhatHasVerdictsAndCountsEachRecordOnce() {
-        produce(0);
+    void sendCommitsOnlyWhatHasVerdictsAndCountsEachRecordOnce() throws IOException {
+        produce(0, 0);
         String rehearsed = start(SEND + " --dry-run").finish().exits(3);
         assertThat(rehearsed.lines())
                 .hasSize(PLAYS_IN_A_HALF)
@@ -112,29 +115,39 @@ class KafkaIT {
         try (Cli.Run first = start(SEND)) {
             first.await(() -> committed() == PLAYS_IN_A_HALF + 2);
             node.pause();
-            produce(PLAYS_IN_A_HALF);
-            // Long enough to read the new records and to commit twice.
-            Deadline.sleep(ofMillis(2500));
-            assertThat(committed()).isEqualTo(PLAYS_IN_A_HALF + 2);
+            try {
+                produce(PLAYS_IN_A_HALF, PARTITIONS);
+                // Long enough to read the new records and to commit twice.
+                Deadline.sleep(ofMillis(2500));
+                assertThat(committed()).isEqualTo(PLAYS_IN_A_HALF + 2);
+                // Each partition starts with a late play, whose refusal now cannot be stored. So none may be committed.
+                broker.signal("STOP");
+            } finally {
+                node.resume();
+            }
+            first.await(() -> counted() > PLAYS_IN_A_HALF);
             first.process().destroyForcibly().onExit().join();
         } finally {
-            // It may now count what the killed connector had sent.
-            node.resume();
+            broker.signal("CONT");
         }
+        long inFlight = counted() - PLAYS_IN_A_HALF;
+        assertThat(committed()).isEqualTo(PLAYS_IN_A_HALF + 2);
 
         JsonNode totals = Json.MAPPER.readTree(
                 start(SEND + " --until-end --json").finish().exits(3));
 
+        assertThat(totals.get("duplicate").asLong()).isGreaterThanOrEqualTo(inFlight);
         assertThat(totals.get("counted").asInt() + totals.get("duplicate").asInt())
                 .isEqualTo(PLAYS_IN_A_HALF);
-        assertThat(committed()).isEqualTo(2 * (PLAYS_IN_A_HALF + 2));
-        assertThat(read("refused", "read_committed", records -> records.size() >= 4))
-                .extracting(record -> record.key() + " "
-                        + Json.MAPPER.readTree(record.value()).get("record"))
-                .hasSize(4)
+        assertThat(committed()).isEqualTo(2 * (PLAYS_IN_A_HALF + 2) + PARTITIONS);
+        // The killed connector's refusals may have been stored as well.
+        assertThat(refusals(read(
+                        "refused",
+                        "read_committed",
+                        records -> refusals(records).size() >= 4 + PARTITIONS)))
+                .hasSize(4 + PARTITIONS)
                 .contains("plays/0/0 \"{broken\"", "plays/1/0 \"\"");
 
-        // Whether the killed connector's last batch arrived is up to the sockets, so read every record again as well.
         JsonNode again = Json.MAPPER.readTree(
                 start(SEND + " --group again --until-end --json").finish().exits(3));
         assertThat(again.get("counted").asInt()).isZero();
@@ -244,16 +257,40 @@ class KafkaIT {
                                 .split(" "));
     }
 
+    private static Set<String> refusals(List<ConsumerRecord<String, String>> records) {
+        return records.stream()
+                .map(record -> record.key() + " "
+                        + Json.MAPPER.readTree(record.value()).get("record"))
+                .collect(Collectors.toSet());
+    }
+
+    private long counted() {
+        return cluster.api(Role.OPERATOR)
+                .get("/v1/verdicts")
+                .require()
+                .required("rows")
+                .valueStream()
+                .mapToLong(row -> row.required("counted").asLong())
+                .sum();
+    }
+
+    private static String play(int listener, Instant time) {
+        return """
+                {"who": {"id": %s, "country": "NO"}, "track": "t%s", "ts": %s}""".formatted(listener, listener % TRACKS, time.getEpochSecond());
+    }
+
     /** Also a malformed record and one with no value. */
-    private void produce(int firstListener) {
+    private void produce(int firstListener, int latePlays) {
         try (KafkaProducer<String, String> producer = new KafkaProducer<>(
                 broker.client(Map.of("compression.type", "zstd")), new StringSerializer(), new StringSerializer())) {
+            for (int partition = 0; partition < latePlays; partition++) {
+                var _ = producer.send(
+                        new ProducerRecord<>("plays", partition, null, play(0, START.minus(ofMinutes(90)))));
+            }
             var _ = producer.send(new ProducerRecord<>("plays", 0, null, "{broken"));
             var _ = producer.send(new ProducerRecord<>("plays", 1, "gone", null));
             for (int listener = firstListener; listener < firstListener + PLAYS_IN_A_HALF; listener++) {
-                var _ = producer.send(new ProducerRecord<>(
-                        "plays", "u" + listener, """
-                        {"who": {"id": %s, "country": "NO"}, "track": "t%s", "ts": %s}""".formatted(listener, listener % TRACKS, START.getEpochSecond())));
+                var _ = producer.send(new ProducerRecord<>("plays", "u" + listener, play(listener, START)));
             }
         }
     }

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
 import hushcount.server.config.Role;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -26,7 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** More producers than small nodes can take, with a bot, a hit track and late events among their plays. */
 @Lengthy
 class OverloadIT {
-    private static final int PRODUCERS = 64;
+    private static final int BATCHES = 32;
+    private static final int MOST_PRODUCERS = 2_000;
     private static final int BATCH = 10_000;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -38,24 +41,38 @@ class OverloadIT {
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             AtomicBoolean flooding = new AtomicBoolean(true);
             Set<Integer> statuses = ConcurrentHashMap.newKeySet();
+            AtomicInteger turnedAway = new AtomicInteger();
+            List<List<Play>> batches = IntStream.range(0, BATCHES)
+                    .mapToObj(batch -> flood(batch, drill.now()))
+                    .toList();
+            List<byte[]> bodies = batches.stream()
+                    .map(plays -> Play.ndjson(plays).getBytes(StandardCharsets.UTF_8))
+                    .toList();
             List<Future<?>> producers = new ArrayList<>();
-            for (int producer = 0; producer < PRODUCERS; producer++) {
-                Api ingest = drill.cluster.api(drill.running().get(producer % 3), Role.INGEST);
-                List<Play> plays = flood(producer, drill.now());
-                byte[] body = Play.ndjson(plays).getBytes(StandardCharsets.UTF_8);
-                producers.add(threads.submit(() -> {
-                    do {
-                        statuses.add(ingest.post("/v1/events", "application/x-ndjson", body)
-                                .status());
-                    } while (flooding.get());
-                    drill.tally.post(ingest, plays);
-                }));
-            }
+            List<Api> doors = drill.running().stream()
+                    .map(node -> drill.cluster.api(node, Role.INGEST))
+                    .toList();
             try {
-                drill.node("n3").pause();
-                drill.await("a refusal", () -> statuses.contains(429) || statuses.contains(503));
-                drill.node("n3").resume();
                 for (int minute = 0; minute < 3; minute++) {
+                    // No node has a fault, and only a full one answers 429.
+                    turnedAway.set(0);
+                    while (!Deadline.after(Duration.ofMillis(500)).await(() -> turnedAway.get() > 0)) {
+                        assertThat(producers).hasSizeLessThan(MOST_PRODUCERS);
+                        for (byte[] body : bodies) {
+                            Api ingest = doors.get(producers.size() % doors.size());
+                            producers.add(threads.submit(() -> {
+                                while (flooding.get()) {
+                                    Api.Response answer = ingest.post("/v1/events", "application/x-ndjson", body);
+                                    statuses.add(answer.status());
+                                    if (answer.status() == 429) {
+                                        assertThat(answer.headers().firstValue("Retry-After"))
+                                                .isPresent();
+                                        turnedAway.incrementAndGet();
+                                    }
+                                }
+                            }));
+                        }
+                    }
                     Instant open = drill.now();
                     drill.setClock(open.plus(ofMinutes(1)));
                     drill.await("a release in the flood", () -> drill.latest().equals(Optional.of(open)));
@@ -68,15 +85,16 @@ class OverloadIT {
             }
             assertThat(statuses).isSubsetOf(207, 429, 503);
             assertThat(drill.running()).hasSize(3);
+            batches.forEach(plays -> drill.tally.post(doors.getFirst(), plays));
             drill.playMinute();
         }
     }
 
-    private static List<Play> flood(int producer, Instant now) {
+    private static List<Play> flood(int batch, Instant now) {
         return IntStream.range(0, BATCH)
                 .mapToObj(i -> new Play(
-                        producer + "-" + i,
-                        i % 3 == 0 ? "bot" : producer + "/" + i,
+                        batch + "-" + i,
+                        i % 3 == 0 ? "bot" : batch + "/" + i,
                         "t0",
                         "US",
                         i % 10 == 1 ? now.minus(Duration.ofHours(2)) : now))

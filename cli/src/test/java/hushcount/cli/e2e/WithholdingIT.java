@@ -24,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes with real noise lose what no replication can bring back, and the operator follows the remedy. */
 class WithholdingIT {
@@ -107,9 +109,10 @@ class WithholdingIT {
         drill.assertUnchanged();
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     @Lengthy
-    void oneSurvivorOfThreeBecomesTheControllerAndTheClusterGrowsBack() throws IOException {
+    void oneSurvivorOfThreeBecomesTheControllerAndTheClusterGrowsBack(boolean oneReturns) throws IOException {
         LocalNode survivor = drill.node("n1");
         Path folder = survivor.directory().root();
         drill.node("n2").kill();
@@ -121,10 +124,15 @@ class WithholdingIT {
         assertHalted(MIDNIGHT.plus(ofMinutes(1)));
         drill.assertUnchanged();
 
+        if (!oneReturns) {
+            drill.join("replace", "n2");
+        }
         drill.join("replace", "n3");
         drill.abandonToday();
-        // It still holds the old controller's log.
-        drill.node("n2").start();
+        if (oneReturns) {
+            // It still holds the old controller's log.
+            drill.node("n2").start();
+        }
         drill.playUntilSettled(3);
         drill.awaitStatus("no problem", status -> status.problems().isEmpty());
         survivor.kill();
