@@ -1,5 +1,7 @@
 package hushcount.bench.faults;
 
+import java.util.EnumSet;
+
 /** What can be done to a local cluster. No fault takes synced data from more than one node. */
 enum Fault {
     KILL,
@@ -10,10 +12,12 @@ enum Fault {
     PAUSE_CONTROLLER,
     KILL_TWO,
     KILL_ALL,
-    /** Some nodes lose every write that they had not synced. This and the next take root, to mount a volume. */
+    /** Some nodes lose every write that they had not synced. The next two, like this one, take root, to mount a volume. */
     POWER_LOSS,
     /** All nodes do, at one instant. */
     BLACKOUT,
+    /** Every write to one disk waits for some seconds. Later that node loses power. */
+    HUNG_DISK,
     EMPTY_DISK,
     OLD_DISK,
     DAMAGED_FILES,
@@ -36,7 +40,7 @@ enum Fault {
     GONE_FOR_GOOD;
 
     boolean isPossibleHere() {
-        return (this != POWER_LOSS && this != BLACKOUT) || Volume.isAvailable();
+        return !EnumSet.of(POWER_LOSS, BLACKOUT, HUNG_DISK).contains(this) || Volume.isAvailable();
     }
 
     /** Whether the targets for the loss of one node apply. */

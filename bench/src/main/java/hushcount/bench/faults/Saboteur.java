@@ -115,8 +115,9 @@ final class Saboteur {
                 sleep(random.nextInt(3_000));
             }
             case KILL_ALL -> killAtOnce(nodes);
-            case POWER_LOSS -> cutPower(nodes.subList(0, 1 + random.nextInt(nodes.size() - 1)));
-            case BLACKOUT -> cutPower(nodes);
+            case POWER_LOSS -> cutPower(nodes.subList(0, 1 + random.nextInt(nodes.size() - 1)), false);
+            case HUNG_DISK -> cutPower(List.of(victim), true);
+            case BLACKOUT -> cutPower(nodes, false);
             case EMPTY_DISK -> {
                 victim.kill();
                 victim.wipe();
@@ -164,7 +165,7 @@ final class Saboteur {
         return this::startStopped;
     }
 
-    private void cutPower(List<LocalNode> victims) throws IOException {
+    private void cutPower(List<LocalNode> victims, boolean afterHanging) throws IOException {
         List<Volume> volumes = new ArrayList<>();
         killAtOnce(victims);
         try {
@@ -173,6 +174,10 @@ final class Saboteur {
             }
             startStopped();
             fleet.awaitSettled();
+            if (afterHanging) {
+                trial.say("hanging the disk of " + victims.getFirst().id());
+                volumes.getFirst().hang(Duration.ofMillis(2 * OUTAGE_MILLIS));
+            }
             sleep(OUTAGE_MILLIS + random.nextInt(OUTAGE_MILLIS));
         } finally {
             killAtOnce(victims);

@@ -105,6 +105,10 @@ final class Topics implements AutoCloseable {
         chores.every(Duration.ofMillis(250), 1, this::catchUp);
     }
 
+    boolean hasCommitted() {
+        return !settled.isEmpty();
+    }
+
     int connectorStarts() {
         return sender.starts() + exporter.starts();
     }

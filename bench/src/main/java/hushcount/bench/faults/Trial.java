@@ -153,6 +153,9 @@ final class Trial implements AutoCloseable {
             expect(
                     "the stream and any export have the last minute",
                     () -> feeds.stream().allMatch(feed -> feed.next() > last));
+            if (topics != null && !topics.hasCommitted()) {
+                history.stalls.add("the Kafka connector never committed an offset");
+            }
         }
         readers.readEverything(time.now().published(), history.stalls.isEmpty() ? patience : Nodes.READ_PATIENCE);
         return history.stalls.isEmpty();

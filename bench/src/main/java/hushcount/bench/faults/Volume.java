@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -12,8 +13,9 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 
-/** An ext4 file system in a file, put in the place of a folder, whose power can be cut. It takes root. */
+/** An ext4 file system in a file, put in the place of a folder, that can hang and lose power. It takes root. */
 final class Volume {
     private static final long SHUT_DOWN = 0x8004587DL;
     private static final int WITHOUT_FLUSHING = 2;
@@ -36,9 +38,7 @@ final class Volume {
     /** Drops all that was not synced, as file systems' own crash tests do. Nothing may have the folder open. */
     @SuppressWarnings("restricted")
     void cutPower() throws IOException {
-        if (Files.getAttribute(folder, "unix:dev").equals(Files.getAttribute(image, "unix:dev"))) {
-            throw new Failure(folder + " is not mounted, and the machine's own disk must not be shut down");
-        }
+        requireMounted();
         Linker linker = Linker.nativeLinker();
         MethodHandle open = linker.downcallHandle(
                 linker.defaultLookup().findOrThrow("open"),
@@ -60,6 +60,23 @@ final class Volume {
         }
         if (result != 0) {
             throw new Failure("could not shut down the file system at " + folder);
+        }
+    }
+
+    /** Holds up every write for this long. */
+    void hang(Duration time) throws IOException {
+        requireMounted();
+        Disks.run("fsfreeze", "--freeze", folder);
+        try {
+            Deadline.sleep(time);
+        } finally {
+            Disks.run("fsfreeze", "--unfreeze", folder);
+        }
+    }
+
+    private void requireMounted() throws IOException {
+        if (Files.getAttribute(folder, "unix:dev").equals(Files.getAttribute(image, "unix:dev"))) {
+            throw new Failure(folder + " is not mounted, and the machine's own disk must be left alone");
         }
     }
 

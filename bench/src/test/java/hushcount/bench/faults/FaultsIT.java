@@ -1,17 +1,67 @@
 package hushcount.bench.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
+/** Each local run crosses midnight, and ends with every disk rolled back. Violations are printed to standard error. */
 class FaultsIT {
-    /** Crosses midnight, and ends with every disk rolled back. Violations are printed to standard error. */
+    static final Path ROOT = Path.of(System.getProperty("hushcount.root"));
+
     @Test
     void thePromisesHoldThroughFaults() {
-        int exitCode = new CommandLine(new FaultsBenchmark())
-                .execute("--faults=PAUSE_CONTROLLER,OLD_DISK", "--rate=200", "--patience=2m");
+        assertThat(check("--faults=PAUSE_CONTROLLER,OLD_DISK")).isZero();
+    }
 
-        assertThat(exitCode).isZero();
+    @Test
+    @EnabledIfSystemProperty(named = "long", matches = "true")
+    void theyHoldWithRealNoiseThroughASpikeAndACrashDuringAMove() {
+        assertThat(check("--mode=NOISY", "--faults=SPIKE,CRASH_DURING_MOVE,KILL_CONTROLLER"))
+                .isZero();
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "long", matches = "true")
+    void theyHoldThroughPowerLossAndAHungDisk() {
+        assumeTrue(Volume.isAvailable(), "needs the right to mount a file");
+
+        assertThat(check("--config=" + ROOT.resolve("bench/faults/squared.toml"), "--faults=BLACKOUT,HUNG_DISK"))
+                .isZero();
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "long", matches = "true")
+    void theyHoldAcrossCutSlowAndLossyLinks(@TempDir Path work) throws IOException, InterruptedException {
+        assumeTrue(
+                new ProcessBuilder("sh", "-c", "unshare --net sh -c 'nft list tables && tc qdisc' >/dev/null 2>&1")
+                                .start()
+                                .waitFor()
+                        == 0,
+                "needs root, iproute2 and nftables");
+        Path log = work.resolve("log");
+        ProcessBuilder script = new ProcessBuilder(
+                        ROOT.resolve("bench/network-faults").toString(), "120")
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile());
+        script.environment().put("BUILT", "yes");
+
+        int exitCode = script.start().waitFor();
+
+        assertThat(exitCode).as(Files.readString(log)).isZero();
+        assertThat(Files.readString(log)).contains("isolate", "deafen", "mute", "lose-packets", "slow-link");
+    }
+
+    private static int check(String... options) {
+        return new CommandLine(new FaultsBenchmark())
+                .execute(Stream.concat(Stream.of(options), Stream.of("--rate=200", "--patience=2m"))
+                        .toArray(String[]::new));
     }
 }
