@@ -61,6 +61,28 @@ public final class DirectOutput extends OutputStream {
         return FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
     }
 
+    /** Writes and syncs a new file from the start of some memory, which must reach to the end of the last block. */
+    public static void writeWhole(Path file, HugePages source, int length) throws IOException {
+        try (FileChannel channel = open(file)) {
+            int padded = Math.ceilDiv(length, BLOCK_BYTES) * BLOCK_BYTES;
+            for (int at = 0; at < padded; at += WRITE_BYTES) {
+                writeFully(
+                        channel,
+                        source.memory()
+                                .asSlice(at, Math.min(WRITE_BYTES, padded - at))
+                                .asByteBuffer(),
+                        at);
+            }
+            channel.truncate(length).force(false);
+        }
+    }
+
+    private static void writeFully(FileChannel channel, ByteBuffer blocks, long position) throws IOException {
+        while (blocks.hasRemaining()) {
+            channel.write(blocks, position + blocks.position());
+        }
+    }
+
     /** The bytes taken so far. */
     public long size() {
         return bufferStart + buffer.position();
@@ -112,9 +134,7 @@ public final class DirectOutput extends OutputStream {
         ByteBuffer blocks = buffer.duplicate()
                 .put(ZEROS, 0, rest == 0 ? 0 : BLOCK_BYTES - rest)
                 .flip();
-        while (blocks.hasRemaining()) {
-            channel.write(blocks, bufferStart + blocks.position());
-        }
+        writeFully(channel, blocks, bufferStart);
         buffer.put(0, buffer, whole, rest).position(rest);
         bufferStart += whole;
     }

@@ -26,8 +26,8 @@ public final class FeedServer implements AutoCloseable {
     private static final int MOST_POLLS = 20_000;
     private static final int ASK_BYTES = 2 << 20;
     private static final int ANSWER_BYTES = 8 << 20;
-    /** A reader with this many chunks to fetch is catching up, and is not kept waiting. */
-    private static final int BACKLOG_CHUNKS = 16;
+    /** A reader with this many chunks to fetch is not kept waiting, or they would leave the outbox's memory. */
+    private static final int BACKLOG_CHUNKS = 5;
     /** A node's shards seal within a few milliseconds of each other, and one answer should carry them all. */
     private static final long SEAL_GATHERING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     /** The more there are to answer, the more a second answer to each would cost. */

@@ -32,6 +32,9 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
     /** About what a poll and its rows take on a busy core. While many seals are still to come, none is late. */
     private static final int MILLIS_PER_OVERDUE_PULL = 1;
 
+    /** From this long before a minute's end, leaders are asked, which have the seals first. */
+    private static final int CLOSING_MILLIS = 5_000;
+
     private final Peers peers;
     private final ClusterView cluster;
     /** Holds a task for each open pull and each poll at most. */
@@ -45,6 +48,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
     private final Map<Integer, List<String>> holders = new HashMap<>();
     private long topologyVersion = -1;
     private long startedAt;
+    private long ownCopiesLagUntil = Long.MIN_VALUE;
     private int newestSeal;
 
     /** A poll that pulls may still join. */
@@ -129,9 +133,13 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
             }
         }
         long next = now + TICK_MILLIS;
+        boolean unhurried = !onTestClock(view) && untilMinuteEnds() > CLOSING_MILLIS && now > ownCopiesLagUntil;
         for (Pull pull : pulls) {
             String node = pull.readyAt(crowdMillis) <= now
-                    ? pull.choose(ranked(pull.ask.from().shard(), now), now, crowdMillis)
+                    ? pull.choose(
+                            ranked(pull.ask.from(), unhurried && pull.ask.from().openMinute() > lastOver, now),
+                            now,
+                            crowdMillis)
                     : null;
             if (node != null) {
                 pull.sentTo(node, now);
@@ -172,11 +180,12 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         return next;
     }
 
-    /** A shard's replicas, the best to ask first. */
-    private List<String> ranked(int shard, long now) {
-        List<String> nodes = new ArrayList<>(holders.getOrDefault(shard, List.of()));
+    /** A shard's replicas, the best to ask first. This node's own costs no network. */
+    private List<String> ranked(Cursor from, boolean unhurried, long now) {
+        List<String> nodes = new ArrayList<>(holders.getOrDefault(from.shard(), List.of()));
         nodes.sort(Comparator.comparing((String node) -> suspectUntil.getOrDefault(node, now) > now)
-                .thenComparing(node -> !node.equals(leaders.get(shard))));
+                .thenComparing(node -> !(unhurried && node.equals(peers.self())))
+                .thenComparing(node -> !node.equals(leaders.get(from.shard()))));
         return nodes;
     }
 
@@ -231,7 +240,12 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
             }
             case TRIMMED -> pull.avoid(node, DeadEnd.TRIMMED);
             case DIVERGED -> pull.avoid(node, DeadEnd.DIVERGED);
-            case AT_END, AHEAD -> {}
+            case AHEAD -> {
+                if (node.equals(peers.self())) {
+                    ownCopiesLagUntil = now + SUSPICION_MILLIS;
+                }
+            }
+            case AT_END -> {}
         }
     }
 

@@ -2,24 +2,26 @@ package hushcount.server.ledger.outbox;
 
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
+import hushcount.server.store.HugePages;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's chunks, on disk until the counters hold them durably. Its directory is scratch space: every start fills
- * it from a snapshot and the log. Thread-safe.
+ * A replica's chunks, kept until the counters hold them durably. The latest two segments are in memory, where counters
+ * that keep up read them. The directory is scratch space: every start fills it from a snapshot and the log. Thread-safe.
  */
 public final class Outbox implements AutoCloseable {
-    private static final int SEGMENT_BYTES = 16 << 20;
+    private static final int SEGMENT_BYTES = 8 << 20;
     private static final int CACHED_HEADERS = 64;
 
     /** How a reader's cursor relates to this replica's chain. */
@@ -46,7 +48,9 @@ public final class Outbox implements AutoCloseable {
     private final TreeMap<Long, Segment> segments = new TreeMap<>();
     private final LinkedHashMap<Long, Segment.Stored> headers = new LinkedHashMap<>();
     private @Nullable Segment writing;
-    private CompletableFuture<Void> flushing = CompletableFuture.completedFuture(null);
+    /** The segments that still have their memory, oldest first. */
+    private final Deque<Segment> inMemory = new ArrayDeque<>();
+
     private volatile @Nullable Cursor end;
     private @Nullable DamagedFileException damage;
 
@@ -79,21 +83,22 @@ public final class Outbox implements AutoCloseable {
     /** Also fails once a reader has found damage, so that the replica starts again and makes or fetches the file anew. */
     public synchronized void append(Chunk chunk) throws IOException {
         throwIfDamaged();
-        if (writing != null && writing.bytes() >= SEGMENT_BYTES && flushing.isDone()) {
-            flushing = CompletableFuture.runAsync(writing::flush, Thread::startVirtualThread);
-        }
-        if (writing == null || writing.bytes() >= SEGMENT_BYTES) {
-            writing = Segment.create(directory, chunk.header().from().seq());
+        byte[] head = Segment.headOf(chunk);
+        int length = head.length + chunk.body().length;
+        if (writing == null || !writing.hasRoomFor(length)) {
+            endSegment();
+            writing = Segment.create(directory, chunk.header().from().seq(), memoryFor(length));
             segments.put(chunk.header().from().seq(), writing);
+            inMemory.add(writing);
         }
-        writing.append(chunk);
+        writing.append(head, chunk);
         end = chunk.header().next();
     }
 
     /** Hard-links every chunk into a snapshot. Those files never change again. */
     public synchronized void linkInto(Path snapshot) throws IOException {
         throwIfDamaged();
-        writing = null;
+        endSegment();
         for (Segment segment : segments.values()) {
             segment.linkInto(snapshot);
         }
@@ -107,6 +112,7 @@ public final class Outbox implements AutoCloseable {
                 return;
             }
             segments.pollFirstEntry();
+            inMemory.remove(oldest);
             oldest.delete();
         }
     }
@@ -170,12 +176,32 @@ public final class Outbox implements AutoCloseable {
         writing = null;
         damage = null;
         headers.clear();
+        inMemory.clear();
         List<Segment> open = new ArrayList<>(segments.values());
         segments.clear();
         for (Segment segment : open) {
             segment.close();
         }
         Directories.deleteTree(directory);
+    }
+
+    private void endSegment() {
+        if (writing != null) {
+            writing.save();
+            writing = null;
+        }
+    }
+
+    /** Reuses the older segment's memory, and so waits for a disk that has fallen two segments behind. */
+    private HugePages memoryFor(int length) throws IOException {
+        if (inMemory.size() > 1) {
+            HugePages used = inMemory.removeFirst().leaveMemory();
+            if (used.memory().byteSize() >= length) {
+                return used;
+            }
+            used.close();
+        }
+        return new HugePages(Math.ceilDiv(length, SEGMENT_BYTES) * (long) SEGMENT_BYTES);
     }
 
     private Segment.Stored stored(Segment segment, long seq) throws IOException {

@@ -1,24 +1,36 @@
 package hushcount.server.ledger.outbox;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.DirectOutput;
+import hushcount.server.store.HugePages;
+import hushcount.server.store.Manifest;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.LittleEndian;
+import hushcount.wire.RpcException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file of consecutive chunks. Nothing waits for it to be synced: the Raft log can make it again, and a snapshot syncs it.
+ * A file of consecutive chunks. It is filled and first read in memory, and then saved whole. Until a snapshot holds it,
+ * the Raft log can make it again. Its outbox guards it.
  *
  * <pre>chunk: header length (4) | header checksum (4) | version (1), header | slices</pre>
  */
@@ -28,39 +40,55 @@ final class Segment implements AutoCloseable {
     private static final int VERSION = 1;
     private static final int PREFIX_BYTES = 2 * Integer.BYTES;
 
+    private static final Executor SAVERS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("outbox-saver-", 0).factory());
+
     /** A chunk's header, and where in the file its slices start. */
     record Stored(Chunk.Header header, long bodyPosition) {}
 
     private final Path file;
-    private final FileChannel channel;
+    private @Nullable HugePages memory;
+    private @Nullable FileChannel channel;
     private long[] positions = new long[16];
     private int count;
     private long firstSeq;
     private int lastMinute;
     private long bytes;
-    private volatile @Nullable IOException flushFailure;
+    /** Gives the file's checksum. Null for a file that was found, or is still being filled. */
+    private @Nullable CompletableFuture<Integer> saving;
 
-    private Segment(Path file, FileChannel channel) {
+    private Segment(Path file) {
         this.file = file;
-        this.channel = channel;
     }
 
-    static Segment create(Path directory, long firstSeq) throws IOException {
-        Path file = directory.resolve(String.format(Locale.ROOT, "%019d%s", firstSeq, SUFFIX));
-        return new Segment(file, FileChannel.open(file, CREATE_NEW, READ, WRITE));
+    /** Owns the memory until {@link #leaveMemory}. */
+    static Segment create(Path directory, long firstSeq, HugePages memory) {
+        Segment segment = new Segment(directory.resolve(String.format(Locale.ROOT, "%019d%s", firstSeq, SUFFIX)));
+        segment.memory = memory;
+        return segment;
     }
 
     static Segment open(Path file) throws IOException {
-        Segment segment = new Segment(file, FileChannel.open(file, READ));
+        Segment segment = new Segment(file);
         try {
-            for (long size = segment.channel.size(); segment.bytes < size; ) {
-                segment.index(segment.readAt(segment.bytes));
+            for (long size = Files.size(file); segment.bytes < size; ) {
+                segment.index(segment.readAt(segment.bytes, size));
             }
         } catch (IOException e) {
             segment.close();
             throw e;
         }
         return segment;
+    }
+
+    /** A chunk's bytes up to its slices. */
+    static byte[] headOf(Chunk chunk) {
+        ByteWriter head = new ByteWriter().writeLong(0).writeByte(VERSION);
+        chunk.header().writeTo(head);
+        int length = head.size() - PREFIX_BYTES;
+        LittleEndian.putInt(head.array(), 0, length);
+        LittleEndian.putInt(head.array(), Integer.BYTES, Chunk.checksum(head.array(), PREFIX_BYTES, length));
+        return head.toByteArray();
     }
 
     long firstSeq() {
@@ -76,19 +104,18 @@ final class Segment implements AutoCloseable {
         return bytes;
     }
 
-    void append(Chunk chunk) throws IOException {
-        ByteWriter head = new ByteWriter().writeLong(0).writeByte(VERSION);
-        chunk.header().writeTo(head);
-        int length = head.size() - PREFIX_BYTES;
-        LittleEndian.putInt(head.array(), 0, length);
-        LittleEndian.putInt(head.array(), Integer.BYTES, Chunk.checksum(head.array(), PREFIX_BYTES, length));
-        write(ByteBuffer.wrap(head.array(), 0, head.size()), bytes);
-        write(ByteBuffer.wrap(chunk.body()), bytes + head.size());
-        index(new Stored(chunk.header(), bytes + head.size()));
+    boolean hasRoomFor(int more) {
+        return bytes + more <= pages().byteSize();
+    }
+
+    void append(byte[] head, Chunk chunk) {
+        MemorySegment.copy(head, 0, pages(), JAVA_BYTE, bytes, head.length);
+        MemorySegment.copy(chunk.body(), 0, pages(), JAVA_BYTE, bytes + head.length, chunk.body().length);
+        index(new Stored(chunk.header(), bytes + head.length));
     }
 
     Stored read(long seq) throws IOException {
-        return readAt(positions[Math.toIntExact(seq - firstSeq)]);
+        return readAt(positions[Math.toIntExact(seq - firstSeq)], bytes);
     }
 
     /** Appends one slice's bytes. */
@@ -101,31 +128,67 @@ final class Segment implements AutoCloseable {
         }
     }
 
-    /** Writes the file out now, or the system would write many at once, and the logs' syncs would wait behind them. */
-    void flush() {
-        try {
-            channel.force(false);
-        } catch (IOException e) {
-            // The system reports a failed write only once, so no snapshot may trust this file now.
-            flushFailure = e;
-        }
+    /** Ends the filling, and writes the file in the background. */
+    void save() {
+        HugePages source = Objects.requireNonNull(memory);
+        int length = (int) bytes;
+        saving = CompletableFuture.supplyAsync(() -> write(file, source, length), SAVERS);
     }
 
+    /** Waits until the file is saved, and hands the memory on. Later reads go to the file. */
+    HugePages leaveMemory() throws IOException {
+        awaitSaved();
+        HugePages left = Objects.requireNonNull(memory);
+        memory = null;
+        return left;
+    }
+
+    /** The segment must no longer be filling. */
     void linkInto(Path directory) throws IOException {
-        if (flushFailure != null) {
-            throw new IOException("cannot write " + file, flushFailure);
+        OptionalInt checksum = awaitSaved();
+        Path link = Files.createLink(directory.resolve(file.getFileName()), file);
+        if (checksum.isPresent()) {
+            Manifest.vouch(link, checksum.getAsInt());
         }
-        Files.createLink(directory.resolve(file.getFileName()), file);
     }
 
     void delete() throws IOException {
         close();
-        Files.delete(file);
+        Files.deleteIfExists(file);
     }
 
     @Override
     public void close() throws IOException {
-        channel.close();
+        if (saving != null) {
+            saving.exceptionally(_ -> 0).join();
+        }
+        try (var _ = memory;
+                var _ = channel) {
+            memory = null;
+        }
+    }
+
+    private static int write(Path file, HugePages source, int length) {
+        try {
+            DirectOutput.writeWhole(file, source, length);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        CRC32C crc = new CRC32C();
+        crc.update(source.memory().asSlice(0, length).asByteBuffer());
+        return (int) crc.getValue();
+    }
+
+    private OptionalInt awaitSaved() throws IOException {
+        try {
+            return saving == null ? OptionalInt.empty() : OptionalInt.of(saving.join());
+        } catch (CompletionException e) {
+            throw new IOException("cannot write " + file + ": " + RpcException.describe(e), e);
+        }
+    }
+
+    private MemorySegment pages() {
+        return Objects.requireNonNull(memory).memory();
     }
 
     private void index(Stored chunk) {
@@ -139,11 +202,11 @@ final class Segment implements AutoCloseable {
         bytes = chunk.bodyPosition() + chunk.header().bodyBytes();
     }
 
-    private Stored readAt(long position) throws IOException {
+    private Stored readAt(long position, long size) throws IOException {
         byte[] prefix = new byte[PREFIX_BYTES];
         read(position, prefix, 0, PREFIX_BYTES);
         int length = LittleEndian.getInt(prefix, 0);
-        if (length <= 0 || length > channel.size() - position) {
+        if (length <= 0 || length > size - position) {
             throw new DamagedFileException(file, "a chunk's header has an impossible length");
         }
         byte[] header = new byte[length];
@@ -157,17 +220,18 @@ final class Segment implements AutoCloseable {
     }
 
     private void read(long position, byte[] target, int offset, int length) throws IOException {
+        if (memory != null) {
+            MemorySegment.copy(memory.memory(), JAVA_BYTE, position, target, offset, length);
+            return;
+        }
+        if (channel == null) {
+            channel = FileChannel.open(file);
+        }
         ByteBuffer buffer = ByteBuffer.wrap(target, offset, length);
         while (buffer.hasRemaining()) {
             if (channel.read(buffer, position + length - buffer.remaining()) < 0) {
                 throw new DamagedFileException(file, "it ends early");
             }
-        }
-    }
-
-    private void write(ByteBuffer buffer, long position) throws IOException {
-        while (buffer.hasRemaining()) {
-            channel.write(buffer, position + buffer.position());
         }
     }
 }

@@ -9,6 +9,7 @@ import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.outbox.Outbox.Relation;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
+import hushcount.server.store.Manifest;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,16 +83,38 @@ class OutboxTest {
 
     @Test
     void anyDamagedByteIsNoticedAndStopsTheReplica() throws IOException {
-        for (int at = 0; at == 0 || at < outbox.bytes(); at++) {
-            outbox.restart(START, null);
-            append(NOON);
-            Path file = Directories.list(root.resolve("outbox")).getFirst();
-            byte[] bytes = Files.readAllBytes(file);
+        Cursor end = append(NOON);
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        outbox.linkInto(snapshot);
+        Path file = Directories.list(snapshot).getFirst();
+        byte[] sound = Files.readAllBytes(file);
+        for (int at = 0; at < sound.length; at++) {
+            Files.write(file, sound);
+            outbox.restart(end, snapshot);
+            byte[] bytes = sound.clone();
             bytes[at] ^= 0x40;
             Files.write(file, bytes);
             assertThatThrownBy(() -> read(START)).isInstanceOf(DamagedFileException.class);
             assertThatThrownBy(() -> append(NOON + 1)).isInstanceOf(DamagedFileException.class);
         }
+    }
+
+    @Test
+    void chunksThatHaveLeftMemoryAreReadFromFilesThatPassTheManifest() throws IOException {
+        Path snapshot = root;
+        ByteWriter fromMemory = new ByteWriter();
+        for (int segment = 0; segment < 4; segment++) {
+            Cursor from = Objects.requireNonNull(outbox.end());
+            append(NOON - 1);
+            outbox.read(from, Fixtures.allCounterShards(), 1 << 20, fromMemory);
+            snapshot = Files.createDirectory(root.resolve("snapshot-" + segment));
+            outbox.linkInto(snapshot);
+        }
+        ByteWriter again = new ByteWriter();
+        outbox.read(START, Fixtures.allCounterShards(), 1 << 20, again);
+        assertThat(again.toByteArray()).isNotEmpty().isEqualTo(fromMemory.toByteArray());
+        Manifest.seal(snapshot);
+        Manifest.verify(snapshot);
     }
 
     private Cursor append(int sealedMinute) throws IOException {
