@@ -1,11 +1,12 @@
 package hushcount.client;
 
 import hushcount.wire.EventBatch;
-import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Encoded events for one shard, each with the submission and index that its verdict goes to. */
 final class Batch {
@@ -16,14 +17,18 @@ final class Batch {
 
     private final List<String> fields;
     private final EventBatch.Writer writer;
-    private Submission[] owners;
+    /** Consecutive events of one submission make a run, which ends where the next starts. */
+    private final List<Run> runs = new ArrayList<>();
+
+    private @Nullable Submission lastOwner;
     private int[] indexes;
+
+    private record Run(Submission owner, int start) {}
 
     Batch(List<String> fields, int expectedEvents) {
         int capacity = Math.clamp(expectedEvents, 4, FULL_BYTES / USUAL_EVENT_BYTES);
         this.fields = fields;
         writer = new EventBatch.Writer(fields, capacity * USUAL_EVENT_BYTES);
-        owners = new Submission[capacity];
         indexes = new int[capacity];
     }
 
@@ -37,18 +42,21 @@ final class Batch {
 
     /** When the first event was handed to the client. */
     long sinceMillis() {
-        return owners[0].sentMillis;
+        return runs.getFirst().owner().sentMillis;
     }
 
     /** Adds an event, unless it turns out to need no sending. */
+    @SuppressWarnings("ReferenceEquality")
     void add(Submission owner, int index) {
         int position = count();
         if (owner.append(index, fields, writer)) {
-            if (position == owners.length) {
-                owners = Arrays.copyOf(owners, position * 2);
+            if (position == indexes.length) {
                 indexes = Arrays.copyOf(indexes, position * 2);
             }
-            owners[position] = owner;
+            if (owner != lastOwner) {
+                lastOwner = owner;
+                runs.add(new Run(owner, position));
+            }
             indexes[position] = index;
         }
     }
@@ -58,14 +66,20 @@ final class Batch {
     }
 
     void forEach(ObjIntConsumer<Submission> action) {
-        for (int position = 0; position < count(); position++) {
-            action.accept(owners[position], indexes[position]);
+        for (int run = 0; run < runs.size(); run++) {
+            for (int position = runs.get(run).start(); position < endOf(run); position++) {
+                action.accept(runs.get(run).owner(), indexes[position]);
+            }
         }
+    }
+
+    private int endOf(int run) {
+        return run + 1 < runs.size() ? runs.get(run + 1).start() : count();
     }
 
     /** This batch, or a copy without the events of submissions that were given up. */
     Batch live() {
-        if (Arrays.stream(owners, 0, count()).noneMatch(Submission::isDone)) {
+        if (runs.stream().noneMatch(run -> run.owner().isDone())) {
             return this;
         }
         Batch rest = new Batch(fields, 0);
@@ -76,13 +90,8 @@ final class Batch {
     /** Hands out the verdicts, and passes on the events that have none yet. Returns whether any had one. */
     boolean judge(Verdicts verdicts, ObjIntConsumer<Submission> again) {
         boolean any = false;
-        for (int position = 0; position < count(); position++) {
-            if (verdicts.verdict(position) == Verdict.RETRY) {
-                again.accept(owners[position], indexes[position]);
-            } else {
-                owners[position].judge(indexes[position], verdicts, position);
-                any = true;
-            }
+        for (int run = 0; run < runs.size(); run++) {
+            any |= runs.get(run).owner().judge(indexes, verdicts, runs.get(run).start(), endOf(run), again);
         }
         return any;
     }

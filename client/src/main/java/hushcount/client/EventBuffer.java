@@ -81,8 +81,12 @@ public final class EventBuffer {
     }
 
     /** Gives the next event a value, as UTF-8. The bytes are read by {@link #add}, and must not change until then. */
+    @SuppressWarnings("ReferenceEquality")
     public EventBuffer set(int column, byte[] bytes, int offset, int length) {
-        arrays[column] = bytes;
+        // Mostly the same array again, and storing a reference costs the collector's barrier.
+        if (arrays[column] != bytes) {
+            arrays[column] = bytes;
+        }
         offsets[column] = Objects.checkFromIndexSize(offset, length, bytes.length);
         lengths[column] = length;
         return this;
@@ -224,7 +228,12 @@ public final class EventBuffer {
             byte[] bytes = records.array();
             int start = starts[index];
             if (unchanged && bytes[start + HAS_BAD_VALUE] == 0) {
-                appendHashes(start, batch).encodedValues(bytes, start + VALUES, recordBytes(index) - VALUES);
+                batch.addEncoded(
+                        bytes,
+                        start,
+                        LittleEndian.getLong(bytes, start + TIME),
+                        start + VALUES,
+                        recordBytes(index) - VALUES);
                 return null;
             }
             findValues(index);
@@ -236,7 +245,7 @@ public final class EventBuffer {
                     return FAULTS.get(bytes[bounds[picks[i]] + 1]).reason(needed.get(i));
                 }
             }
-            appendHashes(start, batch);
+            batch.addEncoded(bytes, start, LittleEndian.getLong(bytes, start + TIME), start + VALUES, 0);
             for (int pick : picks) {
                 batch.encodedValues(bytes, bounds[pick], bounds[pick + 1] - bounds[pick]);
             }
@@ -250,15 +259,6 @@ public final class EventBuffer {
                 in.skip(Math.max(1, in.readVarint()));
                 bounds[field] = in.position();
             }
-        }
-
-        private EventBatch.Writer appendHashes(int start, EventBatch.Writer batch) {
-            byte[] bytes = records.array();
-            return batch.add(
-                    LittleEndian.getLong(bytes, start),
-                    LittleEndian.getInt(bytes, start + TAG),
-                    LittleEndian.getLong(bytes, start + FINGERPRINT),
-                    LittleEndian.getLong(bytes, start + TIME));
         }
     }
 }

@@ -1,9 +1,11 @@
 package hushcount.client;
 
 import hushcount.wire.EventBatch;
+import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A buffer that was sent, and its verdicts so far. */
@@ -50,11 +52,22 @@ final class Submission {
         return false;
     }
 
-    void judge(int index, Verdicts answer, int answerIndex) {
-        if (!isDone()) {
-            verdicts.copy(index, answer, answerIndex);
-            settle(1);
+    /** Takes a stretch of a batch's verdicts, and passes on the events without one. Returns whether any had one. */
+    boolean judge(int[] indexes, Verdicts answer, int from, int to, ObjIntConsumer<Submission> again) {
+        boolean wanted = !isDone();
+        int judged = 0;
+        for (int position = from; position < to; position++) {
+            if (answer.verdict(position) == Verdict.RETRY) {
+                again.accept(this, indexes[position]);
+            } else {
+                judged++;
+                if (wanted) {
+                    verdicts.copy(indexes[position], answer, position);
+                }
+            }
         }
+        settle(wanted ? judged : 0);
+        return judged > 0;
     }
 
     /** Ends with the failure, or else leaves the events without a verdict as {@code retry}. */

@@ -232,6 +232,21 @@ public final class EventBatch {
             return this;
         }
 
+        /** Appends a whole event, whose hashes and values lie in an array as they will in the batch. */
+        public void addEncoded(byte[] source, int hashesAt, long timeMillis, int valuesAt, int valuesLength) {
+            int at = out.reserve(HASH_BYTES + Varint.MAX_BYTES + valuesLength);
+            byte[] bytes = out.array();
+            LittleEndian.putLong(bytes, at, LittleEndian.getLong(source, hashesAt));
+            LittleEndian.putInt(bytes, at + TAG_OFFSET, LittleEndian.getInt(source, hashesAt + TAG_OFFSET));
+            LittleEndian.putLong(
+                    bytes, at + FINGERPRINT_OFFSET, LittleEndian.getLong(source, hashesAt + FINGERPRINT_OFFSET));
+            at = Varint.write(bytes, at + HASH_BYTES, Varint.zigzag(timeMillis - previousMillis));
+            System.arraycopy(source, valuesAt, bytes, at, valuesLength);
+            out.truncate(at + valuesLength);
+            previousMillis = timeMillis;
+            count++;
+        }
+
         public Writer value(String text) {
             out.writeString(text);
             return this;
@@ -246,8 +261,8 @@ public final class EventBatch {
         /** Copies a whole event from a batch with the same fields. */
         public Writer copy(Cursor event) {
             int from = event.bounds[0];
-            return add(event.listenerHash(), event.listenerTag(), event.fingerprint(), event.timeMillis())
-                    .encodedValues(event.array(), from, event.in.position() - from);
+            addEncoded(event.array(), event.start, event.timeMillis(), from, event.in.position() - from);
+            return this;
         }
 
         public int count() {

@@ -64,8 +64,16 @@ final class FrameInput {
             assemble(received, receiver);
             return;
         }
-        while (received.hasRemaining() && decrypt(tls, received, buffers.decrypted.clear())) {
-            assemble(buffers.decrypted.flip(), receiver);
+        for (boolean whole = true; whole && received.hasRemaining(); ) {
+            if (payload != null && payload.length - filled > RECORD_BYTES) {
+                // The next record lies within the payload, and needs no copying.
+                ByteBuffer rest = ByteBuffer.wrap(payload, filled, RECORD_BYTES);
+                whole = decrypt(tls, received, rest);
+                filled = rest.position();
+            } else {
+                whole = decrypt(tls, received, buffers.decrypted.clear());
+                assemble(buffers.decrypted.flip(), receiver);
+            }
         }
         partialRecord = new byte[received.remaining()];
         received.get(partialRecord);

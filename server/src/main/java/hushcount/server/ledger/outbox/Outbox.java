@@ -87,7 +87,7 @@ public final class Outbox implements AutoCloseable {
         int length = head.length + chunk.body().length;
         if (writing == null || !writing.hasRoomFor(length)) {
             endSegment();
-            writing = Segment.create(directory, chunk.header().from().seq(), memoryFor(length));
+            writing = Segment.create(directory, chunk.header().from().seq()).fillingIn(memoryFor(length));
             segments.put(chunk.header().from().seq(), writing);
             inMemory.add(writing);
         }

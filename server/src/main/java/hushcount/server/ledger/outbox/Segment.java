@@ -61,11 +61,16 @@ final class Segment implements AutoCloseable {
         this.file = file;
     }
 
+    /** The file stays empty until it is saved. */
+    static Segment create(Path directory, long firstSeq) throws IOException {
+        return new Segment(
+                Files.createFile(directory.resolve(String.format(Locale.ROOT, "%019d%s", firstSeq, SUFFIX))));
+    }
+
     /** Owns the memory until {@link #leaveMemory}. */
-    static Segment create(Path directory, long firstSeq, HugePages memory) {
-        Segment segment = new Segment(directory.resolve(String.format(Locale.ROOT, "%019d%s", firstSeq, SUFFIX)));
-        segment.memory = memory;
-        return segment;
+    Segment fillingIn(HugePages pages) {
+        memory = pages;
+        return this;
     }
 
     static Segment open(Path file) throws IOException {
@@ -154,7 +159,7 @@ final class Segment implements AutoCloseable {
 
     void delete() throws IOException {
         close();
-        Files.deleteIfExists(file);
+        Files.delete(file);
     }
 
     @Override
