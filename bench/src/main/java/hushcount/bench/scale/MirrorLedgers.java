@@ -87,7 +87,7 @@ final class MirrorLedgers implements AutoCloseable {
             double draw = random.nextDouble();
             long number = (long) (draw * draw * KEYS);
             LittleEndian.putLong(key, 2, number);
-            rows.add(number * 0x9E3779B97F4A7C15L, key, 0, key.length, 1);
+            rows.add(number * 0x9E3779B97F4A7C15L, key, 0, key.length);
         }
     }
 

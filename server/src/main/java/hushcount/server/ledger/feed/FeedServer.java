@@ -108,11 +108,11 @@ public final class FeedServer implements AutoCloseable {
         Source source = sources.get(ask.from().shard());
         int start = answer.size();
         if (source == null || source.outbox().end() == null) {
-            Reply.writeNothing(ask, "", answer);
+            Reply.writeNothing(ask, answer);
             return;
         }
         if (start >= ANSWER_BYTES) {
-            Reply.writeNothing(ask, source.leader().orElse(""), answer);
+            Reply.writeNoRoom(ask, source.leader().orElse(""), answer);
             return;
         }
         try {
@@ -120,7 +120,7 @@ public final class FeedServer implements AutoCloseable {
         } catch (IOException e) {
             LOG.warn("Cannot read the outbox of ledger {}: {}", ask.from().shard(), e.toString());
             answer.truncate(start);
-            Reply.writeNothing(ask, "", answer);
+            Reply.writeNothing(ask, answer);
         }
     }
 

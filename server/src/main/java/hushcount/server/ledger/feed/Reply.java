@@ -27,9 +27,14 @@ record Reply(Outbox.Relation relation, DeltaFeed.Deltas deltas, String leader) {
         writeEnd(reading, source.leader().orElse(""), out);
     }
 
-    /** Says that nothing follows the cursor here for now. */
-    static void writeNothing(Poll.Ask ask, String leader, ByteWriter out) {
-        writeEnd(new Outbox.Reading(Outbox.Relation.AHEAD, ask.from(), 0), leader, out.writeInt(0));
+    /** Says that this replica cannot help for now. */
+    static void writeNothing(Poll.Ask ask, ByteWriter out) {
+        writeEnd(new Outbox.Reading(Outbox.Relation.AHEAD, ask.from(), 0), "", out.writeInt(0));
+    }
+
+    /** Has the reader ask again, since the answer is full. */
+    static void writeNoRoom(Poll.Ask ask, String leader, ByteWriter out) {
+        writeEnd(new Outbox.Reading(Outbox.Relation.AT_END, ask.from(), 0), leader, out.writeInt(0));
     }
 
     static List<Reply> decodeAll(byte[] answer) {
