@@ -1,6 +1,9 @@
 package hushcount.bench.fleet;
 
+import hushcount.bench.Figures;
+import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.server.config.Role;
@@ -11,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -22,6 +26,9 @@ import picocli.CommandLine.Option;
                 + " scaled-down day on a local cluster and destroys a node at noon. The subcommands run it on any.",
         subcommands = {DayProducer.class, DayConductor.class, DayReport.class})
 public final class DayBenchmark implements Callable<Integer> {
+    private static final int NOON = DayLoad.DAY_MINUTES / 2;
+    private static final int RESTART_MINUTE = DayLoad.DAY_MINUTES - 10;
+
     @Option(names = "--scale", description = "The share of the full listeners and tracks.")
     private double scale = 0.01;
 
@@ -31,8 +38,14 @@ public final class DayBenchmark implements Callable<Integer> {
     @Option(names = "--minute-ms", description = "The least real time that a minute takes.")
     private int minuteMillis = 150;
 
+    @Option(names = "--restart", description = "Destroy no node, but kill one at 23:50 and time its restart.")
+    private boolean restart;
+
     @Override
     public Integer call() throws IOException {
+        if (nodes < 3 && !restart) {
+            throw new Failure("fewer than 3 nodes cannot lose one: add --restart");
+        }
         try (LocalCluster cluster = LocalCluster.temporary()
                 .nodes(nodes)
                 .tls()
@@ -45,13 +58,22 @@ public final class DayBenchmark implements Callable<Integer> {
                     .map(share -> start(new DayProducer(), shared, "--producer=" + share))
                     .toList();
             CompletableFuture<Integer> conductor = start(new DayConductor(), shared, "--minute-ms=" + minuteMillis);
-            destroyAtNoon(cluster, conductor);
+            Figures figures = new Figures();
+            LocalNode victim = cluster.nodes().getLast();
+            if (reach(restart ? RESTART_MINUTE : NOON, cluster.api(victim, Role.ANALYST), conductor)) {
+                if (restart) {
+                    figures.put("restart", timeRestart(cluster, victim));
+                } else {
+                    victim.kill();
+                    Directories.deleteTree(victim.directory().data());
+                }
+            }
             if (conductor.join() != 0) {
                 cluster.nodes().forEach(node -> System.err.printf("%s's log:%n%s%n", node.id(), node.logTail()));
                 return conductor.join();
             }
             producers.forEach(CompletableFuture::join);
-            return new CommandLine(new DayReport()).execute(out.toString());
+            return DayReport.print(new RunFiles(out), figures);
         }
     }
 
@@ -62,15 +84,29 @@ public final class DayBenchmark implements Callable<Integer> {
                 task -> Thread.ofPlatform().daemon().start(task));
     }
 
-    private static void destroyAtNoon(LocalCluster cluster, CompletableFuture<Integer> conductor) throws IOException {
-        LocalNode victim = cluster.nodes().getLast();
+    /** Returns false if the conductor stopped before this minute was published. */
+    private static boolean reach(int minute, Api node, CompletableFuture<Integer> conductor) {
         while (!conductor.isDone()
-                && !Analyst.isPublished(
-                        cluster.api(victim, Role.ANALYST).get("/v1/releases/latest"),
-                        DayLoad.SPAN.minute(DayLoad.DAY_MINUTES / 2))) {
-            Deadline.sleep(Duration.ofSeconds(1));
+                && !Analyst.isPublished(node.get("/v1/releases/latest"), DayLoad.SPAN.minute(minute))) {
+            Deadline.sleep(Duration.ofMillis(200));
         }
-        victim.kill();
-        Directories.deleteTree(victim.directory().data());
+        return !conductor.isDone();
+    }
+
+    /** Until it serves a chart, and the controller has all its copies as caught up. */
+    private static Figures timeRestart(LocalCluster cluster, LocalNode node) {
+        node.kill();
+        long began = System.nanoTime();
+        node.start();
+        cluster.awaitReady(node);
+        Api api = cluster.api(node, Role.OPERATOR);
+        BooleanSupplier back = () -> api.get("/v1/top?n=1").status() == 200
+                && api.status().nodes().stream().allMatch(each -> each.state().equals("up"));
+        if (!Deadline.after(Duration.ofMinutes(3)).await(back)) {
+            throw new Failure(node.id() + " did not come back: " + node.logTail());
+        }
+        return new Figures()
+                .put("seconds", (System.nanoTime() - began) / 1e9)
+                .put("cpu_s", node.process().info().totalCpuDuration().orElseThrow().toMillis() / 1e3);
     }
 }

@@ -19,12 +19,15 @@ final class DayReport implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        RunFiles files = new RunFiles(folder);
+        return print(new RunFiles(folder), new Figures());
+    }
+
+    /** Adds to the figures, and returns the exit code. */
+    static int print(RunFiles files, Figures figures) throws IOException {
         Conducted conducted = files.observer(Conducted.class);
         List<Summary> summaries = files.producers(Summary.class);
         RunFiles.requireOneRun(conducted.run(), summaries.stream().map(Summary::run));
         System.out.println(table(conducted.hours()));
-        Figures figures = new Figures();
         conducted.figures().forEachEntry(figures::put);
         figures.put(
                 "most_minutes_behind",
