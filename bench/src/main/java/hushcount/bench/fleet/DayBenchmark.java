@@ -107,6 +107,8 @@ public final class DayBenchmark implements Callable<Integer> {
         }
         return new Figures()
                 .put("seconds", (System.nanoTime() - began) / 1e9)
-                .put("cpu_s", node.process().info().totalCpuDuration().orElseThrow().toMillis() / 1e3);
+                .put(
+                        "cpu_s",
+                        node.process().info().totalCpuDuration().orElseThrow().toMillis() / 1e3);
     }
 }
