@@ -110,11 +110,22 @@ final class Drill implements AutoCloseable {
 
     /** Runs {@code admin add-node} or {@code admin replace NODE}, and starts the new node. */
     LocalNode join(String... command) {
-        String id = "n" + (nodes.size() + 1);
         run(Stream.of(List.of("admin"), List.of(command), List.of("127.0.0.1:" + unusedPort()))
                         .flatMap(List::stream)
                         .toArray())
                 .ok();
+        return startNewcomer();
+    }
+
+    /** Adds the nodes with one command, and starts them. */
+    void addNodes(int count) {
+        var hosts = IntStream.generate(this::unusedPort).distinct().limit(count).mapToObj(port -> "127.0.0.1:" + port);
+        run("admin", "add-node", String.join(",", hosts.toList())).ok();
+        IntStream.range(0, count).forEach(_ -> startNewcomer());
+    }
+
+    private LocalNode startNewcomer() {
+        String id = "n" + (nodes.size() + 1);
         LocalNode node = new LocalNode(new ClusterDirectory(cluster.directory()).node(id), nodes.size(), JVM);
         nodes.put(id, node);
         node.start();

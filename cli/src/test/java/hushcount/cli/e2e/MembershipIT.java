@@ -24,8 +24,7 @@ class MembershipIT {
     void aNodeThatDiesAsItsShardsSplitStrandsNoChild() throws Exception {
         try (Drill drill = new Drill(work, 3, Drill.EXACT, START)) {
             List<Play> counted = drill.playMinute();
-            drill.join("add-node");
-            drill.join("add-node");
+            drill.addNodes(2);
             // The splits are ordered now, and happen when the minute ends.
             drill.awaitStatus(
                     "only splits to be left",

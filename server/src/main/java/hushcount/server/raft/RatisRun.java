@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.protocol.ClientId;
@@ -85,6 +84,11 @@ final class RatisRun {
         return health.isUp()
                 && division.getInfo().isAlive()
                 && division.getRaftLog().isOpened();
+    }
+
+    /** Ratis closes a replica that times out and finds that it is no member any more. */
+    boolean closedAsRemoved() {
+        return health.isUp() && !division.getInfo().isAlive() && !members().current().contains(link.self());
     }
 
     void check() throws IOException {
@@ -198,9 +202,9 @@ final class RatisRun {
         }
     }
 
-    /** Tries each other member once, and blocks meanwhile. */
-    void resign() {
-        for (String node : members().current()) {
+    /** Offers the lead to each of these members in turn, until one has it. Blocks meanwhile. */
+    void resignTo(List<String> successors) {
+        for (String node : successors) {
             if (isLeader() && !node.equals(link.self())) {
                 attempt(() -> handOver(node));
             }
@@ -218,8 +222,8 @@ final class RatisRun {
                     new SetConfigurationRequest(adminId, division.getId(), link.ratisId(), 0, Membership.peers(next))));
         } else {
             // Ratis lets a leader that removes itself stall the group for an election or two. Its successor goes on.
-            var staying = next.stream().filter(members.current()::contains).toList();
-            transferLeadership(staying.get(ThreadLocalRandom.current().nextInt(staying.size())));
+            // In the target's order, which puts the preferred leader first and recent newcomers last.
+            administer(() -> resignTo(next.stream().filter(members.current()::contains).toList()));
         }
     }
 

@@ -123,6 +123,11 @@ final class Supervisor {
             becomeSoleMember();
         }
         RatisRun current = run == null ? startRun() : run;
+        if (current.closedAsRemoved()) {
+            problem = "leaving the group";
+            stopRun();
+            return;
+        }
         current.check();
         if (!parts.gate().isOpen()) {
             current.pauseElections();

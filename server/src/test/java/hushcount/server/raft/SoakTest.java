@@ -120,7 +120,7 @@ class SoakTest {
                     group.members().forEach(id -> group.node(id).replica().snapshotSoon());
                 case MOVE, MOVE_CALLED_OFF -> {
                     moving = true;
-                    if (fault == Fault.MOVE_CALLED_OFF) {
+                    if (fault == Fault.MOVE_CALLED_OFF && group.members().size() > 2) {
                         callOffAMove(group, node, random);
                     }
                     move(group, node, random);
@@ -139,6 +139,8 @@ class SoakTest {
         beginMove(group, leaving, joining, random);
         group.node(joining).host().remove(group.id);
         group.stop(joining);
+        // The move may have been committed. A restart before it is undone would be a second fault, which stops a group.
+        group.changeMembers(group.members().toArray(String[]::new));
     }
 
     private static String outsider(TestGroup group, Random random) {
