@@ -129,7 +129,8 @@ public final class RatisHost implements RaftHost {
     public void resign() {
         var handOvers = replicas.values().stream()
                 .flatMap(replica -> replica.supervisor().run().stream())
-                .map(run -> CompletableFuture.runAsync(() -> run.resignTo(run.members().current()), pool))
+                .map(run -> CompletableFuture.runAsync(
+                        () -> run.resignTo(run.members().current()), pool))
                 .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.allOf(handOvers)
                 .completeOnTimeout(null, 2 * tuning.electionTimeout().toNanos(), TimeUnit.NANOSECONDS)

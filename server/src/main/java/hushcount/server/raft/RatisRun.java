@@ -88,7 +88,9 @@ final class RatisRun {
 
     /** Ratis closes a replica that times out and finds that it is no member any more. */
     boolean closedAsRemoved() {
-        return health.isUp() && !division.getInfo().isAlive() && !members().current().contains(link.self());
+        return health.isUp()
+                && !division.getInfo().isAlive()
+                && !members().current().contains(link.self());
     }
 
     void check() throws IOException {
@@ -223,7 +225,8 @@ final class RatisRun {
         } else {
             // Ratis lets a leader that removes itself stall the group for an election or two. Its successor goes on.
             // In the target's order, which puts the preferred leader first and recent newcomers last.
-            administer(() -> resignTo(next.stream().filter(members.current()::contains).toList()));
+            administer(() ->
+                    resignTo(next.stream().filter(members.current()::contains).toList()));
         }
     }
 
