@@ -48,6 +48,16 @@ final class Gaussians {
 
     /** Sets {@code byNode[n]} for each n among the first {@code count} nodes given. */
     void derive(byte[] key, int offset, int length, int[] nodes, int count, double[] byNode) {
+        encrypt(key, offset, length, nodes, count);
+        for (int i = 0; i < count; i++) {
+            long high = (long) LONGS.get(blocks, i * BLOCK);
+            long low = (long) LONGS.get(blocks, i * BLOCK + Long.BYTES);
+            byNode[nodes[i]] = gaussian(high, low, high << 1 == 0 ? moreBits(nodes[i]) : 0);
+        }
+    }
+
+    /** Makes the blocks of the first {@code count} nodes given. */
+    void encrypt(byte[] key, int offset, int length, int[] nodes, int count) {
         mac.update(prefix);
         mac.update(key, offset, length);
         for (int i = 0; i < count; i++) {
@@ -59,11 +69,15 @@ final class Gaussians {
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("this JDK lacks AES-256", e);
         }
-        for (int i = 0; i < count; i++) {
-            long high = (long) LONGS.get(blocks, i * BLOCK);
-            long low = (long) LONGS.get(blocks, i * BLOCK + Long.BYTES);
-            byNode[nodes[i]] = gaussian(high, low, high << 1 == 0 ? moreBits(nodes[i]) : 0);
+    }
+
+    /** Bounds the magnitudes of some of the nodes last encrypted, by the least tail probability that they may have. */
+    double largestMagnitude(int from, int to) {
+        long least = Long.MAX_VALUE;
+        for (int i = from; i < to; i++) {
+            least = Math.min(least, (long) LONGS.get(blocks, i * BLOCK) & Long.MAX_VALUE);
         }
+        return Math.abs(gaussian(least, 0, 0));
     }
 
     private long moreBits(int node) {

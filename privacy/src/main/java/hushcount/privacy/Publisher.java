@@ -12,9 +12,15 @@ import java.util.Objects;
 public final class Publisher {
     public static final int NOT_LISTED = -1;
 
+    /** Far more than the rounding errors of a quantile and of a sum. */
+    private static final double ARITHMETIC_MARGIN = 1 + 1e-9;
+
     private final Calibration calibration;
     private final Gaussians gaussians;
     private final double[] weights = new double[Tree.MINUTES * Tree.LEVELS];
+    /** By minute: the length of its vector of weights. */
+    private final double[] weightNorms = new double[Tree.MINUTES];
+
     private final long[][] thresholds;
     /** By key index: no rounded noise is larger. */
     private final long[] largestNoise;
@@ -33,6 +39,7 @@ public final class Publisher {
             for (int level = 0; level < Tree.LEVELS; level++) {
                 weights[minute * Tree.LEVELS + level] = Tree.weight(calibration.levelShares(), level, minute);
                 sum += weights[minute * Tree.LEVELS + level];
+                weightNorms[minute] = Math.hypot(weightNorms[minute], weights[minute * Tree.LEVELS + level]);
             }
             heaviest = Math.max(heaviest, sum);
             for (int keyIndex = 0; keyIndex < thresholds.length; keyIndex++) {
@@ -97,15 +104,45 @@ public final class Publisher {
         return Math.max(bar, calibration.floor(keyIndex));
     }
 
-    private void deriveNoise(byte[] key, int offset, int length, int first, int last) {
+    /**
+     * A count below which a key, not a tally, is listed in no minute of the range. It is at most the {@link #listingBar},
+     * as secret, and far cheaper: it takes one Gaussian a level, the largest, and the Cauchy-Schwarz inequality.
+     */
+    public long safeBelow(byte[] key, int offset, int length, int first, int last) {
+        int keyIndex = KeyCodec.keyIndex(key, offset);
+        double squares = 0;
+        if (largestNoise[keyIndex] > 0) {
+            gaussians.encrypt(key, offset, length, nodes, findNodes(first, last));
+            for (int level = 0, from = 0; level < Tree.LEVELS; level++) {
+                int to = from + Tree.node(level, last) - Tree.node(level, first) + 1;
+                double largest = gaussians.largestMagnitude(from, to);
+                squares += largest * largest;
+                from = to;
+            }
+        }
+        double reach = calibration.scale(keyIndex) * Math.sqrt(squares) * ARITHMETIC_MARGIN;
+        long bar = Long.MAX_VALUE;
+        for (int minute = first; minute <= last; minute++) {
+            bar = Math.min(bar, thresholds[keyIndex][minute] - (long) (reach * weightNorms[minute]));
+        }
+        // The noise is rounded to the nearest integer, and its bound was rounded down.
+        return bar - 1;
+    }
+
+    /** Fills {@link #nodes} level by level with those above a range of minutes, and returns their number. */
+    private int findNodes(int first, int last) {
         Objects.checkFromToIndex(first, last + 1, Tree.MINUTES);
         int count = 0;
         for (int level = 0; level < Tree.LEVELS; level++) {
-            for (int node = Tree.node(level, first); node <= Tree.node(level, last); node++) {
+            for (int node = Tree.node(level, first), end = Tree.node(level, last); node <= end; node++) {
                 nodes[count++] = node;
             }
         }
-        gaussians.derive(key, offset, length, nodes, count, byNode);
+        return count;
+    }
+
+    private void deriveNoise(byte[] key, int offset, int length, int first, int last) {
+        gaussians.derive(key, offset, length, nodes, findNodes(first, last), byNode);
         double scale = calibration.scale(KeyCodec.keyIndex(key, offset));
         for (int minute = first; minute <= last; minute++) {
             double sum = 0;

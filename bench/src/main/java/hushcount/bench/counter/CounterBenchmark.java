@@ -32,6 +32,8 @@ import picocli.CommandLine.Option;
 @Command(name = "counter", description = "One node's counters through a day: rows, minutes, reads, restart, archive.")
 public final class CounterBenchmark implements Callable<Integer> {
     private static final int CHUNK_ROWS = 25_000;
+    private static final String COUNTING = "counter(-\\d+)?";
+    private static final String SAVING = "counter-saver.*";
     private static final double NANOS_PER_MILLI = 1e6;
 
     @Option(names = "--shards", description = "Counter shards on the node.")
@@ -99,20 +101,21 @@ public final class CounterBenchmark implements Callable<Integer> {
         long endCpu = 0;
         long started = serviceCpuNanos();
         for (int minute = MIDNIGHT; minute < MIDNIGHT + minutes; minute++) {
-            long opened = countingCpuNanos();
+            long opened = cpuNanos(COUNTING);
             for (int sent = 0; sent < rowsPerMinute; sent += CHUNK_ROWS) {
                 List<Slice> chunk = rows.chunk(CHUNK_ROWS, newShare);
                 chunks.recordValue(nanos(() -> counter.send(chunk)));
             }
             int closing = minute;
-            long sealed = countingCpuNanos();
+            long sealed = cpuNanos(COUNTING);
             ends.recordValue(nanos(() -> counter.publishThrough(closing)));
             rowCpu += sealed - opened;
-            endCpu = Math.max(endCpu, countingCpuNanos() - sealed);
+            endCpu = Math.max(endCpu, cpuNanos(COUNTING) - sealed);
         }
         counter.awaitSaved();
         figures.put("row_all_in_cpu_ns", (double) (serviceCpuNanos() - started) / minutes / rowsPerMinute)
                 .put("row_cpu_ns", (double) rowCpu / minutes / rowsPerMinute)
+                .put("row_saving_cpu_ns", (double) cpuNanos(SAVING) / minutes / rowsPerMinute)
                 .put("minute_end_cpu_ms_worst", endCpu / NANOS_PER_MILLI)
                 .put("row_ns_median", chunks.getValueAtPercentile(50) / CHUNK_ROWS)
                 .put("row_ns_mean", chunks.getMean() / CHUNK_ROWS)
@@ -185,11 +188,11 @@ public final class CounterBenchmark implements Callable<Integer> {
                 - ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
-    /** Of the threads that add rows and close minutes. Unlike elapsed time, a busy machine changes it little. */
-    private static long countingCpuNanos() {
+    /** Unlike elapsed time, a busy machine changes it little. */
+    private static long cpuNanos(String threadNames) {
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
         return Arrays.stream(threads.getThreadInfo(threads.getAllThreadIds()))
-                .filter(thread -> thread != null && thread.getThreadName().matches("counter(-\\d+)?"))
+                .filter(thread -> thread != null && thread.getThreadName().matches(threadNames))
                 .mapToLong(thread -> threads.getThreadCpuTime(thread.getThreadId()))
                 .sum();
     }

@@ -14,7 +14,10 @@ import java.util.zip.CRC32C;
  */
 public record Section(Kind kind, int first, int last, MemorySegment content, int checksum) {
     /** A whole number of key ids. */
-    static final int STEP_BYTES = KeyId.BYTES << 14;
+    private static final int STEP_BYTES = KeyId.BYTES << 12;
+
+    /** A disk reads about this much in the time of one seek. */
+    private static final int BYTES_PER_SEEK = 1 << 15;
 
     /** A kind is stored as its position here. */
     public enum Kind {
@@ -53,10 +56,11 @@ public record Section(Kind kind, int first, int last, MemorySegment content, int
     /** Throws, after the last byte, if the content is damaged. */
     void copyTo(Sink sink) {
         CRC32C crc = new CRC32C();
+        readAhead(0, STEP_BYTES);
         byte[] step = new byte[(int) Math.min(STEP_BYTES, content.byteSize())];
         for (long at = 0; at < content.byteSize(); at += step.length) {
             int length = (int) Math.min(step.length, content.byteSize() - at);
-            readAhead(at, length);
+            readAhead(at + step.length, step.length);
             MemorySegment.copy(content, ValueLayout.JAVA_BYTE, at, step, 0, length);
             crc.update(step, 0, length);
             sink.write(step, length);
@@ -64,10 +68,19 @@ public record Section(Kind kind, int first, int last, MemorySegment content, int
         expect((int) crc.getValue());
     }
 
+    /** Has all of the content read from the disk at once, if that is quicker than so many reads of a page. */
+    public void expectSeeks(int seeks) {
+        if (content.byteSize() > STEP_BYTES && content.byteSize() / BYTES_PER_SEEK < seeks) {
+            readAhead(0, content.byteSize());
+        }
+    }
+
     /** A mapped file is read a page at a time, as look-ups need it. This has more of it read at once. */
     void readAhead(long from, long bytes) {
-        if (content.isMapped() && from < content.byteSize()) {
-            HugePages.readSoon(content.asSlice(from, Math.min(bytes, content.byteSize() - from)));
+        long end = content.isMapped() ? Math.min(from + bytes, content.byteSize()) : 0;
+        // The system may ignore what lies beyond the first 128 KiB of a request.
+        for (long at = from; at < end; at += STEP_BYTES) {
+            HugePages.readSoon(content.asSlice(at, Math.min(STEP_BYTES, end - at)));
         }
     }
 

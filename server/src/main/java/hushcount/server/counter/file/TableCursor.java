@@ -15,6 +15,7 @@ final class TableCursor {
     private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
     private static final long OFFSET_MASK = (1L << OFFSET_BITS) - 1;
+    private static final int READ_AHEAD_BYTES = 1 << 17;
     private static final int MOST_BLOCK_BYTES = 1 << 20;
 
     private final Section section;
@@ -111,9 +112,9 @@ final class TableCursor {
 
     private void readAhead() {
         if ((indexEntry(blockNumber + 1) & OFFSET_MASK) >= readAheadTo) {
-            section.readAhead(readAheadTo, 2L * Section.STEP_BYTES);
-            section.readAhead(indexStart + (blockNumber + 1L) * Long.BYTES, Section.STEP_BYTES / 16);
-            readAheadTo += Section.STEP_BYTES;
+            section.readAhead(readAheadTo, 2L * READ_AHEAD_BYTES);
+            section.readAhead(indexStart + (blockNumber + 1L) * Long.BYTES, READ_AHEAD_BYTES / 16);
+            readAheadTo += READ_AHEAD_BYTES;
         }
     }
 

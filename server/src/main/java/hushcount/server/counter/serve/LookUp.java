@@ -110,6 +110,7 @@ public final class LookUp implements Run.Points {
         Arrays.sort(byOrdinal);
         Arrays.sort(byHash);
         for (Section section : history.through(minutes[minutes.length - 1], Kind.RUN)) {
+            section.expectSeeks(keys.size());
             Run run = new Run(section);
             long known = run.lastOrdinal() + 1L;
             for (long sought : byOrdinal) {

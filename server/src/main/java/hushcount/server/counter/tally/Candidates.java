@@ -13,18 +13,25 @@ import hushcount.server.counter.file.Pages;
 import java.lang.foreign.MemorySegment;
 
 /**
- * The keys that have reached the floor and are not listed yet, with their bytes. Each has a bar: the least count that
- * could list it in the coming window of minutes. So a minute's end compares integers, and derives noise only for keys
- * over their bar. Windows end at different minutes for different keys, which spreads the cost of new bars evenly.
+ * The keys that have reached the floor and are not listed yet, with their bytes. Each has a bar: a count below which it
+ * cannot be listed in the coming window of minutes. So a minute's end compares integers, and derives noise only for keys
+ * over their bar. Most keys stay far below it, and have a rough bar for a long window. A key that passes that gets exact
+ * bars from then on. Windows end at different minutes for different keys, which spreads the cost of new bars evenly.
  */
 final class Candidates {
-    private static final int WINDOW_MINUTES = 64;
+    private static final int ROUGH_MINUTES = 256;
+    private static final int EXACT_MINUTES = 64;
 
-    // A record: the ordinal, the bar, and the key's address above its length and a bit for being unsaved.
+    // A record: the ordinal with a bit for exact bars, the bar, and the key's address, a bit for being unsaved and its
+    // length.
     private static final int BAR = 4;
     private static final int KEY = 8;
     private static final int RECORD_BYTES = 16;
+    private static final int EXACT = Integer.MIN_VALUE;
     private static final int UNSAVED = Pages.BYTES;
+
+    /** A bar that is to be replaced before the next minute ends. */
+    private static final int STALE = -1;
 
     private final Plan plan;
     private final KeyHasher hasher;
@@ -72,7 +79,7 @@ final class Candidates {
         renewedFor = minute;
         for (int i = 0; i < records.size(); i++) {
             long record = records.address(i);
-            if (minutesLeft(ordinal(record)) == WINDOW_MINUTES - 1) {
+            if (minutesLeft(record) == window(record) - 1 || bar(record) == STALE) {
                 setBar(record);
             }
         }
@@ -85,13 +92,17 @@ final class Candidates {
             long record = records.address(i);
             int ordinal = ordinal(record);
             long count = entries.count(entries.at(ordinal));
-            if (count >= ALL.get(JAVA_INT_UNALIGNED, record + BAR)) {
+            if (count >= bar(record)) {
                 byte[] key = key(record);
                 if (plan.publisher().firstListed(key, 0, key.length, minute, minute, count) == minute) {
                     listed.key(ordinal, key);
                     MemorySegment.copy(ALL, records.address(records.size() - 1), ALL, record, RECORD_BYTES);
                     records.removeLast();
                     continue;
+                }
+                if (window(record) == ROUGH_MINUTES) {
+                    ALL.set(JAVA_INT_UNALIGNED, record, ordinal | EXACT);
+                    ALL.set(JAVA_INT_UNALIGNED, record + BAR, STALE);
                 }
             }
             long place = ALL.get(JAVA_LONG_UNALIGNED, record + KEY);
@@ -104,8 +115,10 @@ final class Candidates {
 
     private void setBar(long record) {
         byte[] key = key(record);
-        int last = Math.min(Minutes.PER_DAY - 1, renewedFor + minutesLeft(ordinal(record)));
-        long bar = plan.publisher().listingBar(key, 0, key.length, renewedFor, last);
+        int last = Math.min(Minutes.PER_DAY - 1, renewedFor + minutesLeft(record));
+        long bar = window(record) == ROUGH_MINUTES
+                ? plan.publisher().safeBelow(key, 0, key.length, renewedFor, last)
+                : plan.publisher().listingBar(key, 0, key.length, renewedFor, last);
         ALL.set(JAVA_INT_UNALIGNED, record + BAR, Math.clamp(bar, 0, Integer.MAX_VALUE));
     }
 
@@ -121,11 +134,19 @@ final class Candidates {
     }
 
     private static int ordinal(long record) {
-        return ALL.get(JAVA_INT_UNALIGNED, record);
+        return ALL.get(JAVA_INT_UNALIGNED, record) & ~EXACT;
+    }
+
+    private static int bar(long record) {
+        return ALL.get(JAVA_INT_UNALIGNED, record + BAR);
+    }
+
+    private static int window(long record) {
+        return (ALL.get(JAVA_INT_UNALIGNED, record) & EXACT) == 0 ? ROUGH_MINUTES : EXACT_MINUTES;
     }
 
     /** How many more minutes the key's window has. */
-    private int minutesLeft(int ordinal) {
-        return (ordinal - renewedFor) & (WINDOW_MINUTES - 1);
+    private int minutesLeft(long record) {
+        return (ordinal(record) - renewedFor) & (window(record) - 1);
     }
 }

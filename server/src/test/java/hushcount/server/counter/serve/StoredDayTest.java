@@ -14,10 +14,12 @@ import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.Listings;
 import hushcount.server.counter.file.Pages;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.counter.tally.Audit;
 import hushcount.server.counter.tally.DayTally;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.Plan;
@@ -37,8 +39,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -80,6 +84,75 @@ class StoredDayTest {
                     assertThat(other.unsavedBytes()).isZero();
                 }
             }
+        }
+    }
+
+    @Test
+    void aKeyIsListedInTheFirstMinuteThatItsPublishedValueAllowsAcrossRestarts() throws IOException {
+        int[] counts = new int[KEYS.size()];
+        Map<Integer, Integer> expected = new HashMap<>();
+        Map<Integer, Integer> found = new HashMap<>();
+        Random random = new Random(6);
+        DayTally tally = empty();
+        try (DayLog log = new DayLog(root.resolve("day"))) {
+            for (int minute = 0; minute < Minutes.PER_DAY; minute++) {
+                List<int[]> rows = new ArrayList<>();
+                for (int number = 0; number < counts.length; number++) {
+                    // Keys rise slowly and rest for most minutes, so it is often the noise alone that lists them.
+                    if (random.nextInt(30) == 0) {
+                        rows.add(new int[] {number, 1 + random.nextInt(40 + 3 * number)});
+                        counts[number] += rows.getLast()[1];
+                    }
+                    byte[] key = KEYS.get(number);
+                    if (PLAN.publisher().firstListed(key, 0, key.length, minute, minute, counts[number]) == minute) {
+                        expected.putIfAbsent(number, minute);
+                    }
+                }
+                for (Cursor ledger : tally.wanted()) {
+                    send(tally, ledger, ledger.shard() == 1 ? rows : List.of());
+                }
+                assertThat(tally.closeMinute()).isTrue();
+                if (minute % 500 == 300) {
+                    DayContents saved = log.append(tally.checkpoint(MIDNIGHT + minute));
+                    tally.close();
+                    tally = DayTally.restore(saved, PLAN, HASHER, new Pages(root));
+                }
+            }
+            List<Integer> ordinals = ordinals(tally.history());
+            for (Section section : tally.history().through(Minutes.PER_DAY, Kind.LISTINGS)) {
+                Listings.read(section, (minute, ordinal, _, _, _) -> found.put(ordinals.indexOf(ordinal), minute));
+            }
+        } finally {
+            tally.close();
+        }
+        assertThat(found).isEqualTo(expected).hasSameSizeAs(KEYS);
+    }
+
+    /** The archive is written in several passes. */
+    @Test
+    void aLargeShardsArchiveHasEveryCount() throws IOException {
+        try (DayTally tally = empty();
+                DayLog log = new DayLog(root.resolve("day"))) {
+            for (int minute = 0; minute < 12; minute++) {
+                ByteWriter rows = new ByteWriter();
+                for (int number = minute % 4; number < 1_100_000; number += 4) {
+                    byte[] key = ByteBuffer.allocate(6)
+                            .put(1, (byte) 4)
+                            .putInt(2, number)
+                            .array();
+                    Slice.writeRow(rows, key, 0, key.length, 1 + number % 3);
+                }
+                tally.wanted().forEach(ledger -> send(tally, ledger, rows));
+                tally.closeMinute();
+            }
+            while (tally.savedMinute() < MIDNIGHT + 11) {
+                tally.saved(log.append(tally.checkpoint(MIDNIGHT + 11)));
+            }
+            Archive.write(log.contents(), root.resolve("archive"));
+        }
+        try (Archive archive = Archive.open(root.resolve("archive"))) {
+            assertThat(archive.contents().commit().keyCount()).isEqualTo(1_100_000);
+            Audit.check(archive.contents(), HASHER);
         }
     }
 
