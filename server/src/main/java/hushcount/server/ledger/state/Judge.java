@@ -53,6 +53,20 @@ final class Judge {
     /** Events that this shard cannot judge now are left at {@link Verdict#RETRY}. */
     Verdicts judge(Standing now, EventBatch batch) {
         Verdicts verdicts = new Verdicts(batch.count());
+        turnBooksTo(now, batch);
+        Book today = bookOf(Minutes.day(now.openMinute()));
+        if (today != null && now.hasBegun()) {
+            long latestMillis = now.timeMillis() + today.rules.earlinessMillis();
+            for (EventBatch.Cursor events = batch.cursor(); readBlock(events, now, latestMillis); ) {
+                hashKeys();
+                prefetch(today);
+                decideBlock(verdicts);
+            }
+        }
+        return verdicts;
+    }
+
+    private void turnBooksTo(Standing now, EventBatch batch) {
         books.removeIf(book -> book.rules.day() < Minutes.day(now.openMinute()));
         for (DayRules rules : now.rules()) {
             if (bookOf(rules.day()) == null) {
@@ -60,18 +74,6 @@ final class Judge {
             }
         }
         books.forEach(book -> book.turnTo(batch));
-        Book today = bookOf(Minutes.day(now.openMinute()));
-        if (today != null && now.hasBegun()) {
-            long latestMillis = now.timeMillis() + today.rules.earlinessMillis();
-            for (EventBatch.Cursor events = batch.cursor(); readBlock(events, now, latestMillis); ) {
-                hashKeys();
-                prefetch(today);
-                for (int event = 0; event < block.size(); event++) {
-                    decide(event, verdicts);
-                }
-            }
-        }
-        return verdicts;
     }
 
     private boolean readBlock(EventBatch.Cursor events, Standing now, long latestMillis) {
@@ -134,6 +136,12 @@ final class Judge {
             sum += outflow.touch(keyHashes, key * EventBlock.CAPACITY, key * EventBlock.CAPACITY + block.size());
         }
         touched = sum;
+    }
+
+    private void decideBlock(Verdicts verdicts) {
+        for (int event = 0; event < block.size(); event++) {
+            decide(event, verdicts);
+        }
     }
 
     private void decide(int event, Verdicts verdicts) {

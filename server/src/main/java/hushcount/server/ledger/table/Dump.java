@@ -73,7 +73,7 @@ public final class Dump implements AutoCloseable {
         nextCode += span;
         int sum = 0;
         for (int at = 0; at < count; at++) {
-            sum += Sheet.bytes(sheets[at]);
+            sum += Sheet.bytes(sheets[at]) + Memory.getByte(sheets[at], Memory.LINE_BYTES);
         }
         for (int at = 0; at < count; at++) {
             sum += Sheet.part(sheets[at]) == 0 ? Memory.touch(sheets[at], sheets[at] + Sheet.bytes(sheets[at])) : 0;

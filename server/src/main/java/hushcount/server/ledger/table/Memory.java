@@ -49,7 +49,7 @@ final class Memory implements AutoCloseable {
     long takePage() {
         if (firstFreePage != 0) {
             long page = firstFreePage;
-            firstFreePage = getLong(page);
+            firstFreePage = getLong(page, 0);
             return page;
         }
         if (used == SLAB_BYTES) {
@@ -65,7 +65,7 @@ final class Memory implements AutoCloseable {
     }
 
     void giveBack(long page) {
-        putLong(page, firstFreePage);
+        putLong(page, 0, firstFreePage);
         firstFreePage = page;
     }
 
@@ -83,36 +83,36 @@ final class Memory implements AutoCloseable {
         return slabs[reference >>> OFFSET_BITS] + (reference << UNIT_BITS & SLAB_BYTES - 1);
     }
 
-    static int getByte(long address) {
-        return ALL.get(JAVA_BYTE, address & NATIVE_MASK) & 0xff;
+    static int getByte(long address, int offset) {
+        return ALL.get(JAVA_BYTE, (address & NATIVE_MASK) + offset) & 0xff;
     }
 
-    static void putByte(long address, int value) {
-        ALL.set(JAVA_BYTE, address & NATIVE_MASK, (byte) value);
+    static void putByte(long address, int offset, int value) {
+        ALL.set(JAVA_BYTE, (address & NATIVE_MASK) + offset, (byte) value);
     }
 
-    static int getChar(long address) {
-        return ALL.get(CHAR, address & NATIVE_MASK);
+    static int getChar(long address, int offset) {
+        return ALL.get(CHAR, (address & NATIVE_MASK) + offset);
     }
 
-    static void putChar(long address, int value) {
-        ALL.set(CHAR, address & NATIVE_MASK, (char) value);
+    static void putChar(long address, int offset, int value) {
+        ALL.set(CHAR, (address & NATIVE_MASK) + offset, (char) value);
     }
 
-    static int getInt(long address) {
-        return ALL.get(INT, address & NATIVE_MASK);
+    static int getInt(long address, int offset) {
+        return ALL.get(INT, (address & NATIVE_MASK) + offset);
     }
 
-    static void putInt(long address, int value) {
-        ALL.set(INT, address & NATIVE_MASK, value);
+    static void putInt(long address, int offset, int value) {
+        ALL.set(INT, (address & NATIVE_MASK) + offset, value);
     }
 
-    static long getLong(long address) {
-        return ALL.get(LONG, address & NATIVE_MASK);
+    static long getLong(long address, int offset) {
+        return ALL.get(LONG, (address & NATIVE_MASK) + offset);
     }
 
-    static void putLong(long address, long value) {
-        ALL.set(LONG, address & NATIVE_MASK, value);
+    static void putLong(long address, int offset, long value) {
+        ALL.set(LONG, (address & NATIVE_MASK) + offset, value);
     }
 
     static void copy(long from, long to, int bytes) {
@@ -120,10 +120,10 @@ final class Memory implements AutoCloseable {
     }
 
     static void copyUnit(long from, long to) {
-        putLong(to, getLong(from));
-        putLong(to + 8, getLong(from + 8));
-        putLong(to + 16, getLong(from + 16));
-        putLong(to + 24, getLong(from + 24));
+        putLong(to, 0, getLong(from, 0));
+        putLong(to, 8, getLong(from, 8));
+        putLong(to, 16, getLong(from, 16));
+        putLong(to, 24, getLong(from, 24));
     }
 
     /** Loads the lines from one address up to another, for the effect on the cache. */
@@ -131,7 +131,7 @@ final class Memory implements AutoCloseable {
         int sum = 0;
         int bytes = (int) (to - from) + (int) (from & LINE_BYTES - 1);
         for (int offset = 0; offset < bytes; offset += LINE_BYTES) {
-            sum += getByte((from & -LINE_BYTES) + offset);
+            sum += getByte((from & -LINE_BYTES) + offset, 0);
         }
         return sum;
     }

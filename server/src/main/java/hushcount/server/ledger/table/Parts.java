@@ -12,6 +12,8 @@ final class Parts {
     private final SheetIndex index;
     private final SheetPools pools;
     private final long salt;
+    private final long[] dealtFingerprints = new long[Sheet.MOST_IN_PART];
+    private final int[] dealtValues = new int[Sheet.MOST_IN_PART];
 
     // The last search, which the change after it need not repeat. It holds until a change here or a split of the index.
     private boolean searched;
@@ -84,7 +86,7 @@ final class Parts {
         int parts = Sheet.parts(first, kind);
         Sheet.raiseParts(first, kind);
         if (parts == 0) {
-            index.add(begin(hash, tag, 0, 0));
+            index.add(fill(hash, tag, 0, 0, 0));
         }
         for (int number = 0; number < parts; number++) {
             split(hash, tag, number, parts);
@@ -96,24 +98,29 @@ final class Parts {
         long wholeSlot = index.find(hash, tag, Sheet.partOf(kind, number));
         long whole = index.sheetAt(wholeSlot);
         int entries = Sheet.entries(whole);
-        int moving = 0;
-        for (int at = 0; at < entries; at++) {
-            moving += Integer.bitCount(Scramble.spread(Sheet.fingerprint(whole, kind, at), salt) & bit);
-        }
-        long[] halves = {begin(hash, tag, number, entries - moving), begin(hash, tag, number + bit, moving)};
+        int staying = 0;
+        int firstMoving = entries;
         for (int at = 0; at < entries; at++) {
             long fingerprint = Sheet.fingerprint(whole, kind, at);
-            long half = halves[Integer.bitCount(Scramble.spread(fingerprint, salt) & bit)];
-            Sheet.appendToPart(half, kind, fingerprint, Sheet.value(whole, kind, at));
+            int moves = Integer.bitCount(Scramble.spread(fingerprint, salt) & bit);
+            firstMoving -= moves;
+            int place = staying + (firstMoving - staying) * moves;
+            staying += 1 - moves;
+            dealtFingerprints[place] = fingerprint;
+            dealtValues[place] = Sheet.value(whole, kind, at);
         }
-        index.point(wholeSlot, halves[0]);
-        index.add(halves[1]);
+        index.point(wholeSlot, fill(hash, tag, number, 0, staying));
+        index.add(fill(hash, tag, number + bit, staying, entries));
         pools.giveBack(whole);
     }
 
-    private long begin(long hash, int tag, int number, int entries) {
-        long sheet = pools.take(Sheet.bytesFor(kind, entries));
+    /** A new part with a run of the dealt entries. */
+    private long fill(long hash, int tag, int number, int from, int to) {
+        long sheet = pools.take(Sheet.bytesFor(kind, to - from));
         Sheet.begin(sheet, hash, tag, Sheet.partOf(kind, number));
+        for (int at = from; at < to; at++) {
+            Sheet.appendToPart(sheet, kind, dealtFingerprints[at], dealtValues[at]);
+        }
         return sheet;
     }
 }

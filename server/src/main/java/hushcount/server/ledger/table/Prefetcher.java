@@ -65,18 +65,19 @@ final class Prefetcher {
         for (int at = 0; at < count; at++) {
             sheets[at] = index.home(codes[at]);
         }
-        touchEach(sheets, count);
+        touchEach(sheets, count, 0);
         for (int at = 0; at < count; at++) {
             slots[at] = index.guess(codes[at], sheets[at]);
             sheets[at] = index.sheetAt(slots[at]);
         }
-        touchEach(sheets, count);
+        touchEach(sheets, count, LINE);
     }
 
-    private void touchEach(long[] addresses, int count) {
+    /** A neighbouring line costs half as much if it is asked for at the same time. */
+    private void touchEach(long[] addresses, int count, int neighbour) {
         int sum = 0;
         for (int at = 0; at < count; at++) {
-            sum += Memory.getByte(addresses[at]);
+            sum += Memory.getByte(addresses[at], 0) + Memory.getByte(addresses[at] + neighbour, 0);
         }
         touched += sum;
     }
@@ -94,14 +95,12 @@ final class Prefetcher {
             int bytes = Sheet.bytes(sheet);
             int free = bytes - Sheet.bytesFor(kind, entries + 1);
             int marksEnd = (int) (Sheet.markAt(sheet, kind, entries + 1) - sheet);
-            int last = Math.max(marksEnd, bytes & free >> (Integer.SIZE - 1)) - 1;
+            int last = Math.max(marksEnd, bytes & (free >> (Integer.SIZE - 1))) - 1;
             long rest = sheet + Math.max(0, marksEnd + free);
-            sum += Memory.getByte(sheet + Math.min(LINE, last)) + Memory.getByte(sheet + Math.min(2 * LINE, last));
-            sum += Memory.getByte(sheet + last)
-                    + Memory.getByte(rest)
-                    + Memory.getByte(rest + Sheet.restBytes(kind) - 1);
+            sum += Memory.getByte(sheet + Math.min(2 * LINE, last), 0) + Memory.getByte(sheet + last, 0);
+            sum += Memory.getByte(rest, 0) + Memory.getByte(rest + Sheet.restBytes(kind) - 1, 0);
             for (int offset = 3 * LINE; offset < last; offset += LINE) {
-                sum += Memory.getByte(sheet + offset);
+                sum += Memory.getByte(sheet + offset, 0);
             }
             parts |= Sheet.hasParts(sheet);
         }

@@ -67,27 +67,27 @@ final class Sheet {
 
     /** Fills in the head of a sheet that has just been taken. */
     static void begin(long sheet, long hash, int tag, int part) {
-        Memory.putLong(sheet + HASH, hash);
-        Memory.putLong(sheet + STATE, part);
-        Memory.putInt(sheet + TAG, tag);
-        Memory.putInt(sheet + SHAPE, shape(sheet) | (part & KIND_MASK) << KIND_SHIFT);
+        Memory.putLong(sheet, HASH, hash);
+        Memory.putLong(sheet, STATE, part);
+        Memory.putInt(sheet, TAG, tag);
+        Memory.putInt(sheet, SHAPE, shape(sheet) | (part & KIND_MASK) << KIND_SHIFT);
     }
 
     /** Clears the shape but for the size, which is 0 if the sheet is not in use. */
     static void reset(long sheet, int bytes) {
-        Memory.putInt(sheet + SHAPE, bytes >> Memory.UNIT_BITS << UNITS_SHIFT);
+        Memory.putInt(sheet, SHAPE, bytes >> Memory.UNIT_BITS << UNITS_SHIFT);
     }
 
     static long hash(long sheet) {
-        return Memory.getLong(sheet + HASH);
+        return Memory.getLong(sheet, HASH);
     }
 
     static int tag(long sheet) {
-        return Memory.getInt(sheet + TAG);
+        return Memory.getInt(sheet, TAG);
     }
 
     static int part(long sheet) {
-        return kind(sheet) == EVENTS ? 0 : Memory.getInt(sheet + STATE);
+        return kind(sheet) == EVENTS ? 0 : Memory.getInt(sheet, STATE);
     }
 
     static boolean is(long sheet, long hash, int tag, int part) {
@@ -95,15 +95,15 @@ final class Sheet {
     }
 
     static long capState(long sheet) {
-        return Memory.getLong(sheet + STATE);
+        return Memory.getLong(sheet, STATE);
     }
 
     static void setCapState(long sheet, long state) {
-        Memory.putLong(sheet + STATE, state);
+        Memory.putLong(sheet, STATE, state);
     }
 
     private static int shape(long sheet) {
-        return Memory.getInt(sheet + SHAPE);
+        return Memory.getInt(sheet, SHAPE);
     }
 
     static int entries(long sheet) {
@@ -129,7 +129,7 @@ final class Sheet {
 
     /** From 0 to 1, and then to twice as many. */
     static void raiseParts(long sheet, int kind) {
-        Memory.putInt(sheet + SHAPE, shape(sheet) + (1 << levelsShift(kind)));
+        Memory.putInt(sheet, SHAPE, shape(sheet) + (1 << levelsShift(kind)));
     }
 
     private static int levelsShift(int kind) {
@@ -153,10 +153,10 @@ final class Sheet {
      * for others. A group may reach past the marks, but not past the sheet.
      */
     static long compare(long group, long pattern) {
-        return zeroLanes(Memory.getLong(group) ^ pattern) >>> 3
-                | zeroLanes(Memory.getLong(group + 8) ^ pattern) >>> 2
-                | zeroLanes(Memory.getLong(group + 16) ^ pattern) >>> 1
-                | zeroLanes(Memory.getLong(group + 24) ^ pattern);
+        return zeroLanes(Memory.getLong(group, 0) ^ pattern) >>> 3
+                | zeroLanes(Memory.getLong(group, 8) ^ pattern) >>> 2
+                | zeroLanes(Memory.getLong(group, 16) ^ pattern) >>> 1
+                | zeroLanes(Memory.getLong(group, 24) ^ pattern);
     }
 
     private static long zeroLanes(long lanes) {
@@ -188,42 +188,42 @@ final class Sheet {
     /** An entry's id, or in a part with keys its key. */
     static long fingerprint(long sheet, int kind, int entry) {
         long rest = restAt(sheet, kind, entry);
-        return ((kind >= KEYS ? Memory.getInt(rest) : Memory.getLong(rest)) & ~MARK_MASK)
-                | Memory.getChar(markAt(sheet, kind, entry));
+        return ((kind >= KEYS ? Memory.getInt(rest, 0) : Memory.getLong(rest, 0)) & ~MARK_MASK)
+                | Memory.getChar(markAt(sheet, kind, entry), 0);
     }
 
     static int value(long sheet, int kind, int entry) {
-        return Memory.getChar(restAt(sheet, kind, entry));
+        return Memory.getChar(restAt(sheet, kind, entry), 0);
     }
 
     static void setValue(long sheet, int kind, int entry, int value) {
-        Memory.putChar(restAt(sheet, kind, entry), value);
+        Memory.putChar(restAt(sheet, kind, entry), 0, value);
     }
 
     /** The key of an entry in a first sheet. */
     static int key(long sheet, int entry) {
-        return Memory.getChar(restAt(sheet, EVENTS, entry) + Long.BYTES) << Character.SIZE
-                | Memory.getChar(markAt(sheet, EVENTS, entry) + Character.BYTES);
+        return Memory.getChar(restAt(sheet, EVENTS, entry), Long.BYTES) << Character.SIZE
+                | Memory.getChar(markAt(sheet, EVENTS, entry), Character.BYTES);
     }
 
     static void appendEvent(long sheet, long id, int value, int key) {
         int entry = entries(sheet);
         long rest = restAt(sheet, EVENTS, entry);
         addEntries(sheet, 1);
-        Memory.putInt(markAt(sheet, EVENTS, entry), key << Character.SIZE | ((int) id & MARK_MASK));
-        Memory.putLong(rest, (id & ~MARK_MASK) | value);
-        Memory.putChar(rest + Long.BYTES, key >>> Character.SIZE);
+        Memory.putInt(markAt(sheet, EVENTS, entry), 0, key << Character.SIZE | ((int) id & MARK_MASK));
+        Memory.putLong(rest, 0, (id & ~MARK_MASK) | value);
+        Memory.putChar(rest, Long.BYTES, key >>> Character.SIZE);
     }
 
     static void appendToPart(long sheet, int kind, long fingerprint, int value) {
         int entry = entries(sheet);
         long rest = restAt(sheet, kind, entry);
         addEntries(sheet, 1);
-        Memory.putChar(markAt(sheet, kind, entry), (int) fingerprint);
+        Memory.putChar(markAt(sheet, kind, entry), 0, (int) fingerprint);
         if (kind >= KEYS) {
-            Memory.putInt(rest, ((int) fingerprint & ~MARK_MASK) | value);
+            Memory.putInt(rest, 0, ((int) fingerprint & ~MARK_MASK) | value);
         } else {
-            Memory.putLong(rest, (fingerprint & ~MARK_MASK) | value);
+            Memory.putLong(rest, 0, (fingerprint & ~MARK_MASK) | value);
         }
     }
 
@@ -235,7 +235,7 @@ final class Sheet {
     }
 
     static void addEntries(long sheet, int more) {
-        Memory.putInt(sheet + SHAPE, shape(sheet) + more);
+        Memory.putInt(sheet, SHAPE, shape(sheet) + more);
     }
 
     private static int frontBytes(long sheet) {
@@ -262,7 +262,7 @@ final class Sheet {
     }
 
     private static void restoreSize(long sheet, int bytes) {
-        Memory.putInt(sheet + SHAPE, shape(sheet) + ((bytes - bytes(sheet)) >> Memory.UNIT_BITS << UNITS_SHIFT));
+        Memory.putInt(sheet, SHAPE, shape(sheet) + ((bytes - bytes(sheet)) >> Memory.UNIT_BITS << UNITS_SHIFT));
     }
 
     /** Leaves out the free space, which holds scraps of other sheets. */

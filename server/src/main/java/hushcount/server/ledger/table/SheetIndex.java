@@ -40,13 +40,13 @@ final class SheetIndex {
             while (isFull(line)) {
                 line = after(line);
             }
-            long marks = Memory.getLong(line);
+            long marks = Memory.getLong(line, 0);
             int place = Long.bitCount(marks & ALL_IN_USE);
             long slot = slot(line, place);
-            Memory.putLong(line, marks | (code & 0xffL) << (place * Byte.SIZE));
+            Memory.putLong(line, 0, marks | (code & 0xffL) << (place * Byte.SIZE));
             // The mark lands on the reference's last byte, which is then written over.
-            Memory.putInt(slot + Integer.BYTES - 1, code);
-            Memory.putInt(slot, reference);
+            Memory.putInt(slot, Integer.BYTES - 1, code);
+            Memory.putInt(slot, 0, reference);
             count++;
             return slot;
         }
@@ -125,11 +125,11 @@ final class SheetIndex {
 
     /** A sheet of zeros if the slot is {@link #ABSENT}. */
     long sheetAt(long slot) {
-        return memory.addressOf(slot == ABSENT ? 0 : Memory.getInt(slot));
+        return memory.addressOf(slot == ABSENT ? 0 : Memory.getInt(slot, 0));
     }
 
     void point(long slot, long sheet) {
-        Memory.putInt(slot, memory.referenceTo(sheet));
+        Memory.putInt(slot, 0, memory.referenceTo(sheet));
     }
 
     /** Enters a sheet that is not there yet, and returns its slot. */
@@ -180,7 +180,7 @@ final class SheetIndex {
             long line = full.address + offset;
             for (int place = 0; place < used(line); place++) {
                 int moving = codeAt(line, place);
-                pageOf(moving).put(moving, Memory.getInt(slot(line, place)));
+                pageOf(moving).put(moving, Memory.getInt(slot(line, place), 0));
             }
         }
         splits++;
@@ -197,16 +197,16 @@ final class SheetIndex {
 
     /** The top bit of each mark that is the code's, and of no other. */
     private static long compare(long line, int code) {
-        long differences = Memory.getLong(line) ^ (code & 0xff) * EACH_BYTE;
+        long differences = Memory.getLong(line, 0) ^ (code & 0xff) * EACH_BYTE;
         return ~((differences & ~ALL_IN_USE) + ~ALL_IN_USE | differences) & ALL_IN_USE;
     }
 
     private static boolean isFull(long line) {
-        return Memory.getLong(line) < 0;
+        return Memory.getLong(line, 0) < 0;
     }
 
     private static int used(long line) {
-        return Long.bitCount(Memory.getLong(line) & ALL_IN_USE);
+        return Long.bitCount(Memory.getLong(line, 0) & ALL_IN_USE);
     }
 
     private static long slot(long line, int place) {
@@ -214,10 +214,10 @@ final class SheetIndex {
     }
 
     private static boolean hasCode(long slot, int code) {
-        return (Memory.getInt(slot + Integer.BYTES - 1) ^ code) >>> Byte.SIZE == 0;
+        return (Memory.getInt(slot, Integer.BYTES - 1) ^ code) >>> Byte.SIZE == 0;
     }
 
     private static int codeAt(long line, int place) {
-        return (Memory.getInt(slot(line, place) + Integer.BYTES - 1) & ~0xff) | Memory.getByte(line + place);
+        return (Memory.getInt(slot(line, place), Integer.BYTES - 1) & ~0xff) | Memory.getByte(line + place, 0);
     }
 }

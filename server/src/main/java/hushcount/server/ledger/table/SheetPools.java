@@ -69,7 +69,8 @@ final class SheetPools {
 
         Pool(int bytes) {
             this.bytes = bytes;
-            this.perPage = Memory.PAGE_BYTES / bytes;
+            // The prefetcher reads a line past each head, which must not leave the page.
+            this.perPage = (Memory.PAGE_BYTES - 1) / bytes;
             this.holes = new long[2 * perPage];
         }
 
@@ -114,7 +115,7 @@ final class SheetPools {
             holeCount = kept;
             long sum = Memory.touch(page, end);
             for (long sheet = page; sheet < end; sheet += bytes) {
-                sum += Memory.getLong(index.home(index.codeOf(sheet)));
+                sum += Memory.getLong(index.home(index.codeOf(sheet)), 0);
             }
             touched = sum;
             for (long sheet = page; sheet < end; sheet += bytes) {
