@@ -23,6 +23,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | Control | [controller.md](controller.md) | Publishing a minute, witness files, and placement |
 | | [recovery.md](recovery.md) | Lost shards, abandoned days and backups, and what running them found |
 | Interfaces | [http-server.md](http-server.md) | Threads, memory, broken downloads, and the look-up deadline |
+| | [look-up-latency.md](look-up-latency.md) | Where a look-up's time goes, reading `latest` without the leader, and reads of 800 shards |
 | | [command-line.md](command-line.md) | Local clusters, start-up time, and `send` |
 | | [connectors.md](connectors.md) | `replay`, and Kafka in both directions |
 | | [dashboard.md](dashboard.md) | Showing what a noisy count is worth, and the demo |
@@ -36,4 +37,5 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | | [one-core-nodes.md](one-core-nodes.md) | What held back the first runs on one-core machines |
 | Reviews | [privacy-review.md](privacy-review.md) | An attempt to break the proof and its code |
 | | [safety-review.md](safety-review.md) | A search for lost events, changed answers and stalls |
+| | [library-assumptions.md](library-assumptions.md) | The HTTP server and the Kafka connectors against their libraries' source |
 | | [design-review.md](design-review.md) | Repeated logic, dead code, and the manual against the program |

@@ -38,7 +38,7 @@ start one by one in separate requests.
 
 ## Hedging
 
-A small read asks a second copy after 20 ms. Large reads first did so after a second, which doubles the work just when a
+A small read asks a second copy after 20 ms, or [3 ms if it is tiny](look-up-latency.md). Large reads first did so after a second, which doubles the work just when a
 cold release is slow to build. They now wait for as long as the node answers an empty read, up to 8 s, so a paused node
 costs about a second and a busy one nothing extra.
 

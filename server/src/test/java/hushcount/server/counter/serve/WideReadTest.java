@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import hushcount.fixtures.Eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.Calibration;
@@ -109,9 +110,7 @@ class WideReadTest implements Peers {
         List<byte[]> tally = Tallies.keys(List.of()).subList(0, 1);
         CompletableFuture<List<KeyCounts>> first = reader.lookUp(topology, day, tally, MINUTE);
         waiting.remove();
-        while (!first.isDone()) {
-            Optional.ofNullable(waiting.poll()).ifPresent(Runnable::run);
-        }
+        Eventually.obtain("another copy is asked", () -> Optional.ofNullable(waiting.poll())).run();
         assertThat(reader.lookUp(topology, day, tally, MINUTE)).isCompletedWithValue(first.join());
     }
 
