@@ -82,14 +82,9 @@ final class ClusterTrial implements AutoCloseable {
     }
 
     /** Times look-ups through the workload's measured minutes. The workload must start now. */
-    LookUpWatch watchLookUps() {
+    LookUpWatch watchLookUps() throws IOException {
         Instant begin = Instant.now();
-        return new LookUpWatch(
-                cluster.nodes().stream()
-                        .map(node -> cluster.api(node, Role.ANALYST))
-                        .toList(),
-                begin.plus(Workload.WARM_UP),
-                begin.plus(workload.end()));
+        return new LookUpWatch(cluster, begin.plus(Workload.WARM_UP), begin.plus(workload.end()));
     }
 
     /** Kills a node, and times its start until it serves a release, and until all its copies are back. */

@@ -1,32 +1,73 @@
 package hushcount.bench.speed;
 
 import hushcount.bench.Figures;
+import hushcount.cli.api.Access;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
+import hushcount.cli.local.LocalCluster;
+import hushcount.server.config.Json;
+import hushcount.server.config.Role;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import org.HdrHistogram.Histogram;
+import tools.jackson.databind.JsonNode;
 
-/** Times look-ups of the latest release while the load runs: one at a time, through each node in turn. */
+/**
+ * Times look-ups of the latest release while the load runs: one at a time, through each node in turn. It is a process of
+ * its own, as an analyst is, so that the sender's threads and collector do not count as the cluster's delay.
+ */
 final class LookUpWatch {
     private static final Duration PAUSE = Duration.ofMillis(20);
+    private static final String TOKEN = "HUSHCOUNT_TOKEN";
 
-    private final CompletableFuture<Histogram> micros;
+    private final Process process;
 
-    /** It starts early, and counts from {@code from}. */
-    LookUpWatch(List<Api> nodes, Instant from, Instant until) {
-        micros = CompletableFuture.supplyAsync(() -> watch(nodes, from, until), Thread::startVirtualThread);
+    /** It starts early, counts from {@code from}, and ends by itself. */
+    LookUpWatch(LocalCluster cluster, Instant from, Instant until) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC",
+                "-Xmn256m",
+                LocalCluster.QUICK_START,
+                "-cp",
+                System.getProperty("java.class.path"),
+                LookUpWatch.class.getName(),
+                from.toString(),
+                until.toString(),
+                String.valueOf(Access.caFile(cluster.directory()))));
+        cluster.urls().forEach(url -> command.add(url.toString()));
+        ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+        builder.environment().put(TOKEN, cluster.token(Role.ANALYST));
+        process = builder.start();
     }
 
-    Figures figures() {
-        Histogram times = micros.join();
-        return new Figures()
+    JsonNode figures() throws IOException {
+        return Json.MAPPER.readTree(process.getInputStream().readAllBytes());
+    }
+
+    /** Takes the two times, the certificate authority's file, and the nodes' URLs. */
+    static void main(String[] arguments) throws IOException {
+        HttpClient http = Api.httpClient(Path.of(arguments[2]));
+        String token = Objects.requireNonNull(System.getenv(TOKEN));
+        List<Api> nodes = Arrays.stream(arguments)
+                .skip(3)
+                .map(url -> new Api(http, List.of(URI.create(url)), token))
+                .toList();
+        Histogram times = watch(nodes, Instant.parse(arguments[0]), Instant.parse(arguments[1]));
+        new Figures()
                 .put("count", times.getTotalCount())
                 .put("p50_ms", times.getValueAtPercentile(50) / 1e3)
                 .put("p90_ms", times.getValueAtPercentile(90) / 1e3)
-                .put("p99_ms", times.getValueAtPercentile(99) / 1e3);
+                .put("p99_ms", times.getValueAtPercentile(99) / 1e3)
+                .print();
     }
 
     /** Any key will do, since an answer takes as long whether or not its key was played. */

@@ -1,8 +1,8 @@
 package hushcount.server.counter.serve;
 
-import hushcount.fixtures.Eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.Eventually;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
@@ -110,7 +110,8 @@ class WideReadTest implements Peers {
         List<byte[]> tally = Tallies.keys(List.of()).subList(0, 1);
         CompletableFuture<List<KeyCounts>> first = reader.lookUp(topology, day, tally, MINUTE);
         waiting.remove();
-        Eventually.obtain("another copy is asked", () -> Optional.ofNullable(waiting.poll())).run();
+        Eventually.obtain("another copy is asked", () -> Optional.ofNullable(waiting.poll()))
+                .run();
         assertThat(reader.lookUp(topology, day, tally, MINUTE)).isCompletedWithValue(first.join());
     }
 
