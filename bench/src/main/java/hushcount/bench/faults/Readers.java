@@ -66,7 +66,7 @@ final class Readers {
         chores.every(Duration.ofMillis(100), 60, this::readLatest);
         chores.every(Duration.ofMillis(150), 60, this::readPublished);
         chores.every(Duration.ofMillis(250), 30, this::readAhead);
-        chores.every(Duration.ofMillis(250), 1, this::followStream);
+        chores.every(Duration.ofMillis(250), 1, () -> followStream(streamed, History.NO_MINUTE));
     }
 
     List<Unmended> unmended() {
@@ -78,7 +78,7 @@ final class Readers {
         return new TreeMap<>(answered);
     }
 
-    /** Reads every key of every minute once more, and each release whole. */
+    /** Reads every key of every minute once more, and each release whole, and streams them all from the first. */
     void readEverything(int lastMinute, Duration patience) {
         IntStream.rangeClosed(time.firstMinute(), lastMinute)
                 .boxed()
@@ -95,6 +95,16 @@ final class Readers {
                 .findFirst()
                 .ifPresent(failed -> history.stalls.add(
                         failed.name() + " of " + History.startOf(failed.minute()) + " keeps failing"));
+        ReleaseFeed again = new ReleaseFeed(keys.scopes().getLast(), 1, keys, time, history);
+        boolean streamedAll = Deadline.after(patience).await(() -> {
+            if (again.next() <= lastMinute) {
+                followStream(again, lastMinute);
+            }
+            return again.next() > lastMinute;
+        });
+        if (!streamedAll) {
+            history.stalls.add("the stream keeps failing at " + History.startOf(again.next()));
+        }
     }
 
     private void readLatest() {
@@ -165,18 +175,24 @@ final class Readers {
                         : Question.download(scope, next, anyFormat()));
     }
 
-    /** Follows the stream on one node until it breaks, or for a while. */
-    private void followStream() {
+    /** Follows the stream on one node for a while, or until it breaks or gives the last minute, if there is one. */
+    private void followStream(ReleaseFeed feed, int lastMinute) {
         URI node = nodes.any();
         String via = "the stream from " + node;
-        String path = "/v1/releases/stream?rows=true&from=%s&%s"
-                .formatted(History.startOf(streamed.next()), streamed.scope().query());
+        boolean endless = lastMinute == History.NO_MINUTE;
+        String path = "/v1/releases/stream?rows=true&%s&from=%s%s"
+                .formatted(
+                        feed.scope().query(),
+                        History.startOf(feed.next()),
+                        endless ? "" : "&to=" + History.startOf(lastMinute));
         Duration stay = Duration.ofMillis(ThreadLocalRandom.current().nextInt(LONGEST_STREAM_MILLIS));
-        streamed.dropUnmarkedRows();
+        feed.dropUnmarkedRows();
         Answer end = nodes.follow(
-                node, path, stay, line -> streamed.accept(0, JsonMapper.shared().readTree(line), via));
-        if (!end.meansTryAgain()) {
-            history.malformed.add(via + " (" + path + ") ended with " + end);
+                node, path, stay, line -> feed.accept(0, JsonMapper.shared().readTree(line), via));
+        if (end.status() == 200 && (endless || feed.next() <= lastMinute)) {
+            history.brokenFeeds.add(via + " ended as if whole, before " + History.startOf(feed.next()));
+        } else if (end.status() != 200 && !end.meansTryAgain()) {
+            history.malformed.add(via + " (" + path + ") gave " + end);
         }
     }
 

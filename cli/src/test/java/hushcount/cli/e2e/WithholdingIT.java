@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -89,6 +90,31 @@ class WithholdingIT {
         assertThat(drill.readStatus(START.minus(ofMinutes(1)))).isEqualTo(404);
         assertThat(drill.readStatus(lost)).isEqualTo(404);
         drill.playMinute();
+    }
+
+    @Test
+    @Lengthy
+    void aDamagedWitnessStopsOnlyItsNodeAndIsMendedByAnothersCopy() throws IOException {
+        LocalNode stricken = drill.node("n1");
+        Path witness = stricken.directory().witness();
+        drill.restart(List.of(stricken), node -> {
+            damage(witness);
+            Files.write(node.directory().roster(), new byte[0]);
+        });
+        drill.await("the node to refuse", () -> !stricken.isAlive());
+        assertThat(stricken.logTail()).contains("witness is damaged", "from another node");
+        drill.playMinute();
+
+        Files.copy(drill.node("n2").directory().witness(), witness, StandardCopyOption.REPLACE_EXISTING);
+        stricken.start();
+        drill.cluster.awaitReady();
+        drill.restartAll(drill::saveDisk);
+        drill.awaitSettled();
+        drill.playMinute();
+        drill.assertUnchanged();
+
+        drill.restartAll(node -> drill.rollBack(node, ""));
+        assertHalted(MIDNIGHT.plus(ofMinutes(2)));
     }
 
     @Test
@@ -243,6 +269,12 @@ class WithholdingIT {
             assertThat(analyst.get("/v1/releases/latest").status()).isEqualTo(503);
         }
         assertThat(drill.readStatus(lost)).isEqualTo(503);
+    }
+
+    private static void damage(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(file, bytes);
     }
 
     private boolean firstRowsAreGone() {
