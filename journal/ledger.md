@@ -44,6 +44,8 @@ link it under a fresh checksum.
 
 ## The feed
 
+The timing below was the first; [scale.md](scale.md) has what replaced it.
+
 A request and its answer cost about 0.1 ms of CPU, and at 800 servers each node pulls from every other. Answering as soon as a
 chunk exists would be thousands of requests a second on each. So a poll is held until a fixed point of the minute. The points are
 12 ms apart for each node in the cluster (1 to 10 s), and the last is 400 ms before the minute ends. That is about 80 polls a second

@@ -8,6 +8,8 @@ import hushcount.wire.RpcException;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +29,8 @@ final class NetworkTransport implements Transport, AutoCloseable {
     private static final Duration ROUTE_TIMEOUT = Duration.ofSeconds(2);
     /** The given URLs are asked now and then, in case every node that the route names has been replaced. */
     private static final int FETCHES_PER_URL_FETCH = 3;
+    /** Each costs a handshake and a whole route, and a cluster's folder lists every node. */
+    private static final int MOST_FIRST_URLS = 16;
 
     private final List<URI> urls;
     private final @Nullable SSLContext tls;
@@ -45,10 +49,15 @@ final class NetworkTransport implements Transport, AutoCloseable {
         http = new HttpRoutes(tls, token);
     }
 
-    /** Asks every URL at once, so that a paused node costs no time. */
+    /** Asks several URLs at once, so that a paused node costs no time. */
     RouteTable bootstrap() throws IOException, InterruptedException {
+        List<URI> asked = new ArrayList<>(urls);
+        if (asked.size() > MOST_FIRST_URLS) {
+            Collections.shuffle(asked);
+        }
         CompletableFuture<RouteTable> first = new CompletableFuture<>();
-        List<CompletableFuture<Boolean>> tries = urls.stream()
+        List<CompletableFuture<Boolean>> tries = asked.stream()
+                .limit(MOST_FIRST_URLS)
                 .map(url -> http.fetch(url, FIRST_ROUTE_TIMEOUT).thenApply(first::complete))
                 .toList();
         var _ = CompletableFuture.allOf(tries.toArray(CompletableFuture<?>[]::new))
