@@ -94,8 +94,11 @@ final class Pipeline implements AutoCloseable {
 
     /** Saves the closed minutes, which are read from the file from then on. */
     DayContents save() throws IOException {
-        DayContents saved = log.append(counter.checkpoint(counter.closedMinute()));
-        counter.saved(saved);
+        DayContents saved;
+        do {
+            saved = log.append(counter.checkpoint(counter.closedMinute()));
+            counter.saved(saved);
+        } while (counter.savedMinute() < counter.closedMinute());
         return saved;
     }
 
