@@ -2,6 +2,7 @@ package hushcount.server.counter.file;
 
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.wire.ByteWriter;
+import java.util.BitSet;
 
 /**
  * Reads a run: the history of a span of minutes, as a table from a key's ordinal to its points. A point says that at
@@ -73,17 +74,31 @@ public final class Run {
         private final int minute;
         private final ByteWriter bytes;
         private final TableWriter table;
+        private final BitSet listed;
+        private int nextListed;
 
-        public OfMinute(int minute, int keys) {
+        /** {@code listed} has the ordinals that become listed. */
+        public OfMinute(int minute, int keys, BitSet listed) {
+            this.listed = listed;
             this.minute = minute;
             // Most keys take three bytes, and their blocks' headers a little more.
             this.bytes = new ByteWriter(keys / 4 * 15 + 64);
             this.table = new TableWriter((block, length) -> bytes.writeRaw(block, 0, length));
         }
 
-        /** Ordinals must rise. */
-        public void add(int ordinal, long count, boolean becomesListed) {
-            table.add(ordinal, point(count, 0, 0, becomesListed));
+        /** Ordinals must rise. It overwrites the counts. */
+        public void add(int[] ordinals, long[] counts, int size) {
+            for (int i = 0; i < size; i++) {
+                counts[i] = point(counts[i], 0, 0, false);
+            }
+            if (size > 0 && nextListed <= ordinals[size - 1]) {
+                for (int i = 0; i < size; i++) {
+                    counts[i] |= point(0, 0, 0, listed.get(ordinals[i]));
+                }
+                int next = listed.nextSetBit(ordinals[size - 1] + 1);
+                nextListed = next < 0 ? END : next;
+            }
+            table.addAll(ordinals, counts, size);
         }
 
         public Section finish() {

@@ -45,11 +45,14 @@ final class TableWriter {
         System.arraycopy(value, from, block, at, length);
     }
 
-    /** Adds a value that is one varint. */
-    void add(int id, long value) {
-        int at = beginEntry(id);
-        size = Varint.write(block, at + 1, value);
-        block[at] = (byte) (size - at - 1);
+    /** Adds values that are one varint each. */
+    void addAll(int[] ids, long[] values, int count) {
+        for (int i = 0; i < count; ) {
+            if (size >= BLOCK_BYTES) {
+                nextBlock(ids[i]);
+            }
+            i = fillBlock(ids, values, i, count);
+        }
     }
 
     void finish() {
@@ -64,13 +67,44 @@ final class TableWriter {
     /** Returns where the value's length goes. */
     private int beginEntry(int id) {
         if (size >= BLOCK_BYTES) {
-            endBlock(id - 1);
-            firstId = id;
-            previousId = id;
+            nextBlock(id);
         }
         int at = Varint.write(block, size, id - previousId);
         previousId = id;
         return at;
+    }
+
+    /** Returns how far it came. This is most of the work at a minute's end. */
+    private int fillBlock(int[] ids, long[] values, int from, int to) {
+        byte[] bytes = block;
+        int at = size;
+        int previous = previousId;
+        int i = from;
+        for (; i < to && at < BLOCK_BYTES; i++) {
+            int step = ids[i] - previous;
+            long value = values[i];
+            previous = ids[i];
+            if (step < 1 << 7 && value < 1 << 14) {
+                // Whether the value takes a second byte is hard to predict, so it is not a branch.
+                int more = (0x7f - (int) value) >>> 31;
+                int varint = ((int) value & 0x7f) | more << 7 | ((int) value >>> 7) << 8;
+                LittleEndian.putInt(bytes, at, step | (1 + more) << 8 | varint << 16);
+                at += 3 + more;
+            } else {
+                int lengthAt = Varint.write(bytes, at, step);
+                at = Varint.write(bytes, lengthAt + 1, value);
+                bytes[lengthAt] = (byte) (at - lengthAt - 1);
+            }
+        }
+        size = at;
+        previousId = previous;
+        return i;
+    }
+
+    private void nextBlock(int id) {
+        endBlock(id - 1);
+        firstId = id;
+        previousId = id;
     }
 
     private void endBlock(int lastId) {

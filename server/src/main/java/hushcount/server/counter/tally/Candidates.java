@@ -30,6 +30,9 @@ final class Candidates {
     private static final int EXACT = Integer.MIN_VALUE;
     private static final int UNSAVED = Pages.BYTES;
 
+    /** The bar of a key that must be tested even in minutes that leave its count as it is. */
+    private static final int PASSED = 0;
+
     /** A bar that is to be replaced before the next minute ends. */
     private static final int STALE = -1;
 
@@ -38,6 +41,7 @@ final class Candidates {
     private final Entries entries;
     private final Pages.Lease pages;
     private final Records records;
+    private final long[] gathered = new long[KeyBatch.MOST];
     private long nextKeyAddress;
     private int keyRoom;
 
@@ -85,31 +89,54 @@ final class Candidates {
         }
     }
 
-    /** Takes out the keys that become listed at the end of this minute, and names the others that are new. */
-    void select(int minute, Visitor listed, Visitor toSave) {
+    /**
+     * Takes out the keys that become listed at the end of this minute, and names the others that are new.
+     *
+     * @param changed a bit for each ordinal, set if its count rose in this minute
+     */
+    void select(int minute, long[] changed, KeyBatch batch, Visitor listed, Visitor toSave) {
         renew(minute);
-        for (int i = records.size() - 1; i >= 0; i--) {
-            long record = records.address(i);
+        for (int end = records.size(); end > 0; ) {
+            end = gather(end, changed, batch);
+            entries.fetch(batch);
+            for (int i = 0; i < batch.size; i++) {
+                test(gathered[i], entries.count(batch.addresses[i]), minute, listed, toSave);
+            }
+        }
+    }
+
+    /** Going down, fills the batch with the keys that may be over their bar, and returns how far it came. */
+    private int gather(int end, long[] changed, KeyBatch batch) {
+        int size = 0;
+        int index = end;
+        while (index > 0 && size < KeyBatch.MOST) {
+            long record = records.address(--index);
             int ordinal = ordinal(record);
-            long count = entries.count(entries.at(ordinal));
-            if (count >= bar(record)) {
-                byte[] key = key(record);
-                if (plan.publisher().firstListed(key, 0, key.length, minute, minute, count) == minute) {
-                    listed.key(ordinal, key);
-                    MemorySegment.copy(ALL, records.address(records.size() - 1), ALL, record, RECORD_BYTES);
-                    records.removeLast();
-                    continue;
-                }
-                if (window(record) == ROUGH_MINUTES) {
-                    ALL.set(JAVA_INT_UNALIGNED, record, ordinal | EXACT);
-                    ALL.set(JAVA_INT_UNALIGNED, record + BAR, STALE);
-                }
+            gathered[size] = record;
+            batch.ordinals[size] = ordinal;
+            size += ((int) (changed[ordinal >>> 6] >>> ordinal) & 1) | (bar(record) - 1) >>> 31;
+        }
+        batch.size = size;
+        return index;
+    }
+
+    private void test(long record, long count, int minute, Visitor listed, Visitor toSave) {
+        int ordinal = ordinal(record);
+        if (count >= bar(record)) {
+            byte[] key = key(record);
+            if (plan.publisher().firstListed(key, 0, key.length, minute, minute, count) == minute) {
+                listed.key(ordinal, key);
+                MemorySegment.copy(ALL, records.address(records.size() - 1), ALL, record, RECORD_BYTES);
+                records.removeLast();
+                return;
             }
-            long place = ALL.get(JAVA_LONG_UNALIGNED, record + KEY);
-            if ((place & UNSAVED) != 0) {
-                toSave.key(ordinal, key(record));
-                ALL.set(JAVA_LONG_UNALIGNED, record + KEY, place - UNSAVED);
-            }
+            ALL.set(JAVA_INT_UNALIGNED, record + BAR, window(record) == ROUGH_MINUTES ? STALE : PASSED);
+            ALL.set(JAVA_INT_UNALIGNED, record, ordinal | EXACT);
+        }
+        long place = ALL.get(JAVA_LONG_UNALIGNED, record + KEY);
+        if ((place & UNSAVED) != 0) {
+            toSave.key(ordinal, key(record));
+            ALL.set(JAVA_LONG_UNALIGNED, record + KEY, place - UNSAVED);
         }
     }
 
@@ -119,7 +146,8 @@ final class Candidates {
         long bar = window(record) == ROUGH_MINUTES
                 ? plan.publisher().safeBelow(key, 0, key.length, renewedFor, last)
                 : plan.publisher().listingBar(key, 0, key.length, renewedFor, last);
-        ALL.set(JAVA_INT_UNALIGNED, record + BAR, Math.clamp(bar, 0, Integer.MAX_VALUE));
+        boolean passed = entries.count(entries.at(ordinal(record))) >= bar;
+        ALL.set(JAVA_INT_UNALIGNED, record + BAR, passed ? PASSED : Math.clamp(bar, 0, Integer.MAX_VALUE));
     }
 
     /** The key's bytes, verified. */

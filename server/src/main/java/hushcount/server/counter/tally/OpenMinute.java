@@ -44,6 +44,8 @@ final class OpenMinute {
     record Changes(long content, List<Section> sections) {}
 
     private static final class Rows {
+        private static final int USUAL_ROW_BYTES = 32;
+
         final KeyBatch keys = new KeyBatch();
         final int[] offsets = new int[KeyBatch.MOST];
         final int[] lengths = new int[KeyBatch.MOST];
@@ -57,6 +59,7 @@ final class OpenMinute {
 
         /** Returns whether there were any more. */
         boolean fill(Slice slice, KeyHasher hasher) {
+            keys.warmed += slice.warm(KeyBatch.MOST * USUAL_ROW_BYTES);
             int count = 0;
             for (; count < KeyBatch.MOST && slice.next(); count++) {
                 offsets[count] = slice.keyOffset();
@@ -116,6 +119,8 @@ final class OpenMinute {
         makeRoomForBits();
         candidates.select(
                 minute,
+                changed,
+                ROWS.get().keys,
                 (ordinal, key) -> {
                     Listings.write(listings, minute, ordinal, key);
                     long entry = entries.at(ordinal);
@@ -193,19 +198,11 @@ final class OpenMinute {
     }
 
     private Section takeChanges(BitSet listed) {
-        Run.OfMinute run = new Run.OfMinute(minute, changedCount);
+        Run.OfMinute run = new Run.OfMinute(minute, changedCount, listed);
         KeyBatch batch = ROWS.get().keys;
-        int[] ordinals = batch.ordinals;
-        int count = 0;
-        for (int index = 0; index < changed.length; index++) {
-            for (long word = changed[index]; word != 0; word &= word - 1) {
-                ordinals[count++] = index << 6 | Long.numberOfTrailingZeros(word);
-            }
-            if (count > ordinals.length - Long.SIZE || index == changed.length - 1) {
-                batch.size = count;
-                writePoints(batch, listed, run);
-                count = 0;
-            }
+        for (int index = 0; index < changed.length; ) {
+            index = gatherChanged(index, batch);
+            writePoints(batch, ROWS.get().counts, run);
         }
         if (changedSum != 0) {
             throw new DamageException("a count that was paged out is damaged");
@@ -215,15 +212,28 @@ final class OpenMinute {
         return run.finish();
     }
 
-    private void writePoints(KeyBatch batch, BitSet listed, Run.OfMinute run) {
+    /** Puts the changed ordinals from a word of bits on into the batch, and returns the first word that did not fit. */
+    private int gatherChanged(int from, KeyBatch batch) {
+        int count = 0;
+        int index = from;
+        for (; index < changed.length && count <= KeyBatch.MOST - Long.SIZE; index++) {
+            for (long word = changed[index]; word != 0; word &= word - 1) {
+                batch.ordinals[count++] = index << 6 | Long.numberOfTrailingZeros(word);
+            }
+        }
+        batch.size = count;
+        return index;
+    }
+
+    private void writePoints(KeyBatch batch, long[] counts, Run.OfMinute run) {
         entries.fetch(batch);
         long sum = 0;
         for (int i = 0; i < batch.size; i++) {
-            long count = entries.count(batch.addresses[i]);
-            sum += weight(batch.addresses[i]) * count;
-            run.add(batch.ordinals[i], count, listed.get(batch.ordinals[i]));
+            counts[i] = entries.count(batch.addresses[i]);
+            sum += weight(batch.addresses[i]) * counts[i];
         }
         changedSum -= sum;
+        run.add(batch.ordinals, counts, batch.size);
     }
 
     private static long weight(long entry) {
