@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
 public final class DayBenchmark implements Callable<Integer> {
     private static final int NOON = DayLoad.DAY_MINUTES / 2;
     private static final int RESTART_MINUTE = DayLoad.DAY_MINUTES - 10;
+    private static final Duration RESTART_PATIENCE = Duration.ofMinutes(3);
 
     @Option(names = "--scale", description = "The share of the full listeners and tracks.")
     private double scale = 0.01;
@@ -93,22 +94,27 @@ public final class DayBenchmark implements Callable<Integer> {
         return !conductor.isDone();
     }
 
-    /** Until it serves a chart, and the controller has all its copies as caught up. */
+    /** Until it serves a chart, which other copies may help with, and until all its own have caught up. */
     private static Figures timeRestart(LocalCluster cluster, LocalNode node) {
+        Api api = cluster.api(node, Role.OPERATOR);
         node.kill();
         long began = System.nanoTime();
         node.start();
-        cluster.awaitReady(node);
-        Api api = cluster.api(node, Role.OPERATOR);
-        BooleanSupplier back = () -> api.get("/v1/top?n=1").status() == 200
-                && api.status().nodes().stream().allMatch(each -> each.state().equals("up"));
-        if (!Deadline.after(Duration.ofMinutes(3)).await(back)) {
-            throw new Failure(node.id() + " did not come back: " + node.logTail());
+        await(api, "/v1/top?n=1", _ -> true);
+        Figures figures = new Figures().put("serves_s", (System.nanoTime() - began) / 1e9);
+        // Until it is ready, the controller may still go by what the killed process last reported.
+        await(api, "/readyz", _ -> true);
+        await(api, "/v1/status", status -> status.json().required("nodes").findValuesAsString("state").stream()
+                .allMatch("up"::equals));
+        Duration cpu = node.process().info().totalCpuDuration().orElseThrow();
+        return figures.put("caught_up_s", (System.nanoTime() - began) / 1e9).put("cpu_s", cpu.toMillis() / 1e3);
+    }
+
+    private static void await(Api node, String path, Predicate<Api.Response> wanted) {
+        if (!Deadline.after(RESTART_PATIENCE).await(() -> Nodes.tryOnce(node, api -> api.get(path))
+                .filter(answer -> answer.status() == 200 && wanted.test(answer))
+                .isPresent())) {
+            throw new Failure("the restarted node still fails " + path);
         }
-        return new Figures()
-                .put("seconds", (System.nanoTime() - began) / 1e9)
-                .put(
-                        "cpu_s",
-                        node.process().info().totalCpuDuration().orElseThrow().toMillis() / 1e3);
     }
 }
