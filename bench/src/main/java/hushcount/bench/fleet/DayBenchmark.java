@@ -104,16 +104,20 @@ public final class DayBenchmark implements Callable<Integer> {
         Figures figures = new Figures().put("serves_s", (System.nanoTime() - began) / 1e9);
         // Until it is ready, the controller may still go by what the killed process last reported.
         await(api, "/readyz", _ -> true);
-        await(api, "/v1/status", status -> status.json().required("nodes").findValuesAsString("state").stream()
-                .allMatch("up"::equals));
+        await(
+                api,
+                "/v1/status",
+                status -> status.json().required("nodes").findValuesAsString("state").stream()
+                        .allMatch("up"::equals));
         Duration cpu = node.process().info().totalCpuDuration().orElseThrow();
         return figures.put("caught_up_s", (System.nanoTime() - began) / 1e9).put("cpu_s", cpu.toMillis() / 1e3);
     }
 
     private static void await(Api node, String path, Predicate<Api.Response> wanted) {
-        if (!Deadline.after(RESTART_PATIENCE).await(() -> Nodes.tryOnce(node, api -> api.get(path))
-                .filter(answer -> answer.status() == 200 && wanted.test(answer))
-                .isPresent())) {
+        if (!Deadline.after(RESTART_PATIENCE)
+                .await(() -> Nodes.tryOnce(node, api -> api.get(path))
+                        .filter(answer -> answer.status() == 200 && wanted.test(answer))
+                        .isPresent())) {
             throw new Failure("the restarted node still fails " + path);
         }
     }

@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "produce", description = "Sends one producer's share of the load, and leaves its summary.")
 final class FleetProducer implements Callable<Integer> {
-    private static final Duration REHEARSAL = Duration.ofSeconds(10);
+    private static final Duration REHEARSAL = Duration.ofSeconds(40);
     /** Older than any cluster's lateness. */
     private static final Duration LONG_AGO = Duration.ofDays(30);
 
