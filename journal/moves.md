@@ -18,3 +18,80 @@ next change of leader. The soak test had missed it, because its moves always kep
 
 The appender now makes Ratis look after each failed heartbeat to a newcomer. `MembersTest` stages the case and fails
 without the fix, and the soak test now calls moves off.
+
+A move can be called off just after its group has committed it. The group then has a member without a copy until the next
+change, a few seconds later, and bears no second fault meanwhile. Letting every live newcomer finish would close that gap,
+but a drain would then no longer end a move that cannot finish. It was left as it is.
+
+## Growing from 3 nodes to 100
+
+A shard splits only at a seal, so 6 shards need five minutes to become 192, whatever else happens. The question was what
+to do between the seals.
+
+| Order | Verdict |
+|---|---|
+| Split until the shards are narrow, then move (the first planner) | Each of the three old nodes runs 192 Raft groups, and gets no relief for five minutes. Not run. |
+| Split while a node has fewer than 12 copies | On paper the old nodes stay full to the end, and most new ones idle until the fourth minute. Not built. |
+| **Move while any move evens the nodes out, and only then split** | Chosen. No node holds more than 10 copies on the way (`PlannerTest`), and a split mostly finds one shard on its node. The price: half of the state moves again after each of the first doublings. |
+
+The first planner limited only what a node fetches. With 97 idle newcomers, all 128 counter shards would have been read
+from three nodes at once. Senders now have a limit too.
+
+Four runs took 3 nodes to 21, on one shared machine and under the checker's load. [The docs](../docs/faults.md#growth) have
+the figures. In the quietest, the first 15 ledger moves and about 330 counter moves took some 20 s, with 4 to 6 and about 20
+under way at once. After each later split, the moves were over within 10 s. The rest was waiting for the next seal. From
+that, 100 nodes should all hold counters after one minute and ledgers after four, and be settled after six or seven.
+
+In the three busier runs, shards had no leader for up to 12 s while 18 JVMs started. The likely cause is starved newcomers
+that won and lost elections: one shard reached term 11. A leader that leaves now hands over to its longest-serving member,
+not to a random one, but the fourth run had that change and was no better.
+
+A child's producers wait until it has a leader. Two steps were cut from that wait:
+
+- The child started empty, found its seed, and restarted to adopt it. That took 1.1 s in the failed run's files. It now
+  adopts the seed first.
+- Its members all waited out an election time-out, and the winner then usually handed over to the preferred one. That one
+  now stands early. In one process, over ten starts each, the first leader came after 255 to 430 ms and was always the
+  preferred one, against 770 to 904 ms and four times in ten.
+
+## The planner's cost
+
+Choosing a node scanned all of them, three times for each shard and round: about 0.5 s at 800 nodes, by estimate. Each zone's
+nodes are now kept sorted by load. A round over 800 nodes and their 2,400 shards takes about 20 ms of CPU time, measured on
+a busy machine. With 8 nodes of one zone dead, the imagined cluster of the tests rebuilt their 48 ledger copies in two waves
+of 24, each copy of a wave on a different node.
+
+## Room
+
+The safety review left three findings about space.
+
+**Placement ignored memory.** A node that passes its memory guard stops every shard that it holds, which is worse than one
+shard on two copies. Nodes now report one number, the smaller of their free listener memory and a third of their free disk,
+and a copy goes only where it fits with a quarter to spare. Counters' memory is still not counted.
+
+**A parent kept its child's half.** The listener table cannot delete.
+
+| Option | Verdict |
+|---|---|
+| Restart the replica from a new snapshot | Costs an election on the leader, and a trip through the disk. |
+| Copy the half later, in a quiet moment | The child has loaded its half by then, so the peak is twice the shard. |
+| **Copy the half within the split, before the child is seeded** | Chosen. The peak is 1.5 times the shard, and no schedule is needed. |
+
+A shard of 10 million events went from 176 MB to 88 MB. Writing the child and copying the rest took 0.6 s of CPU time, during
+which the shard gave no verdicts. That was with the first listener table.
+
+**The disk's reserve was fixed.** On an 8 GiB disk it is 1 GiB, and a snapshot of a large shard might not fit in it. It now
+grows by 1.5 times the largest copy. That alone would have been a trap: logs can bring a disk to its reserve, events are then
+refused, so no log ever reaches the length at which a snapshot cuts it. Near the reserve, logs are therefore cut at a quarter
+of their usual length.
+
+## Removed ids
+
+Certificates are refused by name, so a new node under an old id would revive the old certificate. Revoking by serial number
+would need every node's certificate in the roster, and a change to it at each renewal. The controller keeps the removed ids
+instead, and refuses them. A rollback of the controller forgets the newest.
+
+## Stopping a node
+
+On SIGTERM a node offers each group that it leads to the other members, for 1.4 s at most, and declines to be given one
+back. In one trial among 21 loaded nodes it had stopped after 0.4 s, and no acknowledgement waited a second.

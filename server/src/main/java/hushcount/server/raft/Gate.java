@@ -103,6 +103,11 @@ final class Gate {
         reason = "waiting for its first state";
     }
 
+    boolean awaitsOnlySeed() {
+        Floor known = floor;
+        return known != null && known.last().equals(SnapshotLabel.SEED.position());
+    }
+
     void advance(RatisRun run, GroupView view) throws IOException {
         if (open) {
             return;

@@ -48,12 +48,13 @@ final class RatisRun {
         this.driver = new MachineDriver(machine, parts, proposals, health);
         // Used until the log names members. Ratis wants none for a replica that is yet to be added.
         List<String> firstMembers = view.members().contains(link.self()) ? view.members() : List.of();
+        boolean standsEarly = parts.gate().awaitsOnlySeed() && firstMembers.indexOf(link.self()) == 0;
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(link.self()))
                 .setGroup(RaftGroup.valueOf(link.ratisId(), Membership.peers(firstMembers)))
                 .setStateMachine(driver)
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RatisSettings.of(parts.files().directory(), link.tuning()))
+                .setProperties(RatisSettings.of(parts.files().directory(), link.tuning(), standsEarly))
                 .setParameters(new PeerTransport(parts, health).asParameters())
                 .build();
         try {

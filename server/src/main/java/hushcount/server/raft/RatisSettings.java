@@ -20,13 +20,19 @@ final class RatisSettings {
 
     private RatisSettings() {}
 
-    static RaftProperties of(Path directory, Tuning tuning) {
+    /** @param standsEarly for the preferred leader of a split's child, whose producers wait for its first election */
+    static RaftProperties of(Path directory, Tuning tuning, boolean standsEarly) {
         var properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new PeerTransport.Type());
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
 
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, time(tuning.electionTimeout()));
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, time(tuning.longestElectionTimeout()));
+        if (standsEarly) {
+            RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, time(tuning.heartbeat()));
+            RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
+                    properties, time(tuning.heartbeat().multipliedBy(2)));
+        }
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
                 properties, time(tuning.longestElectionTimeout()));
         RaftServerConfigKeys.setStagingTimeout(properties, time(tuning.patience()));
