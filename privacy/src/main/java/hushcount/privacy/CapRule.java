@@ -76,7 +76,7 @@ public final class CapRule {
         return perHour > 0 ? countInHour(charged, minute / 60) : charged;
     }
 
-    /** A key's state after an event that fits. Never 0. */
+    /** A key's state after an event that fits. Never 0. The ledger replays events in any order, so that must not matter. */
     public int nextKeyState(int keyState, int minute) {
         return spaced ? (plays(keyState) + 1) << MINUTE_BITS | Math.max(keyState & MINUTE_MASK, minute) : keyState + 1;
     }
