@@ -51,3 +51,13 @@ shift a region into the track.
 profiler on: 71,000 events per CPU-second over HTTP and 102,000 with the Java client, a ratio of 0.70. Neither held the
 rate (410,000 and 472,000 a second). The HTTP threads and the node's ingest engine had 17% of a node's samples, half of
 that in the JSON parser. The ratio will fall as the ledgers get faster.
+
+## A scanner after all
+
+Once the ledgers were faster, HTTP added about 2.5 µs to an event, and could add 2. `FlatObjects` now reads the usual record, a
+flat object with no escapes, eight bytes at a time. It refuses nothing: at anything else it gives up, and Jackson reads the
+record from its start. A fuzz test holds both to the same result.
+
+`bench/run peer --cases HUSHCOUNT,HTTP --rate 400k --minutes 1`, once, on ten cores of a shared machine: 135,600 events per
+CPU-second over HTTP and 156,700 with the Java client. That is 1.0 µs more, of which 0.4 are in the sender. In a profile the HTTP
+threads took about 0.6 µs an event, 0.23 of it in the scanner.

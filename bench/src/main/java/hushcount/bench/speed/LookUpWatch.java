@@ -2,30 +2,32 @@ package hushcount.bench.speed;
 
 import hushcount.bench.Figures;
 import hushcount.cli.api.Access;
-import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.local.LocalCluster;
 import hushcount.server.config.Json;
 import hushcount.server.config.Role;
+import hushcount.wire.TrustedCertificates;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import javax.net.ssl.HttpsURLConnection;
 import org.HdrHistogram.Histogram;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Times look-ups of the latest release while the load runs: one at a time, through each node in turn. It is a process of
- * its own, as an analyst is, so that the sender's threads and collector do not count as the cluster's delay.
+ * its own, as an analyst is, so that the sender's threads and collector do not count as the cluster's delay. For
+ * the same reason it uses a blocking client: the JDK's newer one hands each request through several threads.
  */
 final class LookUpWatch {
     private static final Duration PAUSE = Duration.ofMillis(20);
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final String TOKEN = "HUSHCOUNT_TOKEN";
 
     private final Process process;
@@ -55,12 +57,9 @@ final class LookUpWatch {
 
     /** Takes the two times, the certificate authority's file, and the nodes' URLs. */
     static void main(String[] arguments) throws IOException {
-        HttpClient http = Api.httpClient(Path.of(arguments[2]));
-        String token = Objects.requireNonNull(System.getenv(TOKEN));
-        List<Api> nodes = Arrays.stream(arguments)
-                .skip(3)
-                .map(url -> new Api(http, List.of(URI.create(url)), token))
-                .toList();
+        HttpsURLConnection.setDefaultSSLSocketFactory(
+                TrustedCertificates.context(Path.of(arguments[2])).getSocketFactory());
+        List<URI> nodes = Arrays.stream(arguments).skip(3).map(URI::create).toList();
         Histogram times = watch(nodes, Instant.parse(arguments[0]), Instant.parse(arguments[1]));
         new Figures()
                 .put("count", times.getTotalCount())
@@ -71,16 +70,27 @@ final class LookUpWatch {
     }
 
     /** Any key will do, since an answer takes as long whether or not its key was played. */
-    private static Histogram watch(List<Api> nodes, Instant from, Instant until) {
+    private static Histogram watch(List<URI> nodes, Instant from, Instant until) throws IOException {
         Histogram times = new Histogram(3);
         for (int turn = 0; Instant.now().isBefore(until); turn++) {
             long start = System.nanoTime();
-            Api.Response answer = nodes.get(turn % nodes.size()).get("/v1/counts?region=US&track=t" + turn);
-            if (answer.status() == 200 && Instant.now().isAfter(from)) {
+            URI url = nodes.get(turn % nodes.size()).resolve("/v1/counts?region=US&track=t" + turn);
+            if (isAnswered(url) && Instant.now().isAfter(from)) {
                 times.recordValue((System.nanoTime() - start) / 1000);
             }
             Deadline.sleep(PAUSE);
         }
         return times;
+    }
+
+    private static boolean isAnswered(URI url) throws IOException {
+        HttpsURLConnection request = (HttpsURLConnection) url.toURL().openConnection();
+        request.setRequestProperty("Authorization", "Bearer " + System.getenv(TOKEN));
+        request.setReadTimeout(Math.toIntExact(PATIENCE.toMillis()));
+        boolean answered = request.getResponseCode() == 200;
+        try (InputStream body = answered ? request.getInputStream() : request.getErrorStream()) {
+            body.readAllBytes();
+        }
+        return answered;
     }
 }
