@@ -52,6 +52,17 @@ public final class ByteReader {
         return first < 0x80 ? first : readLongerVarlong(first & 0x7f);
     }
 
+    /** Passes over a length and that many bytes, and returns the position after them. */
+    public int skipBytes() {
+        int at = position;
+        int length = at < end ? bytes[at] : -1;
+        if (length < 0 || length >= end - at) {
+            skip(readVarint());
+            return position;
+        }
+        return position = at + 1 + length;
+    }
+
     private long readLongerVarlong(long lowBits) {
         long value = lowBits;
         for (int shift = 7; ; shift += 7) {
@@ -67,7 +78,20 @@ public final class ByteReader {
     }
 
     public long readSignedVarint() {
-        return Varint.unzigzag(readVarlong());
+        return Varint.unzigzag(end - position < Integer.BYTES ? readVarlong() : readMixedVarlong());
+    }
+
+    /** Reads up to four bytes without branching on their number, which for differences of times is unpredictable. */
+    private long readMixedVarlong() {
+        int word = LittleEndian.getInt(bytes, position);
+        int lastTopBit = Integer.numberOfTrailingZeros(~word & 0x80808080);
+        int own = word & (-1 >>> (31 - lastTopBit));
+        // The second test sends a padded number, whose last byte is zero, to be refused.
+        if (lastTopBit == Integer.SIZE || (own | 1) >>> (lastTopBit - 7) == 0) {
+            return readVarlong();
+        }
+        position += (lastTopBit + 1) / Byte.SIZE;
+        return (own & 0x7f) | (own >>> 1 & 0x3f80) | (own >>> 2 & 0x1fc000) | (own >>> 3 & 0xfe00000);
     }
 
     /** Reads a number of items that take at least a byte each, so that it is safe to allocate by it. */

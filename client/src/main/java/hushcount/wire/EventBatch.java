@@ -148,8 +148,7 @@ public final class EventBatch {
             timeMillis += in.readSignedVarint();
             bounds[0] = in.position();
             for (int field = 1; field < bounds.length; field++) {
-                in.skip(in.readVarint());
-                bounds[field] = in.position();
+                bounds[field] = in.skipBytes();
             }
             return true;
         }

@@ -129,13 +129,19 @@ class FormatsTest {
                 ByteReader in = new ByteReader(new ByteWriter(0)
                         .writeVarint(value)
                         .writeSignedVarint(value)
+                        .writeInt(-1)
+                        .writeSignedVarint(value)
                         .toByteArray());
 
-                assertThat(new long[] {in.readVarlong(), in.readSignedVarint(), in.remaining()})
-                        .containsExactly(value, value, 0);
+                assertThat(new long[] {
+                            in.readVarlong(), in.readSignedVarint(), in.readInt(), in.readSignedVarint(), in.remaining()
+                        })
+                        .containsExactly(value, value, -1, value, 0);
             }
         }
         assertThatThrownBy(() -> new ByteReader(new byte[] {(byte) 0x81, 0}).readVarint())
+                .hasMessageContaining("padded");
+        assertThatThrownBy(() -> new ByteReader(new byte[] {(byte) 0x81, 0, 1, 1}).readSignedVarint())
                 .hasMessageContaining("padded");
     }
 

@@ -56,13 +56,12 @@ public final class LagWatch {
         Deadline deadline = Deadline.after(PATIENCE);
         while (!deadline.passed()) {
             Api.Response latest = api.get("/v1/releases/latest");
-            Duration lag = Duration.between(end, Instant.now());
             // A chart needs every shard, so it shows that the whole release can be read.
             if (latest.status() == 200
                     && !Instant.parse(latest.json().required("minute").asString())
                             .isBefore(minute)
                     && api.get("/v1/top?n=1&minute=" + minute).status() == 200) {
-                return lag;
+                return Duration.between(end, Instant.now());
             }
             Deadline.sleep(POLL_PAUSE);
         }
