@@ -58,9 +58,10 @@ public final class ByteReader {
         int length = at < end ? bytes[at] : -1;
         if (length < 0 || length >= end - at) {
             skip(readVarint());
-            return position;
+        } else {
+            position = at + 1 + length;
         }
-        return position = at + 1 + length;
+        return position;
     }
 
     private long readLongerVarlong(long lowBits) {

@@ -15,7 +15,7 @@ import java.util.Set;
  * </pre>
  */
 public final class EventBatch {
-    public static final int MAX_BYTES = 1536 * 1024;
+    public static final int MAX_BYTES = 3 << 20;
     public static final int MAX_FIELDS = 64;
 
     private static final int VERSION = 1;

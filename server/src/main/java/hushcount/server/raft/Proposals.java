@@ -17,7 +17,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
 /** The entries that this replica has proposed and not yet answered. */
 final class Proposals {
-    private static final long MOST_BYTES = 8 << 20;
+    private static final long MOST_BYTES = 4L * Replica.MAX_ENTRY_BYTES;
     private static final int MOST_ENTRIES = 4096;
 
     private record Pending(int bytes, CompletableFuture<byte[]> answer) {}

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** This node's copy of a Raft group. No method blocks, and what depends on a returned future must not block either. */
 public interface Replica {
-    int MAX_ENTRY_BYTES = 2 << 20;
+    int MAX_ENTRY_BYTES = 4 << 20;
 
     /** An entry up to this size, such as a seal, passes a full queue, and followers hear at once that it is committed. */
     int URGENT_ENTRY_BYTES = 2048;

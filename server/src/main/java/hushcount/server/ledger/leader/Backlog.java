@@ -58,10 +58,11 @@ final class Backlog {
         return part;
     }
 
-    /** Takes the oldest parts that fit in that many bytes, which must be enough for any one. */
+    /** Takes the oldest part, and those after it that fit with it in that many bytes. */
     synchronized List<Part> take(int mostBytes) {
         List<Part> taken = new ArrayList<>();
-        for (int left = bytes - mostBytes; !parts.isEmpty() && bytes - weight(parts.getFirst()) >= left; ) {
+        for (int left = bytes - mostBytes;
+                !parts.isEmpty() && (taken.isEmpty() || bytes - weight(parts.getFirst()) >= left); ) {
             taken.add(removeOldest());
         }
         return taken;

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Proposer {
     private static final int FULL_ENTRY_BYTES = 1 << 20;
-    /** Holds the largest batch, and leaves an entry room for its rules. */
-    private static final int MOST_BATCH_BYTES = (EventBatch.MAX_BYTES + Replica.MAX_ENTRY_BYTES) / 2;
+    /** Parts are merged up to this. A larger one goes alone. */
+    private static final int MOST_BATCH_BYTES = 1792 << 10;
     /** All that a seal can ever wait behind. */
     private static final int MOST_IN_FLIGHT = 3;
 
