@@ -61,9 +61,11 @@ new node.
 | One node and its sender on two cores of their own, 250,000 a second: before | 11.6, 15.0, 24.4 | 14.6, 21.5, 42.4 (the old probe) |
 | The same, now | 11.2, 11.9, 17.0 | 12.6, 14.4, **24.8** |
 | The same, with a probe that uses `java.net.http` | 11.3, 12.2, 19.3 | 14.1, 18.4, 37.5 |
+| Three nodes on eight cores, 375,000 a second, as in the first table but at a load average of 80 | 12.6, 17.8, 34.5 | 14.9, 22.8, **46.6** |
 | Three nodes and their sender on two cores, 94,000 a second, about 85% busy | 13.9, 34.9, 68.7 | 19.3, 51.1, **104.8** |
 
-So the target holds, narrowly, where cores have room, and **not where they are saturated**. There each thread that wakes waits
+So the target held, narrowly and over 701 look-ups, for one node on cores with room. **It was not shown for three nodes, and
+it does not hold on saturated cores.** There each thread that wakes waits
 milliseconds for a core, and a collection that shares its core takes 40 to 400 ms. No hedge helps against a pause of the asked
 node itself. What is left to try: a pre-touched heap, which in one run removed the pauses of 40 to 120 ms that come when the old
 generation grows, and answering a local look-up on the request's own thread, which needs a pool of noise generators. A look-up
