@@ -123,6 +123,11 @@ final class Fleet implements AutoCloseable {
         return trial.history.stalls.isEmpty();
     }
 
+    /** On a busy machine, a JVM's start can outlast a fault. */
+    void awaitListening(List<LocalNode> started) {
+        trial.expect("the restarted nodes listen", () -> started.stream().allMatch(node -> answers(node, "/healthz")));
+    }
+
     private boolean hasCrashed() {
         return !members.stream().allMatch(LocalNode::isAlive);
     }
@@ -133,13 +138,13 @@ final class Fleet implements AutoCloseable {
     }
 
     private boolean isSettled() {
-        return members.stream().allMatch(this::isReady)
+        return members.stream().allMatch(node -> answers(node, "/readyz"))
                 && trial.nodes.status().filter(this::showsAllWell).isPresent();
     }
 
-    private boolean isReady(LocalNode node) {
+    private boolean answers(LocalNode node, String path) {
         return trial.nodes
-                        .ask(node.url(), Role.ANALYST, "/readyz", null, Nodes.READ_PATIENCE)
+                        .ask(node.url(), Role.ANALYST, path, null, Nodes.READ_PATIENCE)
                         .status()
                 == 200;
     }

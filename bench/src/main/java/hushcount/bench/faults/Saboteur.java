@@ -235,6 +235,7 @@ final class Saboteur {
         forgetful.kill();
         disks.restore(forgetful);
         startStopped();
+        fleet.awaitListening(List.of(forgetful, behind));
         sleep(3 * OUTAGE_MILLIS);
         return () -> silent.forEach(LocalNode::resume);
     }
