@@ -6,6 +6,10 @@ A test by the author of a mechanism shares that author's mistakes. So the checke
 promises and the user docs, and had made its first runs before its author opened the server's code. It uses HTTP, the
 public Java client and the harness that starts local nodes. The planted bugs came afterwards.
 
+That first checker knew only squared caps without rollups or estimates, which is not what a user gets by default. So the
+defaults had never been checked under faults. A second model extended it in the same way, from the docs, to any settings and
+every way in and out.
+
 ## Design
 
 **Record, then judge.** Clients only write a `History`. `Judge` is a pure function of it, so a unit test can doctor a
@@ -32,6 +36,26 @@ the first evidence for three of the planted bugs.
 **With noise**, a count must lie within 8 standard deviations of its bounds, which catches only gross errors. The sharp
 checks there are that a key and minute has one value, and that the noise over 400 keys is between half and twice its stated size.
 
+**Spaced caps have no one price.** The ledger charges a repeat by the latest earlier one, so the total depends on the order
+of arrival, which a client cannot see. Replaying the ledger's rule would also share its mistakes. The checker uses two bounds
+from the proof. The least is the sum over all pairs of events of their overlap, which is the same in any order and is at
+least the norm that the proof needs; acknowledged events must fit under it. The most is the squared price; a `capped` must
+be explained by it. So a ledger that overcharges spaced repeats is not noticed, up to the squared price. The levels'
+shares are the one thing that a cluster does not show, and they come from the `privacy` library.
+
+**Kafka gives no verdicts, only offsets.** A record that is committed and not among the refusals is taken as acknowledged
+in an unknown minute, and is then sent again by another way. It must come back as a `duplicate`, which names the minute.
+Counting such records as merely in doubt would have blurred a fifth of every count.
+
+**Power loss on one machine.** A killed process's writes stay in the page cache, so a missing sync needs a file system that
+can forget. A preloaded shim would have to know every way to write, direct I/O and mappings too, and copying a loop
+device's file is not atomic. ext4's shutdown call, told not to flush, is what file systems' own crash tests use: 15 lines,
+and the real kernel decides what survives. It does not tear a block or reorder writes inside the device.
+
+**On the real clock, only a release proves that time has moved.** With one clock wrong and another away, a shard's time
+stands still, and an event that looks late from outside is rightly counted. So the lower bound on the cluster's clock is
+the end of the newest release, and the edges of lateness are checked exactly only on a test clock.
+
 **Targets** are measured with the Java client, whose batches span the shards. HTTP through a paused node would measure
 the checker's own timeout. For the same reason the clock is moved, and `latest` is read, through a new random node every
 100 ms without waiting for the last answer, so a release's lag reads up to about 0.3 s too high.
@@ -43,14 +67,20 @@ does not count.
 
 | Bug | Fault | Violations |
 |---|---|---|
-| No restart gate | `FORGETFUL_LEDGERS` | P2 1,087; P4 313 |
-| Acknowledging before the commit | `LONE_NODE_LOSES_DISK` | P2 366; P4 24 |
-| Ids forgotten at midnight | none | P2 2,717; unjustified refusals 66 |
-| A release without one ledger shard | none | P2 2,577 |
-| A download without unreachable counter shards | `KILL_ALL`, `LONE_NODE_LOSES_DISK`, on 5 nodes | P3 8; P1 4 |
-| A new secret after a restart | `SPIKE`, `KILL_ALL`, with noise | P1 4,796 |
-| A rollback goes unnoticed | the last act | P1 85; P2 403; P3 174; P5 1; `latest` 59 |
-| Points never run out | none | P4 664 |
+| No restart gate | `FORGETFUL_LEDGERS` | P2 2,547; P4 397 |
+| Acknowledging before the sync | `BLACKOUT`, on the real clock | P2 288; P4 88 |
+| Acknowledging before the commit | `LONE_NODE_LOSES_DISK` | P2 817; P4 8 |
+| Ids forgotten at midnight | none | P2 7,102; unjustified refusals 155 |
+| A release without one ledger shard | none | P2 7,889 |
+| A download without unreachable counter shards | `KILL_ALL`, `LONE_NODE_LOSES_DISK`, on 5 nodes | P3 10; P1 7 |
+| A new secret after a restart | `SPIKE`, `KILL_ALL`, with noise | P1 5,512 |
+| A rollback goes unnoticed | the last act | P1 1,157; P2 1,138; P3 402; P5 1; `latest` 73 |
+| Points never run out | none | P4 111 |
+| The spacing of repeats is forgotten at a restart | `KILL_ALL` | P4 305 |
+| An estimate from another minute's tallies | none | P1 487 |
+| A rollup loses rows | none | P2 1,949 |
+| The Kafka connector commits before the verdict | `KILL_ALL`, `PAUSE` | P2 259; unjustified refusals 18 |
+| A stream skips minutes | none | P3 6 |
 
 What they taught:
 
@@ -60,8 +90,11 @@ What they taught:
   forget. On the real clock, that is any fault that fits within a minute.
 - **An early acknowledgement needs a lost disk to show.** After a mere kill, the gate makes the group wait for the longest
   log, which has the entry. This is from reading the gate; the variant was not run.
-- **Acknowledging before the sync cannot show on one machine**, since a killed process's writes stay in the page cache.
-  It needs real power loss, and was not planted. Acknowledging before the commit stands in for it.
+- **The missing gate was missed a second time**, at a load average of 200. The two restarted nodes still refused or
+  dropped connections when the fault was about to end. Its time now runs from when they listen.
+- **A stream that skips minutes was missed at first**, because the checker's reader never fell two minutes behind. It now
+  streams everything again at the end.
+- **A sync that merely follows the acknowledgement leaves a window of a millisecond.** The planted one is seconds late.
 - **A secret changed in the controller** changes the plan's fingerprint, which counters check. So the planted bug swaps the
   secret below the fingerprint. Likewise the missing ledger shard is missing in every copy, or they would not agree.
 - With `KILL_ALL` alone, the new secret gave 3,050 violations in one run and 2 in the next. A value must have been read
@@ -86,14 +119,21 @@ The checker's own weaknesses, found by reading its logs:
 
 ## What it cannot see
 
-- Local faults include no power loss, partition, slow link, full disk or wrong clock. Those need `--dir` and faults from
-  outside, or the other tests.
-- It knows one shape of settings: the default key, `lookups = "any"`, squared caps and no rollups. Spaced caps, rollups,
-  estimates, risers, streams, CSV and Parquet are not checked under faults.
+- Local faults include no full disk or wrong clock, and links fail only under `bench/network-faults`. The rest needs
+  `--dir` and faults from outside, or the other tests.
+- It does not follow a change of settings, and uses none of the operator's ways out.
+- It checks that an estimate never changes, not that it is good. Sums, `per` and `since` in look-ups are not read.
+- The Kafka broker is assumed to stay up.
 - It cannot show that the noise is private, only that it is there, has the stated size and never changes.
 - A seed fixes the order of faults and their victims' shuffle. It does not fix timing, so a failure may not repeat; the
   cluster's folder and logs are kept.
 - The real clock's midnight is crossed only if a run happens to span it.
+
+## Making copies disagree
+
+No fault from outside makes a running counter miscount: a damaged file fails its checksum first. A switch in the server would
+ship. So `DisagreementIT` puts a Java agent in the nodes, which adds to every row that a counter reads once a file names
+its process. A restart clears that, as it would a flipped bit, so the test can follow the remedy that `status` gives.
 
 ## Tests that were changed after they failed
 
@@ -101,10 +141,11 @@ A second model read each such change and judged whether the new test is as stric
 
 | Test | Verdict | What was done |
 |---|---|---|
-| `KafkaIT` | It relied on a killed connector's last batch arriving. It now reads every record again, which is stricter, but no longer proves that records were in flight at the kill. | Open: needs a proxy that withholds answers. |
+| `KafkaIT` | It relied on a killed connector's last batch arriving, and its first mend no longer proved that records were in flight at the kill. | The broker is paused while the node answers, so a refusal cannot be stored and nothing can be committed. The node's own totals show the records counted, and they come back as duplicates. |
 | `LostLedgerIT` | It had stopped checking a restarted survivor against a saved release. | Both cases run. |
 | `WrongClockIT` | It never read the first round's minute again. | It does. |
-| `WithholdingIT` | It no longer replaces both dead nodes. | Open. |
-| `OverloadIT` | Its refusal may come from the paused node, not from the flood. | Open. |
+| `WithholdingIT` | It had stopped replacing both dead nodes. | Both cases run. |
+| `OverloadIT` | Its refusal could come from a paused node, not from the flood. | No node has a fault. Producers are added until one gets 429, anew in each minute. |
+| `WithholdingIT`, a damaged witness | The new test expected the node to start. It refuses to, and names the remedy, which is the safe choice but was in no doc. | The test follows the remedy, and the docs have it. |
 | `EstimateStabilityTest` | Its first limit, no more swing than the count, was missed by the product on very large keys, and the limit was widened. | Renamed to say what it holds. The first aim is still missed. |
 | `StoredDayTest`, `MembershipIT`, `EnduranceIT`, the ledger's reference | As strict as before. | |
