@@ -1,1 +1,98 @@
 # A whole day, and runs on many machines
+
+[The manual](../docs/fleet-runs.md) has the commands. All timings here are from one shared 32-core machine whose load
+average was 60 to 200, so CPU-seconds and sizes can be trusted more than wall times.
+
+## Checking counts when machines share nothing
+
+Rented machines can hand back about 60 KB each, and cost money until they are given back. The tally of `generate` has a row
+for each sampled key and minute, which is megabytes for a day, and its check needs the live cluster.
+
+| Option | Why not, or why |
+|---|---|
+| Gather the tallies on one machine before the cluster goes | It needs a channel between producers, and keeps a thousand machines waiting. |
+| Regenerate the load at home, and expect every event to count | It cannot know what the caps refused, nor the minute that a late event counted in. |
+| Sample one key in 8,192, as the tally does | Nearly all such keys are smaller than their noise, so the bytes buy no check. |
+| **A fixed list of keys, as arrays of numbers** | Chosen. No key is named in a file, since every machine derives the list. |
+
+The list comes from 400,000 draws of the load itself: the 5,000 most frequent keys and 5,000 of the rest. Files took 31 to
+54 KB. Under real noise the check would have found an even loss of 0.02% in a fleet run of 28 million events, and of 0.13%
+in a day of 94 million. Listeners and keys are counted by HyperLogLog. For keys it gave 16.19 million where the counters held
+16.23 million shortly before midnight.
+
+The first observer watched until 45 s after the load, and so kept the cluster for one more release. That was needless: a
+verdict names its minute, so any release can be checked once every event has a verdict.
+
+## A third of the events on one key, all counted
+
+Five minutes at 1.5 million a second and five at 4.5 are 1.8 billion events, or 45 for each of 40 million listeners. A
+third on one key is 15 each, and the default caps count 4. No load can avoid that: default caps would need 150 million
+listeners. The least caps are `per_key = 15` and 15² + 30 = 255 points, and only if all listeners are alike. The `counted`
+shape gives random session lengths and picks hot events at random, so its heaviest listeners would set caps several times
+higher. More noise raises the floor, which leaves the counters fewer keys to test and flatters the result. Hence the `even`
+shape, whose bound is exact. One spare repeat covers the ledger's 32-bit key fingerprints, of which about ten pairs in such
+a run should collide.
+
+A producer took 0.16 of a core at 225,000 events a second, the client included and without TLS, so the generator needed no
+tuning.
+
+## The day's shape
+
+The `realistic` day has 2 billion events before the caps, which refuse a quarter, and one listener in 12 gets no session.
+With 44 million listeners of 62 events, a full pass over the generator gave 2.73 billion events, 41.1 million active
+listeners and about 397 million keys before caps. Scaled-down runs then counted 2.007 billion, scaled up, which was too
+close, so the day has 64 events a listener. Those runs gave 2.02 and 2.04 billion, and 345 to 356 million keys.
+
+Scaling only the listeners was a mistake: keys grow more slowly than events, so a hundredth of the day had about a thirtieth
+of its keys. The catalogue now shrinks too.
+
+## Keeping producers and the clock together
+
+Producers follow the cluster's clock, and the conductor learns how far they are from the cluster's totals of verdicts. A
+destroyed node takes its totals with it. The first conductor forgave only as much as it was waiting for, and so waited 10 s
+again in every later minute. It now forgives all that is missing once the totals stand still.
+
+## What a node of the full day holds
+
+One node with one processor's settings and a 1 GiB heap, at scale 0.047: 94 million counted events, 1.95 million listeners
+and 16 million keys, as each of 64 servers would have. It had two ledger shards and 128 counter shards, where they have six
+of each, and no peers to feed.
+
+| | First listener table | Second |
+|---|---|---|
+| Listeners at midnight | 1,612 MB | 1,439 MB |
+| Counters | 511 MB | 512 MB |
+| All anonymous memory | 3.3 GB at the peak, with both days | 2.5 GB before midnight |
+| Disk, at the peak | 4.0 GB | 3.5 GB |
+| A minute of the test clock | 0.13 s | 0.08 s |
+
+The disk was expected to be the limit, from the rule of 75 bytes an event, but the peak was 42. Memory is tighter. Midnight
+caused no stall: the worst lag in the next hour was 0.4 s. The archive took 0.5 GB, and by 01:10 the listeners' memory had
+fallen to the new day's 127 MB.
+
+## Losing a node
+
+Four such nodes ran a day at scale 0.03, at 0.1 s a minute, and one was killed and wiped at noon. It was declared gone after
+60 s, and its 6 ledger and 96 counter copies were rebuilt 17 s later, under load. The worst lag of the run was 1.4 s, every
+check passed, and a survivor with 65 million events peaked at 2.3 GB of anonymous memory and 2.9 GB of disk. Among 64
+servers, six take a seventh ledger copy each. By extrapolation those need about 3.3 GB of memory and 5 GB of disk, which
+leaves a 4 GiB machine little page cache.
+
+## Restarting with that state
+
+The target is 30 s. These are CPU-seconds until the node served a chart from its own copies and had caught up.
+
+| Log to replay | All | Compilers | Replay | Loading listeners | Loading counters | Main thread |
+|---|---|---|---|---|---|---|
+| 0.9 GB, first table, several cores, with a profiler | 55 | 14 | 17 | 9 | 6 | 2 |
+| 1.1 GB, second table, one core, with a profiler | 49 | 16 | 13 | 2.5 | 6 | 2 |
+| None, second table, one core (28 s on the clock) | 27 | 11 | 0 | 4.4 | 6 | 2 |
+
+The guess was that loading the snapshot would dominate. It is the log, and the compiling that replay brings with it. The
+log may reach 1.5 times the snapshot, which keeps snapshots cheap in a spike. A smaller factor would cost most when the CPU
+is scarcest. So the limit now depends on time: once a snapshot is a second old for every 2 MiB of it, the log may only reach
+the least size. At a real day's pace that always applies, and leaves a node with an 8 GiB disk about 200 MB to replay on
+average. In a spike or on a fast test clock it changes little, and catching up misses the target.
+
+Reads need not wait for any of this. One of three nodes with half that state, restarted under full load, served charts
+after 13 s with its peers' help, and had caught up after 44 s. The compilers are the next thing to cut.
