@@ -6,9 +6,9 @@ A counter must add rows among millions of keys, close a minute in well under a s
 count at any earlier minute, in 48 bytes of memory a key. A three-node cluster has 128 shards on each node and keeps
 hundreds of days, so whatever is done per shard (a sync, an open file, a mapping) is multiplied by 128.
 
-The starting measurements gave 47 ns to add to a count among 7 million keys, and 0.8 ms for a sync on a small machine.
-Figures below come from `bench/run counter` on a shared 32-core virtual machine at a load average of 30 to 180, as single
-runs. They are good for comparing, and pessimistic as absolute numbers.
+A row may cost 100 to 130 ns on each copy, and a sync takes 0.8 ms on a small machine. Figures come from `bench/run counter`
+on a shared 32-core virtual machine at a load average of 30 to 300, as single runs on one core with a heap of 1 GiB. Other
+programs shared the memory bus, so the same build varied by a quarter. Compare only runs that were made side by side.
 
 ## One append-only file for each shard and day
 
@@ -49,54 +49,119 @@ real clock all three tiers reach the log, so expect nearer 9 bytes a row.
 A third layout, with only the last count in merged runs, was rejected on paper. A series would descend only where the key
 changed, and its reads would show whether the key was played.
 
-At midnight the log is rewritten without its superseded runs, and with the keys in a sorted table, so a closed day needs no
+At midnight the log is rewritten without its superseded runs, and with the keys' ids in a sorted table, so a closed day needs no
 memory. One table from key to whole history would be the same bytes on every copy, but building it takes a random read of
 ten runs for each key.
 
-## Memory: 47.3 bytes a key
+## Keys in memory: three layouts
 
-This was the first layout. [hot-path.md](hot-path.md) adds a second hash to each entry, and says why.
-
-A 27-byte key takes 28 bytes in the mapped log, 8 for its place and count, and about 11.3 in the hash table. Counts have 24
-bits, and the few larger ones live in a map. Slots of 4 bytes would save 5 more, but growing the table would have to read
-and hash every key; with 32 hash bits in the slot it is one sequential pass. The first version grew the counts by copying
-and took 48.6 bytes; pages fixed that.
-
-History and cold keys can be paged out, which leaves 19.3 bytes a key that must stay in memory. A row for a key whose page
-is out costs a disk read, one at a time. Running with less memory than state has not been measured.
-
-## Adding a row: the target was missed
-
-The aim was 50 to 80 ns. Among 14 million keys, a fifth of the rows new and the rest only mildly skewed, it is 320 to 540 ns
-of CPU, by the machine's load. On this machine under load a dependent random read took 300 to 500 ns, an independent one 26 to 35 ns, and a fresh
-page 3 µs. Rows go in batches of 64, with a pass each over slots, entries and keys so that misses overlap, and a row still
-touches about 3.7 cache lines. In nanoseconds a row, with no new keys:
-
-| | Hash | Prefetch passes | Find and add |
+| | Key bytes compared in the log | A second hash beside them | **Ids alone (kept)** |
 |---|---|---|---|
-| First version | 18 | 112 | 127 |
-| Also prefetching the second line of keys and slots | 17 | 185 | 77 |
-| Second line of keys only, and comparing in place (kept) | 22 | 218 | 67 |
+| Last commit | before 1db73ee | before 8aa1df9 | |
+| Hashes of a row | 1 | 2 | 1, of 128 bits |
+| Cache lines of a row | 3.7 | 2 | 2 |
+| Bytes a key: tables, and keys in the file | 19 + 28 | 36 + 28 | 32 + 12 |
+| Growing | Rehash the shard into fresh memory | The same | Split one page of 32 KiB |
+| Counting, ns a row | 320 to 540 | 186 to 242 | 115 to 148 |
 
-Moving misses between phases gained nothing, so memory is the limit. The kept version was about a tenth faster while keys
-were being added. Huge pages (`glibc.malloc.hugetlb=1`) changed nothing: 397 against 388 ns. The next step is fewer lines
-for each row, such as counts beside the hot keys. In `bench/run main` counters take about a seventh of a node's CPU.
+The earlier two lost on every count but the first one's smaller tables, so they are in the history and not in `experiments/`.
 
-Growing a table of 2 million keys pauses its shard. All shards fill at the same pace and would grow in the same second, so
-each starts with a different size.
+A small C program settled the design. A read that misses the cache took 11 to 13 ns when its address was known ahead, whether
+the reads fell in 12 MB or in 1.5 GB. Fresh memory took 0.5 ns a byte, and 2.9 ns the first time that the host had to supply
+it. So a second miss is cheap, sorting rows for locality buys nothing, and every byte for a new key is dear. I had expected
+the opposite, and had planned for one miss a row.
+
+- **A key is 96 bits of hash.** With the 7 that pick the shard that is the 103 that the open day already relied on. Only a key
+  that reaches the floor can ever be named, and the row that takes it there brings its bytes. So no other key's bytes are
+  kept, in memory or on disk. The archive now uses the same id, and is little more than half as large.
+- **Slots** (a tag and an ordinal) are in an extendible hash table. Splitting frees nothing, so each byte is touched fresh once.
+  With an even hash all pages would split together, so the hash is bent to be twice as dense at one end. Slots take 15.7 bytes a key.
+- **Entries** (id and count, 16 bytes) lie by ordinal. Frequent keys come early, so the hot ones are dense.
+- **Rows go in batches of 256**, a pass for each step. The first version computed addresses inside the loops that read them,
+  and took 151 ns a row. Loops that only read took that to 124.
+- **Readers take no lock that counting holds**, but for the microseconds of a split. Each closed minute publishes a fixed view.
+
+Weighed on paper only:
+
+| Design | Why not |
+|---|---|
+| One 16-byte slot with id and ordinal | Saves one miss, about 8 ns a row. But all of it must stay in memory, and splits move twice the bytes. |
+| No table: sort each minute's rows by hash, and keep a sketch to find keys at the floor | Needs almost no memory, and would end the open day's [cache leak](privacy-review.md). A point takes 13 bytes on disk and not 3, in each of three tiers, which does not fit an 8 GiB disk. |
+| Send the ledgers' hash with each row | Saves about 16 ns, and adds 12 bytes to a row of 29 that is stored three times and sent. |
+
+Side by side, before and after. The first pair has 6 shards, 14 million keys and 35 minutes of 2 million rows. The second has 8
+shards, 25 million keys and 6 minutes of 17 million rows, which is one node's part of the spike.
+
+| | Before | After | Before, spike | After, spike |
+|---|---|---|---|---|
+| Counting, CPU ns a row | 231 | 115 | 242 | 148 |
+| Checkpoints and merges, ns a row | not measured | 16 | not measured | 7 |
+| A minute's end, median ms | 103 | 28 | 258 | 173 |
+| The worst, CPU ms | 171 | 211 | 263 | 384 |
+| Bytes a key | 64 | 32.4 | 62 | 31.6 |
+| Writing and checking the archive | 11.7 s | 5.4 s | 19.3 s | 8.5 s |
+| Archive | 620 MiB | 341 MiB | 982 MiB | 482 MiB |
+
+**The budget is not quite met.** With the minutes' ends and saving, a row takes about 150 to 170 ns. With the compiler and the
+collector of so short a run it is 190 to 250. In a profile, finding the key took 38 ns, parsing and hashing 23, fresh pages 13,
+and adding 9. The worst minute's end got worse. It is probably the first, which here lists 100,000 keys in code that is not
+compiled yet.
+
+A whole day (1,439 minutes of 75,000 rows, 14 million keys) took 163 ns a row for counting and 42 for saving. A minute's end
+took 3 ms at the median and 470 at worst. Loading it again, with an audit of every point, took 3.0 to 4.7 s in five runs, from
+the page cache and in a JVM that was warm.
+
+## The minute's end
+
+What is left for the end is to test the candidates and to encode the changed counts. In a three-node cluster at 300,000 events a
+second, with 10 million changed keys a minute, that took about 45 and 110 ms of CPU once compiled, and up to 275 ms together
+before. Since then only candidates that rose or are over their bar are read, and the encoder does not branch on a count's size.
+The first took the day's median from 5.2 to 3.2 ms. The second showed no gain above the noise: with dense changes the time goes
+to reading all entries. With a program that kept the core 80% busy, the spike's minutes closed in 222 ms at the median and 715 at worst.
+
+Encoding after the digest is reported would not help on one core, since the release cannot be read without the run.
 
 ## Listing without a pass over the noise
 
 Deriving noise for every key above the floor at every minute's end would cost over a microsecond a key. Each such key keeps
-a bar instead, the least count that could list it in the next 64 minutes, and windows are staggered by ordinal. New bars
-are computed with a minute's first rows. With 14 million keys, 2 million rows a minute and one core, a minute's end took
-60 and 98 ms at the median in two runs. The worst took 400 and 560 ms of CPU (1.3 and 1.4 s elapsed, on a core shared with
-other programs). Listing itself is still done at the minute's end: with 128 shards and 170,000 keys newly listed in each of
-six minutes, the worst took 1.1 and 2.8 s of CPU, shared among eight threads. That release of a million rows was then read
-in 2.0 and 2.8 s the first time, and in 1.2 and 1.6 s from the archive.
+a bar instead, below which it cannot be listed in a window of minutes. Windows are staggered by ordinal, and new bars are
+computed with a minute's first rows.
 
-A jump of the test clock by a whole day publishes in 1 to 3.5 s with 128 shards and a few thousand keys. Bars are renewed in
-empty minutes too: with 150,000 keys above the floor and unlisted, the jump took 7 to 9 s on several cores.
+The floor is 32 and the exact bar 600 to 900, so most candidates are nowhere near it. They get a rough bar from the largest
+Gaussian of each level and the Cauchy-Schwarz inequality. That is a bound and not an estimate, so no listing changes.
+
+| | Window | Cost | Bar |
+|---|---|---|---|
+| Exact | 64 minutes | 2.5 µs | 580 to 870 on average |
+| Rough | 256 minutes | 1.5 to 2.0 µs | 270 to 330 at the median |
+
+With 150,000 candidates, 1,405 empty minutes took 8 s and not 15. Skipping keys that would need eight deviations of noise would
+be cheaper still, but is a second floor that the proof does not have.
+
+## More state than memory
+
+| Counters hold | Then |
+|---|---|
+| Under a sixth of the machine's memory | Tables are in huge pages. History is in mapped files, which the system may drop. |
+| A sixth | New entries and candidates' keys go to a mapped scratch file. New keys only append to it, and the hot ones are already in memory. |
+| A third | The node refuses events. At 4 GiB that is about 70 million keys. |
+| Two fifths | A shard that needs another page stops and says why. The node lives. |
+
+Slots never spill. Each new key would dirty a random page, which the system would write back again and again, and a damaged slot
+would make a key look absent.
+
+In a memory cgroup of 1 GiB with a heap of 256 MiB, 19 million keys and 248 million rows made 2.1 GiB of state. Every sampled count
+was right, also after a restart and from the archive. A row took 214 ns of CPU, a minute's end 19 ms at the median and 1.3 s at
+worst, a look-up 6.9 ms at the 99th percentile, and a restart 11 s. A look-up of 100,000 keys took 5.4 s. The scratch file
+probably stayed in the cache there. When it does not, each row of a cold key waits for the disk, which was not measured. A day with only one
+or two rows for each key meets the refusal before its state is twice the memory.
+
+Mappings are marked for random reads, since this machine's disk otherwise read 8 MiB for each touched page. Passes over a whole
+section ask for it ahead, as do large look-ups, which took 13.7 s without that. Small reads halved a cold look-up, to 6 ms. They
+also uncovered the neighbour attack that large reads had hidden: [0.3 ms, inside the deadline](../docs/privacy-audit.md#what-stays-open).
+
+An audit used 16 bytes of heap a key, and writing an archive over 30, so a large shard could have ended the JVM at a restart or at
+midnight. The audit now walks all runs side by side, and the archive is sorted in passes, with 4 bytes a key.
 
 ## Damage must never look like absence
 
@@ -105,7 +170,8 @@ mapped page can be read from the disk again at any time.
 
 - Each 256-byte block of a table has a checksum and names the range of ids that it covers. One verified block proves that
   an id is there or is not, so the index needs no checksum.
-- Counting and look-ups never read a log's saved key. Whoever does read one holds it against the key's second hash, which is in memory.
+- An entry may have been in the scratch file. Its tag is masked by a hash of the rest, and must match the slot's. At a minute's end
+  the changed entries must add up to what the rows said. A candidate's bytes are hashed again before each use.
 
 A test flips a bit in every byte of a log and of an archive, and demands the same answer or a refusal. It found that a
 damaged key length escaped as a bounds error, which would not have started a repair.

@@ -44,8 +44,6 @@ final class OpenMinute {
     record Changes(long content, List<Section> sections) {}
 
     private static final class Rows {
-        private static final int USUAL_ROW_BYTES = 32;
-
         final KeyBatch keys = new KeyBatch();
         final int[] offsets = new int[KeyBatch.MOST];
         final int[] lengths = new int[KeyBatch.MOST];
@@ -59,7 +57,6 @@ final class OpenMinute {
 
         /** Returns whether there were any more. */
         boolean fill(Slice slice, KeyHasher hasher) {
-            keys.warmed += slice.warm(KeyBatch.MOST * USUAL_ROW_BYTES);
             int count = 0;
             for (; count < KeyBatch.MOST && slice.next(); count++) {
                 offsets[count] = slice.keyOffset();

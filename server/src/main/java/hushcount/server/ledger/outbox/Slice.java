@@ -9,8 +9,6 @@ import hushcount.wire.Varint;
  * KeyCodec} bytes, and the number of events to add to it; both numbers are varints.
  */
 public final class Slice {
-    private static final int LINE_BYTES = 64;
-
     private final int counterShard;
     private final ByteReader rows;
     private int keyOffset;
@@ -40,21 +38,6 @@ public final class Slice {
 
     public int counterShard() {
         return counterShard;
-    }
-
-    /**
-     * Brings the coming bytes into the cache, since each row must be read before the next one's place is known. The result
-     * means nothing, but must be kept.
-     */
-    public int warm(int mostBytes) {
-        int from = rows.skip(0);
-        int to = from + Math.min(mostBytes, rows.remaining());
-        byte[] bytes = rows.array();
-        int sum = 0;
-        for (int at = from; at < to; at += LINE_BYTES) {
-            sum += bytes[at];
-        }
-        return sum;
     }
 
     /** Moves to the next row, at first to the first. */
