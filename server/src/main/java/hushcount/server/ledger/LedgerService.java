@@ -133,7 +133,11 @@ public final class LedgerService implements AutoCloseable {
 
     /** See {@link NodeReport#roomBytes}. */
     public long roomBytes() {
-        return Math.max(0, Math.min(MOST_LISTENER_BYTES - listenerBytes, disk.roomBytes() / DISK_PER_MEMORY));
+        return Math.max(
+                0,
+                Math.min(
+                        MOST_LISTENER_BYTES - listenerBytes - counterBytes.getAsLong(),
+                        disk.roomBytes() / DISK_PER_MEMORY));
     }
 
     /** For a node that is about to stop. */
