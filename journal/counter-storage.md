@@ -121,6 +121,11 @@ to reading all entries. With a program that kept the core 80% busy, the spike's 
 
 Encoding after the digest is reported would not help on one core, since the release cannot be read without the run.
 
+**The next bottleneck.** With three nodes at 1.5 million events a second on a quiet machine, a minute's close and its checkpoint
+took about 11 CPU-seconds on a node, 120 ns an event, far more than the benchmark above shows. The minute's runs wait on the heap
+until they are saved, so the collector copies them, in pauses of 0.3 to 0.4 s. They belong off the heap. That needs a count of
+their readers: memory that the collector frees would be held, once promoted, until a full collection that may never come.
+
 ## Listing without a pass over the noise
 
 Deriving noise for every key above the floor at every minute's end would cost over a microsecond a key. Each such key keeps
