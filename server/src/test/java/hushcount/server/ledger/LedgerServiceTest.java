@@ -55,7 +55,8 @@ class LedgerServiceTest {
             assertThatThrownBy(() -> ledgers.offer("a", 1, new Event(1, 2, T0, "")))
                     .hasCauseInstanceOf(MalformedException.class);
 
-            ledgers.freeBytes = 0;
+            // Beyond the fixed reserve, but too little for a snapshot.
+            ledgers.freeBytes = 1;
             until(() -> ledgers.offer("a", 1, event) instanceof Ingest.Busy);
             ledgers.setClock(NOON + 1);
             DeltaFeed.Deltas sealed = minuteAfter(ledgers.on("a"), START);
