@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,16 +132,29 @@ public final class ControllerService implements AutoCloseable {
 
     private CompletableFuture<byte[]> vouch(byte[] request) {
         Replica local = replica;
-        ReplicaStatus log = local == null ? null : local.status();
-        // Read after the log's end, so it holds every entry up to there.
-        ControllerState state = machine.state();
-        return log != null
-                        && WORKING.contains(log.role())
-                        && log.appliedIndex() >= log.lastIndex()
-                        && state != null
-                        && state.version() == Json.read(request, Long.class)
+        return local != null && isNewest(Json.read(request, Long.class), machine::state, local::status)
                 ? CompletableFuture.completedFuture(Protocol.NOTHING)
                 : CompletableFuture.failedFuture(new IOException(peers.self() + " cannot vouch for that view"));
+    }
+
+    /**
+     * Whether a replica has nothing beyond a view. Its members must be the view's too: a move that was called off can still
+     * commit, and then a majority of the view's members need not see the next change.
+     */
+    static boolean isNewest(long version, Supplier<@Nullable ControllerState> states, Supplier<ReplicaStatus> logs) {
+        // Read on both sides of the log, as an entry or a restart may come in between.
+        ControllerState state = states.get();
+        ReplicaStatus log = logs.get();
+        ControllerState after = states.get();
+        return state != null
+                && after != null
+                && state.version() == version
+                && after.version() == version
+                && WORKING.contains(log.role())
+                && log.appliedIndex() >= log.lastIndex()
+                && Set.copyOf(log.members())
+                        .equals(Set.copyOf(
+                                state.topology().roster().controller().members()));
     }
 
     /** A leader that has just lost its majority must not report that all is well. */

@@ -115,8 +115,8 @@ public final class RosterKeeper {
         Roster roster = current();
         List<String> asked = new ArrayList<>(roster.controller().holders());
         if (++rounds % Math.ceilDiv(roster.nodes().size(), NODES_PER_ROUND_WITHOUT_OTHER) == 0) {
-            List<NodeAddress> others =
-                    Stream.concat(seeds.stream(), roster.nodes().stream()).toList();
+            List<NodeAddress> others = Stream.concat(outsiders(roster).stream(), roster.nodes().stream())
+                    .toList();
             asked.add(others.get(Math.floorMod(nextOther++, others.size())).id());
         }
         for (String node : asked) {
@@ -164,8 +164,15 @@ public final class RosterKeeper {
     }
 
     private void announce(Roster roster) {
-        addressBook.accept(
-                roster.nodes(),
-                seeds.stream().filter(seed -> roster.node(seed.id()).isEmpty()).toList());
+        addressBook.accept(roster.nodes(), outsiders(roster));
+    }
+
+    /** The seeds that may be newer than a roster. One that names this node is not older, so a seed it lacks was removed. */
+    private List<NodeAddress> outsiders(Roster roster) {
+        return roster.node(peers.self()).isPresent()
+                ? List.of()
+                : seeds.stream()
+                        .filter(seed -> roster.node(seed.id()).isEmpty())
+                        .toList();
     }
 }

@@ -191,6 +191,11 @@ final class EntryLog extends RaftLogBase {
     @Override
     public void close() throws IOException {
         super.close();
+        releaseFiles();
+    }
+
+    /** Returns once the files will not be touched again. */
+    void releaseFiles() throws IOException {
         disk.close();
     }
 

@@ -65,8 +65,7 @@ final class LogFiles {
         writeTerm(term);
         Path draft = directory.resolve("segment.tmp");
         try (var output = Files.newOutputStream(draft)) {
-            Segment.writeHeader(output);
-            Segment.writeRecord(entry, output);
+            Segment.writeRecord(entry, Segment.writeHeader(output), 0, output);
         }
         Directories.sync(draft);
         Directories.move(draft, Segment.closed(directory, index, index).file());

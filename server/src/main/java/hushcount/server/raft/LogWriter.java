@@ -58,6 +58,7 @@ final class LogWriter {
     private final Deque<File> files = new ArrayDeque<>();
     private @Nullable DirectOutput output;
     private long lastIndex;
+    private int syncedBytes;
     private boolean unsynced;
     private boolean nameUnsynced;
 
@@ -85,10 +86,11 @@ final class LogWriter {
             output = new DirectOutput(segment.file());
             files.add(new File(segment));
             Segment.writeHeader(output);
+            syncedBytes = 0;
             nameUnsynced = true;
         }
         int offset = (int) output.size();
-        Segment.writeRecord(entry, output);
+        Segment.writeRecord(entry, offset, syncedBytes, output);
         lastIndex = entry.getIndex();
         unsynced = true;
         return new Place(files.getLast(), offset, (int) output.size() - offset);
@@ -97,6 +99,7 @@ final class LogWriter {
     void sync() throws IOException {
         if (output != null && unsynced) {
             output.sync();
+            syncedBytes = (int) output.size();
             unsynced = false;
         }
         if (nameUnsynced) {

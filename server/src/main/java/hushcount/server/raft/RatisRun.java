@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -236,7 +237,8 @@ final class RatisRun {
         driver.halt();
         proposals.failAll();
         Optional<Standing> reached = readableStanding();
-        try {
+        // The next run mends these files, so this one's writer must end even if Ratis does not.
+        try (Closeable _ = log::releaseFiles) {
             // Ratis's close waits for all committed entries to be applied, and for good if the log fails meanwhile.
             awaitBriefly(() -> !division.getInfo().isAlive()
                     || driver.getLastAppliedTermIndex().getIndex() >= commitIndex());

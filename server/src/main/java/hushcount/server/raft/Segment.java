@@ -24,14 +24,20 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 import org.jspecify.annotations.Nullable;
 
 /**
- * One file of a log: a header, then for each entry its length as a varint, its bytes, and a CRC32C of both.
+ * One file of a log: a header, then for each entry a mark, its length as a varint, its bytes, and a CRC32C of all three.
+ * A mark says how much of the file was synced before its record was written, and can be found without the records before
+ * it. That tells damage from a write that a power cut tore.
  *
  * @param last the last index that a closed segment's name promises; the largest long for the open one
  */
 record Segment(Path file, long first, long last) {
     private static final Pattern NAME = Pattern.compile("log_(?:(\\d+)-(\\d+)|inprogress_(\\d+))");
     /** A tag and the version. */
-    private static final byte[] HEADER = {'H', 'C', 'R', 'L', 0, 0, 0, 1};
+    private static final byte[] HEADER = {'H', 'C', 'R', 'L', 0, 0, 0, 2};
+
+    private static final int MARK_BYTES = Long.BYTES;
+    /** The least that a disk writes whole. */
+    private static final int SECTOR_BYTES = 512;
 
     /**
      * The entries that pass their checks, from the start.
@@ -64,13 +70,19 @@ record Segment(Path file, long first, long last) {
         return new Segment(directory.resolve("log_" + first + "-" + last), first, last);
     }
 
-    static void writeHeader(OutputStream output) throws IOException {
+    /** Returns the first record's offset. */
+    static int writeHeader(OutputStream output) throws IOException {
         output.write(HEADER);
+        return HEADER.length;
     }
 
-    static void writeRecord(LogEntryProto entry, OutputStream output) throws IOException {
+    static void writeRecord(LogEntryProto entry, int offset, int syncedBytes, OutputStream output) throws IOException {
         var crc = new CRC32C();
-        entry.writeDelimitedTo(new CheckedOutputStream(output, crc));
+        var checked = new CheckedOutputStream(output, crc);
+        checked.write(ByteBuffer.allocate(MARK_BYTES)
+                .putLong(mark(offset, syncedBytes))
+                .array());
+        entry.writeDelimitedTo(checked);
         output.write(
                 ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array());
     }
@@ -85,12 +97,12 @@ record Segment(Path file, long first, long last) {
         List<TermIndex> entries = new ArrayList<>();
         int offset = HEADER.length;
         if (bytes.length < offset || !Arrays.equals(bytes, 0, offset, HEADER, 0, offset)) {
-            return new Contents(entries, 0, isOpen() && isBlankFrom(bytes, offset));
+            return new Contents(entries, 0, isOpen() && isTorn(bytes, 0, offset));
         }
         while (offset < bytes.length && first + entries.size() <= last) {
             Parsed record = parse(bytes, offset, first + entries.size());
             if (record.entry() == null) {
-                return new Contents(entries, offset, isOpen() && isBlankFrom(bytes, record.end()));
+                return new Contents(entries, offset, isOpen() && isTorn(bytes, offset, record.end()));
             }
             visitor.accept(record.entry(), offset, record.end() - offset);
             entries.add(TermIndex.valueOf(record.entry()));
@@ -113,9 +125,10 @@ record Segment(Path file, long first, long last) {
     private record Parsed(@Nullable LogEntryProto entry, int end) {}
 
     private static Parsed parse(byte[] bytes, int offset, long index) throws IOException {
-        var input = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
+        int lengthAt = Math.min(offset + MARK_BYTES, bytes.length);
+        var input = CodedInputStream.newInstance(bytes, lengthAt, bytes.length - lengthAt);
         int length = readLength(input);
-        int start = offset + input.getTotalBytesRead();
+        int start = lengthAt + input.getTotalBytesRead();
         int end = start + length + Integer.BYTES;
         LogEntryProto entry = length > 0 && end <= bytes.length && checksumHolds(bytes, offset, start + length)
                 ? LogEntryProto.parser().parseFrom(bytes, start, length)
@@ -139,7 +152,32 @@ record Segment(Path file, long first, long last) {
         return (int) crc.getValue() == ByteBuffer.wrap(bytes).getInt(to);
     }
 
-    private static boolean isBlankFrom(byte[] bytes, int from) {
-        return IntStream.range(from, bytes.length).allMatch(i -> bytes[i] == 0);
+    /** The synced bytes, and a hash of them and of the mark's own place. */
+    private static long mark(int offset, int syncedBytes) {
+        long high = (long) syncedBytes << Integer.SIZE;
+        return high | ((high | offset) * 0x9e37_79b9_7f4a_7c15L) >>> Integer.SIZE;
+    }
+
+    /** Whether a bad record can belong to a last write that was cut short, or of which only some sectors arrived. */
+    private static boolean isTorn(byte[] bytes, int from, int to) {
+        boolean hasHole = IntStream.iterate(from, at -> at < Math.min(to, bytes.length), at -> sectorEnd(at))
+                .anyMatch(at -> isBlank(bytes, at, sectorEnd(at)));
+        return (hasHole || isBlank(bytes, to, bytes.length)) && !wasSynced(bytes, from);
+    }
+
+    private static boolean wasSynced(byte[] bytes, int offset) {
+        ByteBuffer file = ByteBuffer.wrap(bytes);
+        return IntStream.rangeClosed(offset, bytes.length - MARK_BYTES).anyMatch(at -> {
+            int syncedBytes = file.getInt(at);
+            return syncedBytes > offset && syncedBytes <= at && file.getLong(at) == mark(at, syncedBytes);
+        });
+    }
+
+    private static int sectorEnd(int offset) {
+        return (offset / SECTOR_BYTES + 1) * SECTOR_BYTES;
+    }
+
+    private static boolean isBlank(byte[] bytes, int from, int to) {
+        return IntStream.range(from, Math.min(to, bytes.length)).allMatch(i -> bytes[i] == 0);
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.cluster.View;
 import hushcount.server.peer.Peers;
+import hushcount.server.raft.ReplicaStatus;
 import hushcount.wire.RpcHandler;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class FreshViewsTest implements Peers {
-    private final View known = new PaperCluster(3, 3).state.view();
+    private final ControllerState state = new PaperCluster(3, 3).state;
+    private final View known = state.view();
     private final View newer = new View(known.version() + 1, known.topology(), known.schedule(), known.progress());
     private final List<CompletableFuture<byte[]>> vouchers = new ArrayList<>();
     private final CompletableFuture<View> leader = new CompletableFuture<>();
@@ -47,6 +49,20 @@ class FreshViewsTest implements Peers {
         assertThat(second).isNotDone();
         List.of(3, 4).forEach(this::vouch);
         assertThat(second).isDone();
+    }
+
+    @Test
+    void aReplicaVouchesOnlyIfItsLogHasNoOtherEntriesOrMembers() {
+        List<String> members = known.topology().roster().controller().members();
+        assertThat(vouches(members, 7)).isTrue();
+        assertThat(vouches(members, 8)).isFalse();
+        assertThat(vouches(List.of(members.get(0), members.get(1), "newcomer"), 7))
+                .isFalse();
+    }
+
+    private boolean vouches(List<String> members, long lastIndex) {
+        ReplicaStatus log = new ReplicaStatus(ReplicaStatus.Role.FOLLOWER, 1, members, true, lastIndex, 7, -1, "");
+        return ControllerService.isNewest(known.version(), () -> state, () -> log);
     }
 
     private void vouch(int call) {

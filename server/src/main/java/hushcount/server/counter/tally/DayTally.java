@@ -45,6 +45,7 @@ public final class DayTally implements AutoCloseable {
     private int savedKeyCount;
     private byte[] savedPosition;
     private long unsavedBytes;
+    private boolean freed;
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Unsaved(List<Section> sections, int keyCount, byte[] position) {
@@ -113,14 +114,14 @@ public final class DayTally implements AutoCloseable {
         return closedMinute() - unsaved.size();
     }
 
-    /** The streams whose rows the open minute still needs; none once the day is over. */
+    /** The streams whose rows the open minute still needs; none once the day is over or freed. */
     public Collection<Cursor> wanted() {
-        return open.minute() < Minutes.PER_DAY ? List.copyOf(streams.unsealed()) : List.of();
+        return isCounting() ? List.copyOf(streams.unsealed()) : List.of();
     }
 
     /** Ignores an answer unless its cursor is wanted, so a repeated or stale one does no harm. */
     public void accept(Cursor from, Deltas deltas) {
-        if (open.minute() < Minutes.PER_DAY && streams.unsealed().contains(from)) {
+        if (isCounting() && streams.unsealed().contains(from)) {
             for (Slice slice : deltas.slices()) {
                 if (slice.counterShard() == identity.shard()) {
                     open.add(slice);
@@ -133,7 +134,7 @@ public final class DayTally implements AutoCloseable {
     /** Closes the open minute if every ledger has sealed it. */
     public boolean closeMinute() {
         int minute = open.minute();
-        if (minute == Minutes.PER_DAY || !streams.unsealed().isEmpty()) {
+        if (!isCounting() || !streams.unsealed().isEmpty()) {
             return false;
         }
         byte[] position = streams.position();
@@ -179,6 +180,9 @@ public final class DayTally implements AutoCloseable {
 
     /** What the log lacks, through a minute that is closed and not saved, or through an earlier one if keys are many. */
     public Checkpoint checkpoint(int wanted) {
+        if (freed) {
+            throw new IllegalStateException("the day was closed");
+        }
         int from = savedMinute() + 1;
         int through = wanted;
         while (through > from && unsavedAt(through).keyCount() - savedKeyCount > CHECKPOINT_KEYS) {
@@ -226,7 +230,13 @@ public final class DayTally implements AutoCloseable {
 
     @Override
     public void close() {
+        freed = true;
         keys.close();
+    }
+
+    /** A shard may move away while its rows arrive, and nothing else would stop a write to the memory that it had. */
+    private boolean isCounting() {
+        return !freed && open.minute() < Minutes.PER_DAY;
     }
 
     private void readFrom(DayContents log, KeyIndex index) {

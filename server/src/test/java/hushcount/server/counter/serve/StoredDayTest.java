@@ -1,6 +1,7 @@
 package hushcount.server.counter.serve;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
@@ -85,6 +86,18 @@ class StoredDayTest {
                 }
             }
         }
+    }
+
+    @Test
+    void rowsThatArriveAfterTheDayWasFreedTouchNoMemory() {
+        DayTally tally = empty();
+        countThrough(tally, 0, new Random(0));
+        List<Cursor> ledgers = List.copyOf(tally.wanted());
+        tally.close();
+        ledgers.forEach(ledger -> send(tally, ledger, List.of(new int[] {1, 1})));
+        assertThat(tally.closeMinute()).isFalse();
+        assertThat(tally.wanted()).isEmpty();
+        assertThatIllegalStateException().isThrownBy(() -> tally.checkpoint(MIDNIGHT));
     }
 
     @Test
