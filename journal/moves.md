@@ -67,7 +67,7 @@ The safety review left three findings about space.
 
 **Placement ignored memory.** A node that passes its memory guard stops every shard that it holds, which is worse than one
 shard on two copies. Nodes now report one number, the smaller of their free listener memory and a third of their free disk,
-and a copy goes only where it fits with a quarter to spare. Counters' memory is still not counted.
+and a copy goes only where it fits with a quarter to spare. The counters' memory is taken off that room.
 
 **A parent kept its child's half.** The listener table cannot delete.
 
