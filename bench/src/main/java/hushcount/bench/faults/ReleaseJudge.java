@@ -35,6 +35,7 @@ final class ReleaseJudge {
     private final History history;
     private final Rules rules;
     private final Keys keys;
+    private final VerdictJudge verdicts;
     private final Expected certain;
     private final Expected doubtful;
     private final Findings findings;
@@ -44,6 +45,7 @@ final class ReleaseJudge {
         this.history = history;
         this.rules = rules;
         this.keys = keys;
+        this.verdicts = verdicts;
         this.certain = verdicts.certain;
         this.doubtful = verdicts.doubtful;
         this.findings = findings;
@@ -82,7 +84,10 @@ final class ReleaseJudge {
         double noise = rules.exact() ? 0 : MOST_STDDEVS * (shown ? row.stddev() : kind.mostStddev()) + 1;
         if (shown) {
             if (row.count() < least - noise || row.count() > most + noise) {
-                findings.add(P2_EXACTLY_ONCE, describe(row) + ", but the verdicts give " + least + " to " + most);
+                findings.add(
+                        P2_EXACTLY_ONCE,
+                        describe(row) + ", but the verdicts give " + least + " to " + most
+                                + (row.count() > most ? suspects(row) : ""));
             }
             if (row.stddev() < kind.leastStddev() || row.stddev() > kind.mostStddev()) {
                 findings.add(P5_BUDGET, "a stddev that the day's plan does not have: " + describe(row));
@@ -103,6 +108,13 @@ final class ReleaseJudge {
         if (before != null && before.listed() && !row.listed()) {
             findings.add(P3_WHOLE_AND_IN_ORDER, "no longer listed: " + describe(row));
         }
+    }
+
+    /** Only for the first violation, since it takes a pass over the refusals. */
+    private String suspects(Row row) {
+        return findings.counts().containsKey(P2_EXACTLY_ONCE)
+                ? ""
+                : "; refused were " + verdicts.suspects(row.key(), row.minute());
     }
 
     private void judgeNoise(int minute, Map<Integer, Row> rows) {

@@ -9,6 +9,8 @@ import static hushcount.bench.faults.History.DAY_MINUTES;
 import hushcount.bench.faults.Fate.Attempt;
 import hushcount.bench.faults.History.Play;
 import hushcount.bench.faults.History.Status;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -20,12 +22,15 @@ import java.util.stream.IntStream;
 final class VerdictJudge {
     private static final Set<Status> UNKNOWN_TO_THE_LEDGER = EnumSet.of(Status.COUNTED, Status.CAPPED, Status.EARLY);
 
+    private static final int SUSPECTS = 3;
+
     /** The acknowledged events. */
     final Expected certain = new Expected();
 
     /** Events that an attempt without an answer may have counted, in the first minute of each day that it could. */
     final Expected doubtful = new Expected();
 
+    private final List<Fate> refused = new ArrayList<>();
     private final Rules rules;
     private final Keys keys;
     private final Findings findings;
@@ -46,6 +51,8 @@ final class VerdictJudge {
             if (acknowledgement != null) {
                 judgeAcknowledged(fate, acknowledgement);
                 charge(fate, acknowledgement.result().minute());
+            } else if (fate.play().wellFormed()) {
+                refused.add(fate);
             }
         }
         fates.stream().filter(this::isInDoubt).forEach(this::allowFor);
@@ -60,6 +67,18 @@ final class VerdictJudge {
                 findings.add(REFUSALS_ARE_JUSTIFIED, "refused without cause: " + fate);
             }
         }
+    }
+
+    /** The refused events that could explain a count that became too high in this minute, slowest answer first. */
+    List<Fate> suspects(int key, int minute) {
+        return refused.stream()
+                .filter(fate -> IntStream.of(keys.of(fate.play())).anyMatch(each -> each == key))
+                .filter(fate -> minute >= fate.firstPossibleMinute() && minute <= fate.lastPossibleMinute(rules))
+                .sorted(Comparator.comparingLong(
+                        fate -> fate.attempts().getLast().sent().nanos()
+                                - fate.attempts().getLast().answered().nanos()))
+                .limit(SUSPECTS)
+                .toList();
     }
 
     private void judgeAcknowledged(Fate fate, Attempt first) {
