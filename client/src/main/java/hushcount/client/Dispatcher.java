@@ -94,6 +94,9 @@ final class Dispatcher {
 
     void accept(Submission submission) {
         followRoute();
+        if (deadlineMillis != Long.MAX_VALUE) {
+            submission.withholdDoubtfulRefusals();
+        }
         unfinished.add(submission);
         var _ = submission.result.whenComplete((_, _) -> unfinished.remove(submission));
         lanes.add(submission);
@@ -236,6 +239,7 @@ final class Dispatcher {
 
     private void settle(Attempt attempt, Outcome outcome) {
         ShardLane lane = attempt.lane;
+        attempt.answered = true;
         switch (outcome) {
             case Ingest.Judged(var verdicts)
             when verdicts.size() == attempt.batch.count() -> lane.finish(attempt, verdicts, clockMillis.getAsLong());

@@ -24,6 +24,7 @@ final class ShardLane {
         final long sentMillis;
         final Batch batch;
         long probedMillis;
+        boolean answered;
 
         private Attempt(ShardLane lane, Batch batch, long now) {
             this.lane = lane;
@@ -181,6 +182,9 @@ final class ShardLane {
 
     private void takeBackAttempt() {
         if (attempt != null) {
+            if (!attempt.answered) {
+                attempt.batch.forEach(Submission::doubt);
+            }
             putFirst(attempt.batch);
             attempt = null;
         }

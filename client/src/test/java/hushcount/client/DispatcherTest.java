@@ -133,6 +133,21 @@ class DispatcherTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, EARLY", "1, RETRY"})
+    void withADeadlineARefusalThatAnUnansweredTryCouldOverturnIsWithheld(double lostAnswers, Verdict expected) {
+        Simulation sim = new Simulation(1, 3, 3, Duration.ofMinutes(1));
+        sim.ledgers.allEarly = true;
+        sim.ledgers.depose(sim.nodes.getFirst());
+        sim.lostAnswers = lostAnswers;
+        Submission submission = sim.send(30);
+        sim.run(100);
+        sim.lostAnswers = 0;
+
+        assertThat(sim.await(submission)).isLessThan(1000);
+        assertThat(submission.result.join().count(expected)).isEqualTo(30);
+    }
+
     @Test
     void aSlowLeaderIsNotSentItsEventsAgain() {
         sim.latencyMillis = _ -> 5000;

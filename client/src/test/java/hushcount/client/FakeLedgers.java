@@ -28,6 +28,7 @@ final class FakeLedgers {
     record Counted(long listener, long timeMillis, String key) {}
 
     final List<Counted> counted = new ArrayList<>();
+    boolean allEarly;
     final Set<Integer> busyShards = new HashSet<>();
     BooleanSupplier shedsEvent = () -> false;
 
@@ -110,6 +111,9 @@ final class FakeLedgers {
     }
 
     private Verdict judge(EventBatch batch, EventBatch.Cursor event) {
+        if (allEarly) {
+            return Verdict.EARLY;
+        }
         if (!fingerprints.add(event.fingerprint())) {
             return Verdict.DUPLICATE;
         }

@@ -20,10 +20,10 @@ public final class ScaleBenchmark implements Callable<Integer> {
     private List<Integer> nodes = List.of(12, 48);
 
     @Option(names = "--rate-per-node", converter = Amounts.Quantity.class, description = "Events a second.")
-    private double ratePerNode = 4_000;
+    private double ratePerNode = 2_000;
 
     @Option(names = "--producers", description = "Clients, each with its own connections.")
-    private int producers = 8;
+    private int producers = 1;
 
     @Option(names = "--minutes", description = "Measured minutes, after 20 seconds of warming up.")
     private int minutes = 2;
