@@ -1,12 +1,15 @@
 package hushcount.server.store;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.BitSet;
 
 /**
  * Zeroed memory for large tables that are read at random. With small pages nearly every read also misses the processor's cache
@@ -17,10 +20,10 @@ import java.lang.invoke.MethodHandle;
 @SuppressWarnings("restricted")
 public final class HugePages implements AutoCloseable {
     public static final int BYTES = 2 << 20;
+    public static final int SMALL_BYTES = (int) call(link("getpagesize", FunctionDescriptor.of(JAVA_INT)));
 
     private static final int READ_WRITE = 3;
     private static final int PRIVATE_ANONYMOUS = System.getProperty("os.name").equals("Linux") ? 0x22 : 0x1002;
-    private static final long LARGEST_SMALL_PAGE = 1 << 16;
     private static final int MADV_RANDOM = 1;
     private static final int MADV_WILLNEED = 3;
     private static final int MADV_HUGEPAGE = 14;
@@ -29,6 +32,8 @@ public final class HugePages implements AutoCloseable {
             "mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
     private static final MethodHandle MADVISE =
             link("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle MINCORE =
+            link("mincore", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle MUNMAP = link("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
 
     private final long mapped;
@@ -53,8 +58,23 @@ public final class HugePages implements AutoCloseable {
 
     /** Has the system start to read this part of a mapped file. */
     public static void readSoon(MemorySegment part) {
-        long start = part.address() & -LARGEST_SMALL_PAGE;
+        long start = part.address() & -SMALL_BYTES;
         call(MADVISE, start, part.address() + part.byteSize() - start, MADV_WILLNEED);
+    }
+
+    /** The small pages of this part of a mapped file that are not in memory, counted from the one that it starts in. */
+    public static BitSet absentPages(MemorySegment part) {
+        long start = part.address() & -SMALL_BYTES;
+        long bytes = part.address() + part.byteSize() - start;
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment flags = arena.allocate(Math.ceilDiv(bytes, SMALL_BYTES));
+            call(MINCORE, start, bytes, flags.address());
+            BitSet absent = new BitSet();
+            for (int page = 0; page < flags.byteSize(); page++) {
+                absent.set(page, (flags.get(JAVA_BYTE, page) & 1) == 0);
+            }
+            return absent;
+        }
     }
 
     public MemorySegment memory() {

@@ -61,6 +61,10 @@ public final class Run {
         }
     }
 
+    long blockStart() {
+        return table.blockStart();
+    }
+
     static int minuteBits(int first, int last) {
         return Integer.SIZE - Integer.numberOfLeadingZeros(last - first);
     }

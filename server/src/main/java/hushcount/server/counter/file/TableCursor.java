@@ -69,6 +69,15 @@ final class TableCursor {
         return true;
     }
 
+    long indexStart() {
+        return indexStart;
+    }
+
+    /** Of the block that was read last. */
+    long blockStart() {
+        return indexEntry(blockNumber) & OFFSET_MASK;
+    }
+
     int id() {
         return id;
     }

@@ -21,7 +21,7 @@ import java.util.Arrays;
 final class TableWriter {
     static final int OFFSET_BITS = 33;
     static final int BLOCK_HEADER_BYTES = 3 * Integer.BYTES;
-    private static final int BLOCK_BYTES = 256;
+    static final int BLOCK_BYTES = 256;
 
     private final Sink sink;
     private final ByteWriter index = new ByteWriter();

@@ -5,6 +5,7 @@ import hushcount.privacy.Lookups;
 import hushcount.privacy.Publisher;
 import hushcount.privacy.Tallies;
 import hushcount.server.config.Minutes;
+import hushcount.server.counter.file.ColdPages;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.KeyId;
 import hushcount.server.counter.file.KeyIndex;
@@ -113,15 +114,20 @@ public final class LookUp implements Run.Points {
             section.expectSeeks(keys.size());
             Run run = new Run(section);
             long known = run.lastOrdinal() + 1L;
+            ColdPages cold = new ColdPages(section, history.keys());
             for (long sought : byOrdinal) {
                 key = (int) sought;
-                if (ordinals[key] < known && run.seek(ordinals[key])) {
-                    run.points(this);
+                if (ordinals[key] < known) {
+                    if (run.seek(ordinals[key])) {
+                        run.points(this);
+                    }
+                    cold.evenOut(run);
                 }
             }
             for (long sought : byHash) {
                 if (ordinals[(int) sought] >= known) {
                     run.seek((int) (((sought >>> Integer.SIZE) * known) >>> (Integer.SIZE - 1)));
+                    cold.evenOut(run);
                 }
             }
         }

@@ -2,6 +2,7 @@ package hushcount.server.counter.serve;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
@@ -28,6 +29,8 @@ import hushcount.server.counter.tally.Position;
 import hushcount.server.ledger.feed.DeltaFeed.Deltas;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Slice;
+import hushcount.server.store.DirectOutput;
+import hushcount.server.store.HugePages;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
@@ -238,6 +241,37 @@ class StoredDayTest {
             }
             try (DayTally restored = DayTally.restore(log.contents(), PLAN, HASHER, new Pages(root))) {
                 assertThat(restored.keyCount()).isEqualTo(600_000);
+            }
+        }
+    }
+
+    @Test
+    void aKeyWhoseNeighbourWasJustReadStillWaitsForTheDisk() throws IOException {
+        Path cached = root.resolve("cached");
+        try (DayTally tally = empty();
+                DayLog log = new DayLog(cached)) {
+            ByteWriter rows = new ByteWriter();
+            IntStream.range(0, 200_000)
+                    .mapToObj(Reference::key)
+                    .forEach(key -> Slice.writeRow(rows, key, 0, key.length, 1));
+            for (int minute = MIDNIGHT; minute < MIDNIGHT + 2; minute++) {
+                tally.wanted().forEach(ledger -> send(tally, ledger, rows));
+                tally.closeMinute();
+                tally.saved(log.append(tally.checkpoint(minute)));
+            }
+            try (DirectOutput uncached = new DirectOutput(root.resolve("uncached"))) {
+                Files.copy(cached, uncached);
+                uncached.finish();
+            }
+            try (DayLog cold = recovered(root.resolve("uncached"))) {
+                Section run = cold.contents().sections(Kind.RUN).getFirst();
+                assumeFalse(run.content().isLoaded(), "this file system keeps everything in memory");
+                History history = new History(PLAN, tally.history().keys(), List.of(run));
+                LookUps.one(history, HASHER, Reference.key(1001), MIDNIGHT);
+                int before = HugePages.absentPages(run.content()).cardinality();
+                LookUps.one(history, HASHER, Reference.key(1000), MIDNIGHT);
+                assertThat(before - HugePages.absentPages(run.content()).cardinality())
+                        .isBetween(1, 2);
             }
         }
     }
