@@ -34,8 +34,11 @@ For each node and minute, at 4,000 events a second and node from 8 producers, be
 | Idle CPU, just after the start | 13% | 9% | |
 | The controller's deciding, CPU s | 1.8 | 2.6 | 6.1 for the leader's whole process |
 
-Everything but the polls and the connections is flat. The polls grow until 83 nodes and then slow down to stay near 100 a
-second.
+[The manual](../docs/scale.md) has the counts after them. Everything but the polls, the connections and the controller's
+own work is flat. The polls grow until 83 nodes and then slow down to stay near 100 a second. Since the outbox keeps only
+its last few chunks in memory, a poll is also answered once five are waiting. At 800 nodes that took the polls from 7,186 to
+15,825 a minute, and the shuffle from 0.17 to 0.24 of a core, with other changes between the two runs. Letting those reads go to the
+disk instead was not measured.
 
 ## What grew, and what was done
 
@@ -67,7 +70,7 @@ Left as they were:
 
 | Part | Why |
 |---|---|
-| A slice for each counter shard in each chunk | 2,400 reads of about 800 bytes for a chunk, and a 5 KB header on 600 KB of rows. Serving was under a tenth of the shuffle's CPU. |
+| A slice for each counter shard in each chunk | 2,400 reads of about 800 bytes for a chunk, and a 5 KB header on 600 KB of rows. Serving was a tenth of the shuffle's CPU. |
 | 1,600 cursors in each checkpoint | 27 KB a minute and shard. Reports and digests carry only their hash. |
 | Raft's heartbeats, clock samples, questions about room | They go to a node's two to four Raft peers only |
 | Linearizable reads | One request for each asked node at a time, and the leader shares its rounds among them |
@@ -98,7 +101,7 @@ and the network's tunnels.
 | Stage | Measured here | Predicted on the slowest real nodes |
 |---|---|---|
 | The last ledger's seal | 0.04 s on 12 quiet nodes, 0.2 s on 3 busy ones | 0.3 to 0.6 s: the worst of 1,590 |
-| 800 answers, the last rows, and closing | 0.36 and 0.37 s, at 17% of a core through the minute | 0.7 to 1.1 s, overlapping the seals |
+| 800 answers, the last rows, and closing | 0.20 to 0.37 s, at 17 to 24% of a core through the minute | 0.7 to 1.1 s, overlapping the seals |
 | 795 reports, the log and the witnesses | 0.12 to 0.28 s until the first node knows | 0.15 to 0.3 s, as most reports have come by then |
 | Telling every node | 0.10 to 0.26 s more | Not on the path of `latest`, which asks the leader |
 | Lag | | **1.2 to 1.9 s**, and 0.3 s more for a first top from 795 nodes |
@@ -112,11 +115,16 @@ of 265 triples sets the rate.
 
 ## Where the lag is
 
-No fixed delay was left to cut: on 12 quiet nodes the first seal came 0.013 s after the minute's end, the last at 0.035 s, and
+There was no fixed delay to cut, even before these changes: on 12 quiet nodes the first seal came 0.013 s after the minute's end, the last at 0.035 s, and
 the release 0.01 s after the last close. On 3 nodes at 700,000 events a second, the last seal came at 0.07 to 0.23 s, the
 copies closed at 0.41 to 0.90 s, and the release followed the second copy by 0.05 to 0.15 s. So lag is mostly the counters'
 closing, which is in [counter-storage.md](counter-storage.md). Two copies of three are enough, and rows come from a
 ledger's leader, so no slow follower or third copy is waited for.
+
+On 48 nodes the best minute had its last seal at 0.23 s on the slowest node, closed at 0.28 s and was known everywhere at
+0.32 s. Other minutes took 1.1 to 6 s, growing with the machine's load, and every stage stretched alike. For 48 real one-core
+nodes at 4.5 million events a second the prediction is 0.6 to 1.1 s: 0.2 to 0.4 for the slowest seal, 0.3 to 0.6 for closing
+(0.24 and 0.42 s in `bench/run shuffle --nodes 48 --rows 280k`, before closing was tuned), and 0.1 for the controller.
 
 ## Ten times the largest size
 
@@ -132,7 +140,8 @@ At 8,000 servers:
 ## Wrong guesses
 
 - The 640,000 connections and the slices looked like the danger. Neither mattered. Both bugs that would have stopped a large
-  cluster were in the retries while the controller has no leader, and changes meant to help large clusters caused both.
+  cluster were in the retries while the controller has no leader, and changes meant to help large clusters had made one worse and caused the other.
 - The lag was expected to be timers. It was work.
-- A 24-node run collapsed into elections right after the feed was rewritten. The machine's load was 260 and the nodes got 0.15
-  of a core each. Whether the threads' new priorities made that worse is not known.
+- Many nodes on one machine were expected to be merely slow when starved. At 0.15 of a core each, with a load average of 260
+  to 400, runs of 24 and 48 nodes collapsed into elections, and one of 12 nearly did. The one 48-node run before these changes
+  held, on 0.27 of a core each. Whether the threads' new priorities made starvation worse is not known.

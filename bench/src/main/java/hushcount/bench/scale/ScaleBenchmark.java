@@ -13,8 +13,9 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "scale",
-        description = "Clusters of many node processes under checked load: lag, memory, messages, connections and the"
-                + " controller's work at each size. Needs 0.4 GB of memory a node. Takes 4 minutes a size.")
+        description =
+                "Clusters of many node processes under checked load: lag, memory, messages, connections and the"
+                        + " controller's work at each size. Needs 0.3 GB and a quarter of a core for each node. Takes 4 minutes a size.")
 public final class ScaleBenchmark implements Callable<Integer> {
     @Option(names = "--nodes", split = ",", description = "The sizes. The last one's figures are the main ones.")
     private List<Integer> nodes = List.of(12, 48);
