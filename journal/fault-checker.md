@@ -105,11 +105,11 @@ What they taught:
 
 None of P1 to P5 was broken in the runs that [docs/faults.md](../docs/faults.md#the-checker) sums up.
 
-**A refused event was counted, and this is open.** In a run of `bench/network-faults`, one count was 1 above its bounds from
-the minute in which a one-way cut healed, on a key kept for events at the edges of time. The guess is that a forwarding node
+**A refused event was counted, since fixed.** In a run of `bench/network-faults`, one count was 1 above its bounds from
+the minute in which a one-way cut healed, on a key kept for events at the edges of time. The likely cause is that a forwarding node
 sent a batch again, got `early`, and that its first try arrived once the clock had moved. The record did not yet name
-suspects; it does now. A second run, with 253,000 events and more such cuts, did not repeat it. The checker still takes a refusal
-as final for its request, since the docs say so.
+suspects; it does now. A second run, with 253,000 events and more such cuts, did not repeat it. [late-first-tries.md](late-first-tries.md)
+has a test that repeats it, and the fix.
 
 **One missed target, since fixed.** In 8 of 72 pauses, acknowledgements waited 3.2 to 6.3 s; in none of 22 kills.
 [paused-leader.md](paused-leader.md) has the causes.

@@ -59,8 +59,6 @@ was not read.
 - Nothing guards the counters' memory.
 - If power loss keeps a later page of a log's last write and drops an earlier one, that counts as damage. On two nodes of
   three at once, the group waits for `declare-lost`. Treating zeroed sectors as torn would hide real damage instead.
-- An event can be refused as early or capped and still be counted, if an earlier attempt was held up in the network and
-  arrives afterwards. It is counted once, and within the caps.
 - A node still believes a roster from one of its first nodes after that one is removed.
 
 [moves.md](moves.md#room) has what was done about the review's findings on placement, splits and the disk's reserve.

@@ -1,6 +1,7 @@
 package hushcount.client;
 
 import hushcount.wire.EventBatch;
+import hushcount.wire.Stamp;
 import hushcount.wire.Verdicts;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,8 +62,8 @@ final class Batch {
         }
     }
 
-    EventBatch encoded() {
-        return writer.finish();
+    EventBatch encoded(Stamp stamp) {
+        return writer.finish(stamp);
     }
 
     void forEach(ObjIntConsumer<Submission> action) {

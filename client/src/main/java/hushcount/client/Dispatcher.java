@@ -52,6 +52,7 @@ final class Dispatcher {
     private final LongSupplier clockMillis;
     private final long deadlineMillis;
     private final RouteKeeper routes;
+    private final Stamper stamper;
     private final Lanes lanes;
     private final Pacer pacer;
     /** Probes have their own ration, that of a small cluster, so that a slow cluster's cannot crowd out events. */
@@ -65,8 +66,14 @@ final class Dispatcher {
     private long warnedMillis;
     private String lastProblem = "no answer yet";
 
-    /** The clock starts at 0. */
-    Dispatcher(Transport transport, RouteTable route, Limits limits, Executor inbox, LongSupplier clockMillis) {
+    /** The clock starts at 0. No other dispatcher may have the same {@code producer}. */
+    Dispatcher(
+            Transport transport,
+            RouteTable route,
+            Limits limits,
+            long producer,
+            Executor inbox,
+            LongSupplier clockMillis) {
         this.transport = transport;
         this.route = route;
         this.inbox = inbox;
@@ -74,7 +81,8 @@ final class Dispatcher {
         deadlineMillis =
                 limits.deadline() == null ? Long.MAX_VALUE : limits.deadline().toMillis();
         routes = new RouteKeeper(transport, inbox, route);
-        lanes = new Lanes(route);
+        stamper = new Stamper(producer);
+        lanes = new Lanes(route, stamper);
         pacer = new Pacer(route.nodes().size());
     }
 
@@ -94,9 +102,6 @@ final class Dispatcher {
 
     void accept(Submission submission) {
         followRoute();
-        if (deadlineMillis != Long.MAX_VALUE) {
-            submission.withholdDoubtfulRefusals();
-        }
         unfinished.add(submission);
         var _ = submission.result.whenComplete((_, _) -> unfinished.remove(submission));
         lanes.add(submission);
@@ -200,8 +205,9 @@ final class Dispatcher {
             if (bytes >= FULL_REQUEST_BYTES || parts.size() == Ingest.MAX_PARTS) {
                 break;
             }
-            attempts.add(lane.begin(now));
-            parts.add(new Part(lane.shard().id(), attempts.getLast().batch.encoded()));
+            Attempt attempt = lane.begin(now);
+            attempts.add(attempt);
+            parts.add(new Part(lane.shard().id(), attempt.batch.encoded(attempt.stamp)));
             bytes += parts.getLast().batch().size();
         }
         if (holdsNode) {
@@ -239,16 +245,24 @@ final class Dispatcher {
 
     private void settle(Attempt attempt, Outcome outcome) {
         ShardLane lane = attempt.lane;
-        attempt.answered = true;
+        // The other outcomes without verdicts can come from a leader whose entry may still commit.
+        attempt.turnedAway = outcome instanceof Ingest.StaleRoute || outcome instanceof Ingest.Fenced;
         switch (outcome) {
             case Ingest.Judged(var verdicts)
             when verdicts.size() == attempt.batch.count() -> lane.finish(attempt, verdicts, clockMillis.getAsLong());
             case Ingest.Judged _ -> retry(attempt, lane.nextReplica(), "the verdicts do not match the batch");
             case Ingest.Busy _ -> retry(attempt, attempt.node, "it is busy");
+            case Ingest.Fenced(long floor) -> {
+                stamper.reach(floor);
+                retry(attempt, attempt.node, "it does not take the try's number");
+            }
             case Ingest.NotLeader _, Ingest.StaleRoute _ -> {
                 Node leader = leaderShownBy(outcome, attempt.node, lane);
                 String problem = outcome instanceof Ingest.NotLeader ? "it is not the leader" : "the route is stale";
                 retry(attempt, leader == null ? lane.nextReplica() : leader, problem);
+                if (outcome instanceof Ingest.StaleRoute) {
+                    lane.awaitRoute(clockMillis.getAsLong());
+                }
             }
         }
     }

@@ -2,6 +2,7 @@ package hushcount.client;
 
 import hushcount.wire.RouteTable;
 import hushcount.wire.Verdicts;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +45,8 @@ public final class IngestEngine implements AutoCloseable {
     private @Nullable IngestException failure;
 
     public IngestEngine(Transport transport, RouteTable route, Limits limits) {
-        dispatcher = new Dispatcher(transport, route, limits, inbox::add, this::nowMillis);
+        dispatcher =
+                new Dispatcher(transport, route, limits, new SecureRandom().nextLong(), inbox::add, this::nowMillis);
         memoryBytes = limits.memoryBytes();
         memory = new Semaphore(memoryBytes, true);
         thread = Thread.ofPlatform().name("hushcount-client").daemon().start(this::run);

@@ -19,7 +19,10 @@ final class Lanes {
     // One instance while the fields stay the same, so that all lanes share a submission's projection.
     private List<String> fields = List.of();
 
-    Lanes(RouteTable route) {
+    private final Stamper stamper;
+
+    Lanes(RouteTable route, Stamper stamper) {
+        this.stamper = stamper;
         follow(route);
     }
 
@@ -60,7 +63,7 @@ final class Lanes {
                 lane.update(shard);
                 after.add(lane);
             } else {
-                after.add(new ShardLane(shard, fields));
+                after.add(new ShardLane(shard, fields, stamper));
             }
         }
         index(after);

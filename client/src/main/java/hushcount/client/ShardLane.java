@@ -2,6 +2,7 @@ package hushcount.client;
 
 import hushcount.wire.RouteTable.Node;
 import hushcount.wire.RouteTable.Shard;
+import hushcount.wire.Stamp;
 import hushcount.wire.Verdicts;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardLane {
     private static final long FIRST_PAUSE_MILLIS = 10;
     private static final long LONGEST_PAUSE_MILLIS = 200;
+    private static final long ROUTE_WAIT_MILLIS = 50;
     private static final int STREAM_EVENTS = 1_000;
     private static final long STREAM_GAP_MILLIS = 125;
 
@@ -23,13 +25,16 @@ final class ShardLane {
         final Node node;
         final long sentMillis;
         final Batch batch;
+        final Stamp stamp;
         long probedMillis;
-        boolean answered;
+        /** Whether the answer proved that this try was not logged, and never will be. */
+        boolean turnedAway;
 
         private Attempt(ShardLane lane, Batch batch, long now) {
             this.lane = lane;
             this.node = lane.leader;
             this.batch = batch;
+            stamp = lane.stamper.stamp();
             sentMillis = now;
             probedMillis = now;
         }
@@ -41,6 +46,7 @@ final class ShardLane {
     }
 
     private final List<String> fields;
+    private final Stamper stamper;
     private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
     private Shard shard;
     private Node leader;
@@ -51,8 +57,9 @@ final class ShardLane {
     private long notBeforeMillis;
     private long gatherUntilMillis;
 
-    ShardLane(Shard shard, List<String> fields) {
+    ShardLane(Shard shard, List<String> fields, Stamper stamper) {
         this.fields = fields;
+        this.stamper = stamper;
         this.shard = shard;
         leader = shard.replicas().getFirst();
     }
@@ -144,6 +151,11 @@ final class ShardLane {
         pause(now);
     }
 
+    /** A try that is in flight when a new route comes must be given up, so the route gets a head start. */
+    void awaitRoute(long now) {
+        notBeforeMillis = Math.max(notBeforeMillis, now + ROUTE_WAIT_MILLIS);
+    }
+
     private void pause(long now) {
         long pauseMillis = failures == 0 ? 0 : FIRST_PAUSE_MILLIS << Math.min(failures, 10);
         notBeforeMillis = now + Math.min(pauseMillis, LONGEST_PAUSE_MILLIS);
@@ -182,7 +194,8 @@ final class ShardLane {
 
     private void takeBackAttempt() {
         if (attempt != null) {
-            if (!attempt.answered) {
+            if (!attempt.turnedAway) {
+                stamper.outrank(attempt.stamp);
                 attempt.batch.forEach(Submission::doubt);
             }
             putFirst(attempt.batch);

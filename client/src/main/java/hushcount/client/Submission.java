@@ -4,27 +4,20 @@ import hushcount.wire.EventBatch;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.util.BitSet;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A buffer that was sent, and its verdicts so far. */
 final class Submission {
-    private static final Set<Verdict> LIFTED_BY_TIME =
-            EnumSet.of(Verdict.EARLY, Verdict.CAPPED_POINTS, Verdict.CAPPED_PER_KEY, Verdict.CAPPED_PER_HOUR);
-
     final EventBuffer events;
     final long sentMillis;
     /** Completes on the dispatcher's thread, after which nothing changes the verdicts. */
     final CompletableFuture<Verdicts> result = new CompletableFuture<>();
 
     private final Verdicts verdicts;
-    /** The events of a try that may still be on its way. Null if the caller takes no {@code retry} for an answer. */
-    private @Nullable BitSet inDoubt;
-
+    private final BitSet inDoubt = new BitSet(0);
     private int unjudged;
     private EventBuffer.@Nullable Projection projection;
 
@@ -37,19 +30,13 @@ final class Submission {
         settle(events.invalid().size());
     }
 
-    /** From now on, a refusal that a try still on its way could overturn is given as {@code retry}. */
-    void withholdDoubtfulRefusals() {
-        inDoubt = new BitSet(0);
-    }
-
-    void doubt(int index) {
-        if (inDoubt != null) {
-            inDoubt.set(index);
-        }
-    }
-
     boolean isDone() {
         return unjudged == 0;
+    }
+
+    /** Notes that a try without an answer may have counted the event. */
+    void doubt(int index) {
+        inDoubt.set(index);
     }
 
     /** Appends an event to the batch, unless it turns out to need no sending. */
@@ -66,7 +53,10 @@ final class Submission {
             if (reason == null) {
                 return true;
             }
-            verdicts.setInvalid(index, reason);
+            // A try under the earlier fields may have counted it, and only a ledger could tell.
+            if (!inDoubt.get(index)) {
+                verdicts.setInvalid(index, reason);
+            }
         }
         settle(1);
         return false;
@@ -81,7 +71,7 @@ final class Submission {
                 again.accept(this, indexes[position]);
             } else {
                 judged++;
-                if (wanted && !mayBeOverturned(indexes[position], answer.verdict(position))) {
+                if (wanted) {
                     verdicts.copy(indexes[position], answer, position);
                 }
             }
@@ -96,10 +86,6 @@ final class Submission {
             result.completeExceptionally(failure);
         }
         settle(unjudged);
-    }
-
-    private boolean mayBeOverturned(int index, Verdict verdict) {
-        return inDoubt != null && inDoubt.get(index) && LIFTED_BY_TIME.contains(verdict);
     }
 
     private void settle(int count) {

@@ -9,7 +9,8 @@ import java.util.Set;
  * Events for one ledger shard, as they are sent and as they are logged: a view of bytes that it does not copy.
  *
  * <pre>
- * batch: version (1 byte), event count (4), field count (varint), field names (strings), events
+ * batch: version (1 byte), event count (4), producer (8), try number (8), field count (varint),
+ *        field names (strings), events
  * event: listener hash (8), listener tag (4), fingerprint (8),
  *        milliseconds after the previous event, or after 1970 (signed varint), each field's value (length, UTF-8)
  * </pre>
@@ -18,8 +19,9 @@ public final class EventBatch {
     public static final int MAX_BYTES = 3 << 20;
     public static final int MAX_FIELDS = 64;
 
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int COUNT_OFFSET = 1;
+    private static final int STAMP_OFFSET = 5;
     private static final int TAG_OFFSET = 8;
     private static final int FINGERPRINT_OFFSET = 12;
     private static final int HASH_BYTES = 20;
@@ -28,6 +30,7 @@ public final class EventBatch {
     private final int offset;
     private final int size;
     private final int count;
+    private final Stamp stamp;
     private final List<String> fields;
     private final int eventsOffset;
 
@@ -41,6 +44,7 @@ public final class EventBatch {
         this.offset = offset;
         this.size = size;
         count = in.readInt();
+        stamp = new Stamp(in.readLong(), in.readLong());
         fields = readFields(in);
         eventsOffset = in.position();
         if (count < 0 || count > in.remaining() / HASH_BYTES) {
@@ -76,6 +80,10 @@ public final class EventBatch {
 
     public int count() {
         return count;
+    }
+
+    public Stamp stamp() {
+        return stamp;
     }
 
     public List<String> fields() {
@@ -216,7 +224,11 @@ public final class EventBatch {
         }
 
         public Writer(List<String> fields, int expectedBytes) {
-            out = new ByteWriter(expectedBytes).writeByte(VERSION).writeInt(0);
+            out = new ByteWriter(expectedBytes)
+                    .writeByte(VERSION)
+                    .writeInt(0)
+                    .writeLong(0)
+                    .writeLong(0);
             writeFields(out, fields);
         }
 
@@ -273,6 +285,13 @@ public final class EventBatch {
         }
 
         public EventBatch finish() {
+            return finish(Stamp.NONE);
+        }
+
+        /** May be called again for another try, which overwrites the bytes of the last one. */
+        public EventBatch finish(Stamp stamp) {
+            LittleEndian.putLong(out.array(), STAMP_OFFSET, stamp.producer());
+            LittleEndian.putLong(out.array(), STAMP_OFFSET + Long.BYTES, stamp.number());
             LittleEndian.putInt(out.array(), COUNT_OFFSET, count);
             return wrap(out.array(), 0, out.size());
         }

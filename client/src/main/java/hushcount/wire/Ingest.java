@@ -22,6 +22,7 @@ public final class Ingest {
     private static final int NOT_LEADER = 2;
     private static final int STALE_ROUTE = 3;
     private static final int BUSY = 4;
+    private static final int FENCED = 5;
 
     /** One shard's batch. */
     public record Part(int shard, EventBatch batch) {}
@@ -40,6 +41,9 @@ public final class Ingest {
 
     /** The leader has no verdicts now; the same events should come again after a pause. */
     public record Busy() implements Outcome {}
+
+    /** The shard takes no batch with that {@link Stamp}'s number, and names the least that it takes. */
+    public record Fenced(long floor) implements Outcome {}
 
     private Ingest() {}
 
@@ -76,6 +80,7 @@ public final class Ingest {
                 case NotLeader(String leader) -> out.writeByte(NOT_LEADER).writeString(leader == null ? "" : leader);
                 case StaleRoute _ -> out.writeByte(STALE_ROUTE);
                 case Busy _ -> out.writeByte(BUSY);
+                case Fenced(long floor) -> out.writeByte(FENCED).writeLong(floor);
             }
         }
         return out.toByteArray();
@@ -110,6 +115,7 @@ public final class Ingest {
             }
             case STALE_ROUTE -> new StaleRoute();
             case BUSY -> new Busy();
+            case FENCED -> new Fenced(in.readLong());
             default -> throw new MalformedException("unknown outcome " + kind);
         };
     }

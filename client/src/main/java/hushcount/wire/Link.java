@@ -259,6 +259,16 @@ final class Link {
         }
     }
 
+    /** Also drops what the kernel has not sent yet, which it would otherwise deliver once the peer is back. */
+    void abort(String cause) {
+        try {
+            channel.setOption(StandardSocketOptions.SO_LINGER, 0);
+        } catch (IOException alreadyClosed) {
+            // Closing again does no harm.
+        }
+        close(cause);
+    }
+
     /** Says no farewell, which a paused peer would never take. The first cause stands. */
     void close(String cause) {
         closeCause.complete(cause);

@@ -214,13 +214,16 @@ final class RpcSession implements FrameInput.Receiver {
         if (link != null && silent && !pinging) {
             pinging = true;
             link.enqueue(Frame.of(Frame.PING, 0, ""));
-            var _ = Timers.after(PING_NANOS, () -> judgePing(now));
+            Link pinged = link;
+            var _ = Timers.after(PING_NANOS, () -> judgePing(pinged, now));
         }
     }
 
-    private void judgePing(long pingNanos) {
+    private void judgePing(Link pinged, long pingNanos) {
         if (!heardSince(pingNanos)) {
-            fail(Kind.UNREACHABLE, "the peer has gone silent");
+            String cause = "the peer has gone silent";
+            pinged.abort(cause);
+            fail(Kind.UNREACHABLE, cause);
         }
         synchronized (this) {
             pinging = false;

@@ -58,6 +58,45 @@ class DispatcherTest {
         assertThat(sim.dispatcher.isIdle()).isTrue();
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRefusedEventIsNeverCountedByATryThatWasHeldUp(int seed) {
+        Simulation sim = new Simulation(seed, 3 + seed % 4, 1 + seed % 9, null);
+        sim.latencyMillis = _ -> sim.random.nextInt(8) == 0 ? sim.random.nextInt(20_000) : 20;
+        sim.ledgers.refusesEvent = sim.random::nextBoolean;
+        List<Submission> submissions = new ArrayList<>();
+        for (int round = 0; round < 60; round++) {
+            submissions.add(sim.send(sim.random.nextInt(30)));
+            strike(sim);
+            sim.ledgers.fenceFloor += sim.random.nextInt(10) == 0 ? 1000 : 0;
+            sim.run(sim.random.nextInt(400));
+        }
+        submissions.forEach(sim::await);
+        sim.run(35_000);
+
+        assertThat(sim.ledgers.counted)
+                .hasSize(submissions.stream()
+                        .map(submission -> submission.result.join())
+                        .mapToInt(verdicts -> verdicts.size() - verdicts.count(Verdict.EARLY))
+                        .sum());
+    }
+
+    @Test
+    void anEventThatMayHaveCountedIsNotCalledInvalidUnderNewFields() {
+        EventBuffer buffer = buffer(false, "track");
+        buffer.set(0, "e1").set(1, "u").set(2, "t").add(SOME_TIME);
+        sim.lostAnswers = 1;
+        Submission submission = sim.send(buffer);
+        sim.run(100);
+        sim.ledgers.needFields("region", "track");
+        sim.lostAnswers = 0;
+
+        sim.await(submission);
+
+        assertThat(sim.ledgers.counted).hasSize(1);
+        assertThat(submission.result.join().verdict(0)).isEqualTo(Verdict.RETRY);
+    }
+
     private static void strike(Simulation sim) {
         Node node = sim.nodes.get(sim.random.nextInt(sim.nodes.size()));
         switch (sim.random.nextInt(20)) {
@@ -131,21 +170,6 @@ class DispatcherTest {
 
             assertThat(sim.await(first)).isLessThan(ELECTION_MILLIS + 500);
         }
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0, EARLY", "1, RETRY"})
-    void withADeadlineARefusalThatAnUnansweredTryCouldOverturnIsWithheld(double lostAnswers, Verdict expected) {
-        Simulation sim = new Simulation(1, 3, 3, Duration.ofMinutes(1));
-        sim.ledgers.allEarly = true;
-        sim.ledgers.depose(sim.nodes.getFirst());
-        sim.lostAnswers = lostAnswers;
-        Submission submission = sim.send(30);
-        sim.run(100);
-        sim.lostAnswers = 0;
-
-        assertThat(sim.await(submission)).isLessThan(1000);
-        assertThat(submission.result.join().count(expected)).isEqualTo(30);
     }
 
     @Test

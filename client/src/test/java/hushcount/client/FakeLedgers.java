@@ -28,12 +28,16 @@ final class FakeLedgers {
     record Counted(long listener, long timeMillis, String key) {}
 
     final List<Counted> counted = new ArrayList<>();
-    boolean allEarly;
     final Set<Integer> busyShards = new HashSet<>();
+    /** Refuses an event this time, though another try may count it. */
+    BooleanSupplier refusesEvent = () -> false;
+
+    long fenceFloor;
     BooleanSupplier shedsEvent = () -> false;
 
     private final List<Node> nodes;
     private final Map<Integer, Node> leaders = new HashMap<>();
+    private final Map<Integer, Long> highestNumbers = new HashMap<>();
     private final Set<Long> fingerprints = new HashSet<>();
     private RouteTable route;
 
@@ -101,7 +105,14 @@ final class FakeLedgers {
         if (batch.count() > 0 && busyShards.contains(shard.id())) {
             return new Ingest.Busy();
         }
+        long number = batch.stamp().number();
+        if (batch.count() > 0 && number < fenceFloor) {
+            return new Ingest.Fenced(fenceFloor);
+        }
         Verdicts verdicts = new Verdicts(batch.count());
+        if (number < highestNumbers.merge(shard.id(), number, Math::max)) {
+            return new Ingest.Judged(verdicts);
+        }
         for (EventBatch.Cursor event = batch.cursor(); event.next(); ) {
             if (!shedsEvent.getAsBoolean()) {
                 verdicts.set(event.index(), judge(batch, event), (int) (event.timeMillis() / 60_000));
@@ -111,7 +122,7 @@ final class FakeLedgers {
     }
 
     private Verdict judge(EventBatch batch, EventBatch.Cursor event) {
-        if (allEarly) {
+        if (!fingerprints.contains(event.fingerprint()) && refusesEvent.getAsBoolean()) {
             return Verdict.EARLY;
         }
         if (!fingerprints.add(event.fingerprint())) {

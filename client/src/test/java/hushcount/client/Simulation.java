@@ -44,7 +44,7 @@ final class Simulation implements Transport {
                 .mapToObj(i -> new Node("n" + i, "simulated", i))
                 .toList();
         ledgers = new FakeLedgers(nodes, shardCount);
-        dispatcher = new Dispatcher(this, ledgers.route(), new Limits(1, deadline), inbox::add, () -> now);
+        dispatcher = new Dispatcher(this, ledgers.route(), new Limits(1, deadline), seed, inbox::add, () -> now);
     }
 
     /** The nth event made has the minute {@code FIRST_MINUTE + n}, so a verdict shows which event it was for. */

@@ -49,17 +49,18 @@ class FormatsTest {
                 new Ingest.NotLeader("n2"),
                 new Ingest.NotLeader(null),
                 new Ingest.StaleRoute(),
-                new Ingest.Busy()));
+                new Ingest.Busy(),
+                new Ingest.Fenced(1L << 40)));
     }
 
     @Test
     void theLoggedBytesOfABatchNeverChange() {
         EventBatch batch =
-                new EventBatch.Writer(List.of("k")).add(1, 2, 3, 64).value("v").finish();
+                new EventBatch.Writer(List.of("k")).add(1, 2, 3, 64).value("v").finish(new Stamp(4, 5));
 
         assertThat(HexFormat.of().formatHex(batch.toByteArray()))
-                .isEqualTo("01" + "01000000" + "01016b" + "0100000000000000" + "02000000" + "0300000000000000" + "8001"
-                        + "0176");
+                .isEqualTo("02" + "01000000" + "0400000000000000" + "0500000000000000" + "01016b" + "0100000000000000"
+                        + "02000000" + "0300000000000000" + "8001" + "0176");
     }
 
     @Test
@@ -103,12 +104,13 @@ class FormatsTest {
         assertThat(((Ingest.Judged) outcomes.getFirst()).verdicts())
                 .usingRecursiveComparison()
                 .isEqualTo(everyVerdict());
-        assertThat(outcomes.subList(1, 5))
+        assertThat(outcomes.subList(1, 6))
                 .containsExactly(
                         new Ingest.NotLeader("n2"),
                         new Ingest.NotLeader(null),
                         new Ingest.StaleRoute(),
-                        new Ingest.Busy());
+                        new Ingest.Busy(),
+                        new Ingest.Fenced(1L << 40));
         assertThat(Verdict.values()).allMatch(verdict -> Verdict.of(verdict.code()) == verdict);
     }
 
@@ -162,7 +164,7 @@ class FormatsTest {
         for (EventBatch.Cursor event = batch.cursor(); event.next(); ) {
             copy.copy(event);
         }
-        return copy.finish();
+        return copy.finish(batch.stamp());
     }
 
     @Test

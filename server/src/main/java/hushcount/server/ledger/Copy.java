@@ -10,6 +10,7 @@ import hushcount.server.ledger.leader.Stamina;
 import hushcount.server.ledger.leader.Steward;
 import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Fence;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
@@ -60,6 +61,7 @@ final class Copy implements FeedServer.Source {
      */
     CompletableFuture<Ingest.Outcome> ingest(EventBatch batch, boolean takesEvents) {
         Standing standing = machine.standing();
+        long number = batch.stamp().number();
         Ingest.Outcome atOnce;
         if (standing == null || !replica.isLeader()) {
             atOnce = proposer.notLeader();
@@ -67,6 +69,8 @@ final class Copy implements FeedServer.Source {
             atOnce = new Ingest.Judged(new Verdicts(0));
         } else if (!batch.validate(standing.range()) || standing.lacksField(batch)) {
             atOnce = new Ingest.StaleRoute();
+        } else if (number < machine.fenceFloor() || number > Fence.ceiling(standing.openMinute())) {
+            atOnce = new Ingest.Fenced(machine.fenceFloor());
         } else if (!takesEvents) {
             atOnce = new Ingest.Busy();
         } else {

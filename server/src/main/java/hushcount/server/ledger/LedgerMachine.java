@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Joins a {@link Ledger} to Raft and the disk. A snapshot is its image in one file, and links to the outbox's files. */
 final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private static final String IMAGE_FILE = "ledger";
-    private static final FileFormat IMAGE_FORMAT = new FileFormat("HCLI", 2);
+    private static final FileFormat IMAGE_FORMAT = new FileFormat("HCLI", 3);
 
     /** What the machine needs of its node. It calls these while it applies an entry. */
     interface Surroundings {
@@ -54,6 +54,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private @Nullable Image unfinished;
     private volatile @Nullable Standing standing;
     private volatile long listenerBytes;
+    private volatile long fenceFloor;
 
     /** @param mostUndoBytes the heap that events may take while a snapshot is being written */
     LedgerMachine(
@@ -75,6 +76,10 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     @Nullable
     Standing standing() {
         return standing;
+    }
+
+    long fenceFloor() {
+        return fenceFloor;
     }
 
     long listenerBytes() {
@@ -171,6 +176,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
 
     private void publish(Ledger changed) {
         listenerBytes = changed.listenerBytes();
+        fenceFloor = changed.fenceFloor();
         standing = changed.standing();
     }
 

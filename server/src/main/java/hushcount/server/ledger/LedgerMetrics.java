@@ -19,7 +19,7 @@ final class LedgerMetrics {
                 .labelNames("outcome")
                 .register(registry);
         // An alert on a rate misses the first rise of a series that did not exist.
-        List.of("judged", "not_leader", "stale_route", "busy").forEach(parts::initLabelValues);
+        List.of("judged", "not_leader", "stale_route", "busy", "fenced").forEach(parts::initLabelValues);
         sum(
                 registry,
                 copies,
@@ -46,6 +46,7 @@ final class LedgerMetrics {
             case Ingest.NotLeader _ -> "not_leader";
             case Ingest.StaleRoute _ -> "stale_route";
             case Ingest.Busy _ -> "busy";
+            case Ingest.Fenced _ -> "fenced";
         };
         parts.labelValues(label).inc();
     }

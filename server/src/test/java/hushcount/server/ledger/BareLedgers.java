@@ -27,6 +27,7 @@ import hushcount.server.store.FileCopier;
 import hushcount.server.store.MemoryNetwork;
 import hushcount.wire.HashRange;
 import hushcount.wire.Ingest;
+import hushcount.wire.Stamp;
 import hushcount.wire.Verdicts;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -128,7 +129,12 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
     }
 
     Ingest.Outcome offer(String id, int shard, Event... events) {
-        byte[] request = Ingest.encodeRequest(List.of(new Ingest.Part(shard, Fixtures.batch(events))));
+        return offer(id, shard, Stamp.NONE, events);
+    }
+
+    Ingest.Outcome offer(String id, int shard, Stamp stamp, Event... events) {
+        byte[] request = Ingest.encodeRequest(
+                List.of(new Ingest.Part(shard, Fixtures.batch(Fixtures.FIELDS, List.of(events), stamp))));
         return Ingest.decodeAnswer(on(id).ingest(request).join()).getFirst();
     }
 

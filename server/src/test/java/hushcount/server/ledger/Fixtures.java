@@ -16,6 +16,7 @@ import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
+import hushcount.wire.Stamp;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -61,12 +62,16 @@ public final class Fixtures {
     }
 
     public static EventBatch batch(List<String> fields, List<Event> events) {
+        return batch(fields, events, Stamp.NONE);
+    }
+
+    public static EventBatch batch(List<String> fields, List<Event> events, Stamp stamp) {
         EventBatch.Writer writer = new EventBatch.Writer(fields);
         for (Event event : events) {
             writer.add(event.listenerHash(), event.user(), event.id(), event.timeMillis());
             fields.forEach(field -> writer.value(event.valueOf(field)));
         }
-        return writer.finish();
+        return writer.finish(stamp);
     }
 
     public static EventBatch batch(Event... events) {

@@ -22,6 +22,7 @@ import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
 import hushcount.wire.Ingest;
 import hushcount.wire.MalformedException;
+import hushcount.wire.Stamp;
 import hushcount.wire.Verdict;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -54,6 +55,10 @@ class LedgerServiceTest {
             assertThat(ledgers.offer("a", 9, event)).isInstanceOf(Ingest.StaleRoute.class);
             assertThatThrownBy(() -> ledgers.offer("a", 1, new Event(1, 2, T0, "")))
                     .hasCauseInstanceOf(MalformedException.class);
+
+            for (long number : new long[] {-1, Long.MAX_VALUE}) {
+                assertThat(ledgers.offer("a", 1, new Stamp(7, number), event)).isEqualTo(new Ingest.Fenced(0));
+            }
 
             // Beyond the fixed reserve, but too little for a snapshot.
             ledgers.freeBytes = 1;

@@ -10,6 +10,7 @@ import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Ledger;
+import hushcount.wire.Stamp;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ final class LedgerLog {
     }
 
     /** A leader's proposal, as the act of committing it. */
-    Runnable propose(View view, long clockMillis, List<Event> events) {
+    Runnable propose(View view, long clockMillis, List<Event> events, Stamp stamp) {
         List<DayRules> rules = view.schedule().days().stream()
                 .filter(day -> !day.closed())
                 .map(DayRules::of)
@@ -50,7 +51,7 @@ final class LedgerLog {
                 rules,
                 clockMillis,
                 child,
-                events.isEmpty() ? List.of() : List.of(Fixtures.batch(Fixtures.FIELDS, events)));
+                events.isEmpty() ? List.of() : List.of(Fixtures.batch(Fixtures.FIELDS, events, stamp)));
         return () -> entries.add(new Logged(entry, events));
     }
 
@@ -78,6 +79,7 @@ final class LedgerLog {
         for (int event = 0; event < logged.events().size(); event++) {
             Verdicts verdicts = effects.verdicts().getFirst();
             Verdict verdict = verdicts.verdict(event);
+            oracle.tried(logged.events().get(event), entry.batches().getFirst().stamp(), verdict);
             oracle.judged(
                     logged.events().get(event),
                     verdict,

@@ -6,6 +6,7 @@ import hushcount.privacy.Caps;
 import hushcount.server.config.Minutes;
 import hushcount.server.config.Settings;
 import hushcount.server.ledger.Fixtures.Event;
+import hushcount.wire.Stamp;
 import hushcount.wire.Verdict;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,8 +19,11 @@ final class Oracle {
 
     private record Counted(Event event, int minute) {}
 
+    private record Call(long producer, Id event) {}
+
     private final Settings settings;
     private final Map<Id, Counted> counted = new HashMap<>();
+    private final Map<Call, Long> refusedTries = new HashMap<>();
 
     Oracle(Settings settings) {
         this.settings = settings;
@@ -54,6 +58,18 @@ final class Oracle {
                 assertThat(fits(event, due)).as("capped only at the caps").isFalse();
             }
             default -> assertThat(verdict).isEqualTo(Verdict.RETRY);
+        }
+    }
+
+    /** A refusal is final: no earlier try by the same producer counts the event afterwards. */
+    void tried(Event event, Stamp stamp, Verdict verdict) {
+        Call call = new Call(stamp.producer(), new Id(event.user(), event.id()));
+        if (verdict == Verdict.COUNTED) {
+            assertThat(stamp.number())
+                    .as("no try counts what a later one had refused")
+                    .isGreaterThanOrEqualTo(refusedTries.getOrDefault(call, 0L));
+        } else if (verdict != Verdict.RETRY && !verdict.acknowledged()) {
+            refusedTries.merge(call, stamp.number(), Math::max);
         }
     }
 

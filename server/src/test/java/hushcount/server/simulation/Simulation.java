@@ -18,6 +18,7 @@ import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.counter.serve.LookUps;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.outbox.Cursor;
+import hushcount.wire.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +45,7 @@ final class Simulation {
 
     private final World world;
     private final List<Runnable> inFlight = new ArrayList<>();
+    private final List<Runnable> heldUp = new ArrayList<>();
     private final List<Event> sent = new ArrayList<>();
     private final Map<Integer, Publisher> publishers = new HashMap<>();
     private boolean calm;
@@ -184,7 +186,7 @@ final class Simulation {
     private void lead(LedgerLog log, SimulatedNode leader) {
         if (Minutes.of(world.clockMillis)
                 > leader.ledgers.get(log.shard).ledger.standing().openMinute()) {
-            send(log.propose(leader.view, world.clockMillis, List.of()));
+            send(log.propose(leader.view, world.clockMillis, List.of(), Stamp.NONE));
         }
         List<String> target =
                 view().topology().ledger(log.shard).orElseThrow().placement().target();
@@ -193,7 +195,7 @@ final class Simulation {
         }
     }
 
-    /** New events and resent ones, routed by some node's view, which may be old. */
+    /** New events and resent ones. Now and then a first try is held up, and arrives long after the second. */
     private void produce() {
         List<Event> events = new ArrayList<>();
         for (int left = world.random.nextInt(8); left > 0; left--) {
@@ -202,16 +204,32 @@ final class Simulation {
             sent.add(sent.isEmpty() || world.random.nextBoolean() ? fresh : world.pick(sent));
             events.add(sent.getLast());
         }
+        long producer = world.random.nextLong();
+        boolean firstIsHeld = world.oneIn(5);
+        if (firstIsHeld) {
+            heldUp.addAll(requests(events, new Stamp(producer, 0)));
+        }
+        requests(events, new Stamp(producer, firstIsHeld ? 1 : 0)).forEach(Runnable::run);
+        if (!heldUp.isEmpty() && world.oneIn(3)) {
+            heldUp.remove(world.random.nextInt(heldUp.size())).run();
+        }
+    }
+
+    /** One for each shard, routed now by some node's view, which may be old. */
+    private List<Runnable> requests(List<Event> events, Stamp stamp) {
+        List<Runnable> requests = new ArrayList<>();
         View route = Objects.requireNonNullElse(world.pick(world.nodes.values()).view, view());
         for (LedgerShard shard : route.topology().ledgers()) {
             LedgerLog log = world.logs.get(shard.id());
             List<Event> part = events.stream()
                     .filter(event -> shard.range().contains(event.listenerHash()))
                     .toList();
-            world.leaderOf(log)
-                    .filter(_ -> !part.isEmpty())
-                    .ifPresent(leader -> send(log.propose(leader.view, world.clockMillis, part)));
+            if (!part.isEmpty()) {
+                requests.add(() -> world.leaderOf(log)
+                        .ifPresent(leader -> send(log.propose(leader.view, world.clockMillis, part, stamp))));
+            }
         }
+        return requests;
     }
 
     /** A node may decline to answer, but any answer must be the one that the verdicts and the day's secret fix. */

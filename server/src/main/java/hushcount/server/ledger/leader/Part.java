@@ -40,6 +40,6 @@ final class Part {
                 kept.copy(event);
             }
         }
-        return kept.finish();
+        return kept.finish(offered.stamp());
     }
 }

@@ -19,9 +19,10 @@ public final class Image implements AutoCloseable {
     private boolean started;
     private boolean closed;
 
-    Image(Standing standing, Outflow outflow, Days days) {
+    Image(Standing standing, Outflow outflow, Fence fence, Days days) {
         standing.writeTo(piece);
         outflow.writeTo(piece);
+        fence.writeTo(piece);
         for (int index = 0; index < days.size(); index++) {
             left.add(new DayDump(days.day(index), days.table(index).dump(standing.range())));
         }

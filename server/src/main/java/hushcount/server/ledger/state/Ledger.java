@@ -43,13 +43,15 @@ public final class Ledger implements AutoCloseable {
     private final Genesis genesis;
     private final Days days;
     private final Outflow outflow;
+    private final Fence fence;
     private final Judge judge;
     private Standing standing;
 
-    private Ledger(Genesis genesis, Standing standing, Outflow outflow) {
+    private Ledger(Genesis genesis, Standing standing, Outflow outflow, Fence fence) {
         this.genesis = genesis;
         this.standing = standing;
         this.outflow = outflow;
+        this.fence = fence;
         this.days = new Days(genesis.countKey().k0());
         this.judge = new Judge(genesis.countKey(), days, outflow);
     }
@@ -58,13 +60,14 @@ public final class Ledger implements AutoCloseable {
         return new Ledger(
                 genesis,
                 new Standing(shard.range(), origin.firstMinute(), 0, origin.notBeforeMillis(), List.of(), List.of()),
-                new Outflow(genesis, Cursor.first(shard.id(), origin.firstMinute())));
+                new Outflow(genesis, Cursor.first(shard.id(), origin.firstMinute())),
+                new Fence());
     }
 
     /** Starts from an {@link Image}'s first piece; {@link #load} must get the others. */
     public static Ledger restore(Genesis genesis, byte[] firstPiece) {
         ByteReader in = new ByteReader(firstPiece);
-        return new Ledger(genesis, Standing.readFrom(in), Outflow.readFrom(in, genesis));
+        return new Ledger(genesis, Standing.readFrom(in), Outflow.readFrom(in, genesis), Fence.readFrom(in));
     }
 
     public void load(byte[] piece) {
@@ -74,6 +77,11 @@ public final class Ledger implements AutoCloseable {
 
     public Standing standing() {
         return standing;
+    }
+
+    /** No batch with a lower try number is judged. */
+    public long fenceFloor() {
+        return fence.floor();
     }
 
     /** The cursor after the last chunk. */
@@ -87,7 +95,7 @@ public final class Ledger implements AutoCloseable {
     }
 
     public Image image() {
-        return new Image(standing, outflow, days);
+        return new Image(standing, outflow, fence, days);
     }
 
     public Effects apply(Entry entry) {
@@ -108,7 +116,7 @@ public final class Ledger implements AutoCloseable {
         }
         List<Verdicts> verdicts = new ArrayList<>(entry.batches().size());
         for (EventBatch batch : entry.batches()) {
-            verdicts.add(judge.judge(standing, batch));
+            verdicts.add(fence.admit(batch.stamp()) ? judge.judge(standing, batch) : new Verdicts(batch.count()));
         }
         return new Effects(verdicts, outflow.drain(), split, forgotDay);
     }
@@ -119,6 +127,8 @@ public final class Ledger implements AutoCloseable {
         Image image = new Image(
                 standing.with(halves.getLast(), List.of()),
                 new Outflow(genesis, outflow.end().child(child)),
+                // A try names its shard, so none that was sent to this one can reach the child.
+                new Fence(),
                 days);
         standing = standing.with(
                 halves.getFirst(),

@@ -1,0 +1,61 @@
+package hushcount.server.ledger.state;
+
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.Stamp;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Shuts out tries that their producer has since outranked. It keeps each producer's highest number, and a floor that
+ * stands for all producers that it does not list. Forgetting one raises the floor, so no fence is ever lowered.
+ */
+public final class Fence {
+    static final int MOST_PRODUCERS = 4096;
+
+    private final Map<Long, Long> aboveFloor = new TreeMap<>();
+    private long floor;
+
+    Fence() {}
+
+    /** Grows with time, so that producers who send wild numbers can never leave the others without a higher one. */
+    public static long ceiling(int openMinute) {
+        return (long) openMinute << Integer.SIZE;
+    }
+
+    long floor() {
+        return floor;
+    }
+
+    /** Whether a batch may be judged. If so, its producer's lower numbers are shut out from now on. */
+    boolean admit(Stamp stamp) {
+        long least = aboveFloor.getOrDefault(stamp.producer(), floor);
+        if (stamp.number() > least) {
+            aboveFloor.put(stamp.producer(), stamp.number());
+            if (aboveFloor.size() > MOST_PRODUCERS) {
+                forgetLowerHalf();
+            }
+        }
+        return stamp.number() >= least;
+    }
+
+    /** Half at once, since each rise of the floor costs the producers below it a round trip. */
+    private void forgetLowerHalf() {
+        floor = aboveFloor.values().stream().sorted().toList().get(MOST_PRODUCERS / 2);
+        aboveFloor.values().removeIf(number -> number <= floor);
+    }
+
+    void writeTo(ByteWriter out) {
+        out.writeLong(floor).writeVarint(aboveFloor.size());
+        aboveFloor.forEach((producer, number) -> out.writeLong(producer).writeLong(number));
+    }
+
+    static Fence readFrom(ByteReader in) {
+        Fence fence = new Fence();
+        fence.floor = in.readLong();
+        for (int left = in.readCount(); left > 0; left--) {
+            fence.aboveFloor.put(in.readLong(), in.readLong());
+        }
+        return fence;
+    }
+}
