@@ -142,7 +142,7 @@ class DispatcherTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"48, 3, 450", "800, 2, 900"})
+    @CsvSource({"48, 3, 400", "800, 2, 900"})
     void aBusyClientSendsEachNodeFewRequests(int nodes, int mostPerSecond, int longestWaitMillis) {
         Simulation sim = new Simulation(1, nodes, 2 * nodes, null);
         List<Long> waits = new ArrayList<>();
@@ -153,7 +153,7 @@ class DispatcherTest {
         }
 
         assertThat(sim.requests).isLessThan(nodes * mostPerSecond * 5);
-        assertThat(waits).hasSizeGreaterThan(800).allMatch(wait -> wait < longestWaitMillis);
+        assertThat(waits).hasSizeGreaterThan((5000 - longestWaitMillis) / 5).allMatch(wait -> wait < longestWaitMillis);
     }
 
     @ParameterizedTest

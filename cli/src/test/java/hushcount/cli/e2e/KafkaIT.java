@@ -140,13 +140,11 @@ class KafkaIT {
         assertThat(totals.get("counted").asInt() + totals.get("duplicate").asInt())
                 .isEqualTo(PLAYS_IN_A_HALF);
         assertThat(committed()).isEqualTo(2 * (PLAYS_IN_A_HALF + 2) + PARTITIONS);
-        // The killed connector's refusals may have been stored as well.
-        assertThat(refusals(read(
-                        "refused",
-                        "read_committed",
-                        records -> refusals(records).size() >= 4 + PARTITIONS)))
-                .hasSize(4 + PARTITIONS)
-                .contains("plays/0/0 \"{broken\"", "plays/1/0 \"\"");
+        var refused =
+                read("refused", "read_committed", records -> refusals(records).size() >= 4 + PARTITIONS);
+        assertThat(refusals(refused)).hasSize(4 + PARTITIONS).contains("plays/0/0 \"{broken\"", "plays/1/0 \"\"");
+        // Only refusals that the killed connector had not committed may be stored twice.
+        assertThat(refused).extracting(ConsumerRecord::key).containsOnlyOnce("plays/0/0", "plays/1/0");
 
         JsonNode again = Json.MAPPER.readTree(
                 start(SEND + " --group again --until-end --json").finish().exits(3));

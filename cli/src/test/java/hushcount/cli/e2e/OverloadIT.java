@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** More producers than small nodes can take, with a bot, a hit track and late events among their plays. */
 @Lengthy
 class OverloadIT {
-    private static final int BATCHES = 32;
+    private static final int BATCHES = 64;
     private static final int MOST_PRODUCERS = 2_000;
     private static final int BATCH = 10_000;
 
@@ -41,6 +41,7 @@ class OverloadIT {
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             AtomicBoolean flooding = new AtomicBoolean(true);
             Set<Integer> statuses = ConcurrentHashMap.newKeySet();
+            AtomicInteger refusals = new AtomicInteger();
             AtomicInteger turnedAway = new AtomicInteger();
             List<List<Play>> batches = IntStream.range(0, BATCHES)
                     .mapToObj(batch -> flood(batch, drill.now()))
@@ -64,6 +65,7 @@ class OverloadIT {
                                 while (flooding.get()) {
                                     Api.Response answer = ingest.post("/v1/events", "application/x-ndjson", body);
                                     statuses.add(answer.status());
+                                    refusals.addAndGet(answer.status() == 207 ? 0 : 1);
                                     if (answer.status() == 429) {
                                         assertThat(answer.headers().firstValue("Retry-After"))
                                                 .isPresent();
@@ -73,10 +75,13 @@ class OverloadIT {
                             }));
                         }
                     }
-                    Instant open = drill.now();
-                    drill.setClock(open.plus(ofMinutes(1)));
-                    drill.await("a release in the flood", () -> drill.latest().equals(Optional.of(open)));
+                    publishAMinute(drill);
                 }
+                drill.node("n3").pause();
+                int before = refusals.get();
+                drill.await("refusals with a node paused", () -> refusals.get() > before + producers.size());
+                drill.node("n3").resume();
+                publishAMinute(drill);
             } finally {
                 flooding.set(false);
             }
@@ -88,6 +93,12 @@ class OverloadIT {
             batches.forEach(plays -> drill.tally.post(doors.getFirst(), plays));
             drill.playMinute();
         }
+    }
+
+    private static void publishAMinute(Drill drill) {
+        Instant open = drill.now();
+        drill.setClock(open.plus(ofMinutes(1)));
+        drill.await("a release in the flood", () -> drill.latest().equals(Optional.of(open)));
     }
 
     private static List<Play> flood(int batch, Instant now) {

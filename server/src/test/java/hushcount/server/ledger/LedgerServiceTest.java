@@ -66,7 +66,7 @@ class LedgerServiceTest {
             ledgers.setClock(NOON + 1);
             DeltaFeed.Deltas sealed = minuteAfter(ledgers.on("a"), START);
             assertThat(Fixtures.sums(sealed.slices())).isEqualTo(Map.of("x/US", 1L));
-            ledgers.freeBytes = Long.MAX_VALUE;
+            ledgers.freeBytes = 2 << 20;
             assertThat(ledgers.send(1, event).verdict(0)).isEqualTo(Verdict.DUPLICATE);
 
             Cursor forged = new Cursor(1, sealed.next().seq(), 7, NOON);

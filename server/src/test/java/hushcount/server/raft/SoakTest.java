@@ -120,7 +120,7 @@ class SoakTest {
                     group.members().forEach(id -> group.node(id).replica().snapshotSoon());
                 case MOVE, MOVE_CALLED_OFF -> {
                     moving = true;
-                    if (fault == Fault.MOVE_CALLED_OFF && group.members().size() > 2) {
+                    if (fault == Fault.MOVE_CALLED_OFF) {
                         callOffAMove(group, node, random);
                     }
                     move(group, node, random);
@@ -136,7 +136,9 @@ class SoakTest {
     /** The newcomer removes its copy at any point of the move, and may be given it again by the next. */
     private void callOffAMove(TestGroup group, String leaving, Random random) throws Exception {
         String joining = outsider(group, random);
-        beginMove(group, leaving, joining, random);
+        // Two members first become three. Past that step the newcomer would be half of the group.
+        var staying = group.members().size() > 2 ? group.others(leaving) : group.members();
+        beginMove(group, staying, joining, random);
         group.node(joining).host().remove(group.id);
         group.stop(joining);
         // The move may have been committed. A restart before it is undone would be a second fault, which stops a group.
@@ -148,12 +150,11 @@ class SoakTest {
     }
 
     /** Returns the target. */
-    private static List<String> beginMove(TestGroup group, String leaving, String joining, Random random)
+    private static List<String> beginMove(TestGroup group, List<String> staying, String joining, Random random)
             throws InterruptedException {
         group.network.heal();
         group.members().forEach(group::awaitOpen);
-        var target = Stream.concat(group.others(leaving).stream(), Stream.of(joining))
-                .toList();
+        var target = Stream.concat(staying.stream(), Stream.of(joining)).toList();
         group.start(joining);
         for (int i = random.nextInt(100); i > 0; i--) {
             group.running().forEach(id -> group.node(id).replica().changeMembers(target));
@@ -164,7 +165,7 @@ class SoakTest {
 
     /** The newcomer may have an old disk, and any node, or all, may restart half-way. */
     private void move(TestGroup group, String leaving, Random random) throws Exception {
-        var target = beginMove(group, leaving, outsider(group, random), random);
+        var target = beginMove(group, group.others(leaving), outsider(group, random), random);
         var restarting =
                 group.running().stream().filter(_ -> random.nextBoolean()).toArray(String[]::new);
         group.stop(restarting);

@@ -21,6 +21,7 @@ import hushcount.server.counter.file.Pages;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.counter.query.Row;
 import hushcount.server.counter.tally.Audit;
 import hushcount.server.counter.tally.DayTally;
 import hushcount.server.counter.tally.History;
@@ -142,6 +143,32 @@ class StoredDayTest {
             tally.close();
         }
         assertThat(found).isEqualTo(expected).hasSameSizeAs(KEYS);
+    }
+
+    @Test
+    void theLongestKeysAreListedWholeAfterARestartAndInTheArchive() throws IOException {
+        List<byte[]> keys = IntStream.range(1000, 1100)
+                .mapToObj(number -> KeyCodec.encode(
+                        0, Collections.nCopies(8, String.valueOf(number).repeat(256))))
+                .toList();
+        try (DayTally first = empty();
+                DayLog log = new DayLog(root.resolve("day"))) {
+            // Over the floor, so that the keys' bytes are saved, and far from being listed.
+            countOneMinute(first, keys, 25);
+            try (DayTally second =
+                    DayTally.restore(log.append(first.checkpoint(MIDNIGHT)), PLAN, HASHER, new Pages(root))) {
+                countOneMinute(second, keys, 10_000);
+                Archive.write(log.append(second.checkpoint(MIDNIGHT + 1)), root.resolve("archive"));
+            }
+        }
+        try (Archive archive = Archive.open(root.resolve("archive"))) {
+            Scan scan = new Scan(1, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1 << 16);
+            assertThat(new Release(History.ofArchive(PLAN, archive.contents()), scan)
+                            .scan(scan)
+                            .rows())
+                    .extracting(Row::key)
+                    .containsExactlyInAnyOrderElementsOf(keys);
+        }
     }
 
     /** The archive is written in several passes. */
@@ -383,6 +410,13 @@ class StoredDayTest {
             send(tally, ledgers.getLast(), rows.subList(cut, rows.size()));
             assertThat(tally.closeMinute()).isTrue();
         }
+    }
+
+    private static void countOneMinute(DayTally tally, List<byte[]> keys, int fromEachLedger) {
+        ByteWriter rows = new ByteWriter();
+        keys.forEach(key -> Slice.writeRow(rows, key, 0, key.length, fromEachLedger));
+        tally.wanted().forEach(ledger -> send(tally, ledger, rows));
+        assertThat(tally.closeMinute()).isTrue();
     }
 
     private static void send(DayTally tally, Cursor from, List<int[]> rows) {
