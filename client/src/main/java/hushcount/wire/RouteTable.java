@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.zip.CRC32C;
 
 /**
  * All that a producer needs to send events.
@@ -79,7 +78,7 @@ public record RouteTable(long version, IdHasher hasher, List<String> fields, Lis
             shard.replicas.forEach(
                     node -> out.writeString(node.id).writeString(node.host).writeVarint(node.port));
         }
-        return out.writeInt(checksum(out.array(), out.size())).toByteArray();
+        return out.writeInt(Crc.of(out.array(), 0, out.size())).toByteArray();
     }
 
     public static RouteTable decode(byte[] bytes) {
@@ -92,7 +91,7 @@ public record RouteTable(long version, IdHasher hasher, List<String> fields, Lis
         for (int left = in.readCount(); left > 0; left--) {
             shards.add(readShard(in));
         }
-        if (checksum(bytes, in.position()) != in.readInt()) {
+        if (Crc.of(bytes, 0, in.position()) != in.readInt()) {
             throw new MalformedException("the route table has a wrong checksum");
         }
         in.expectEnd();
@@ -107,11 +106,5 @@ public record RouteTable(long version, IdHasher hasher, List<String> fields, Lis
             replicas.add(new Node(in.readString(), in.readString(), in.readVarint()));
         }
         return new Shard(id, range, replicas);
-    }
-
-    private static int checksum(byte[] bytes, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, 0, length);
-        return (int) crc.getValue();
     }
 }

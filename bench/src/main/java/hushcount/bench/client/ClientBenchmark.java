@@ -1,6 +1,7 @@
 package hushcount.bench.client;
 
 import hushcount.bench.Figures;
+import hushcount.bench.Processes;
 import hushcount.client.EventBuffer;
 import hushcount.client.HushcountClient;
 import hushcount.generator.Event;
@@ -176,7 +177,7 @@ public final class ClientBenchmark implements Callable<Integer> {
     }
 
     private static long cpuNanos(ProcessHandle process) {
-        return process.info().totalCpuDuration().orElseThrow().toNanos();
+        return Processes.of(process).cpu().toNanos();
     }
 
     private static long liveHeapBytes() {

@@ -3,6 +3,7 @@ package hushcount.bench.counter;
 import static hushcount.bench.counter.LoneCounter.MIDNIGHT;
 
 import hushcount.bench.Figures;
+import hushcount.bench.Processes;
 import hushcount.privacy.Publisher;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.Genesis.HashKey;
@@ -184,7 +185,7 @@ public final class CounterBenchmark implements Callable<Integer> {
 
     /** Of every thread but the one that makes the rows, so with checkpoints, merges, the compiler and the collector. */
     private static long serviceCpuNanos() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos()
+        return Processes.THIS.cpu().toNanos()
                 - ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 

@@ -1,6 +1,6 @@
 package hushcount.bench.fleet;
 
-import hushcount.cli.api.Api;
+import hushcount.bench.Latest;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import java.time.Duration;
@@ -36,17 +36,12 @@ final class Analyst {
     /** Waits until a minute is published. */
     static void await(Nodes nodes, Instant minute) {
         Deadline deadline = Deadline.after(PATIENCE);
-        while (!isPublished(nodes.ask(api -> api.get("/v1/releases/latest")), minute)) {
+        while (!Latest.hasReached(nodes.ask(Latest::ask), minute)) {
             if (deadline.passed()) {
                 throw new Failure(minute + " was not published within " + PATIENCE.toMinutes() + " minutes");
             }
             Deadline.sleep(POLL_PAUSE);
         }
-    }
-
-    static boolean isPublished(Api.Response latest, Instant minute) {
-        return latest.status() == 200
-                && !Instant.parse(latest.json().required("minute").asString()).isBefore(minute);
     }
 
     /** Reads the next release, which must be published. */

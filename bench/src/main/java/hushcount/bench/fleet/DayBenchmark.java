@@ -1,6 +1,8 @@
 package hushcount.bench.fleet;
 
 import hushcount.bench.Figures;
+import hushcount.bench.Latest;
+import hushcount.bench.Processes;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
@@ -87,8 +89,7 @@ public final class DayBenchmark implements Callable<Integer> {
 
     /** Returns false if the conductor stopped before this minute was published. */
     private static boolean reach(int minute, Api node, CompletableFuture<Integer> conductor) {
-        while (!conductor.isDone()
-                && !Analyst.isPublished(node.get("/v1/releases/latest"), DayLoad.SPAN.minute(minute))) {
+        while (!conductor.isDone() && !Latest.hasReached(Latest.ask(node), DayLoad.SPAN.minute(minute))) {
             Deadline.sleep(Duration.ofMillis(200));
         }
         return !conductor.isDone();
@@ -109,7 +110,7 @@ public final class DayBenchmark implements Callable<Integer> {
                 "/v1/status",
                 status -> status.json().required("nodes").findValuesAsString("state").stream()
                         .allMatch("up"::equals));
-        Duration cpu = node.process().info().totalCpuDuration().orElseThrow();
+        Duration cpu = Processes.of(node.process()).cpu();
         return figures.put("caught_up_s", (System.nanoTime() - began) / 1e9).put("cpu_s", cpu.toMillis() / 1e3);
     }
 

@@ -1,6 +1,8 @@
 package hushcount.bench.fleet;
 
 import hushcount.bench.Figures;
+import hushcount.bench.Gauges;
+import hushcount.bench.Latest;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
@@ -75,7 +77,7 @@ final class DayConductor implements Callable<Integer> {
         Traffic traffic = load.traffic();
         Nodes nodes = new Nodes(connection, Role.OPERATOR, 0);
         Analyst analyst = new Analyst(nodes, new Sample(traffic), SPAN);
-        Api.Response latest = nodes.ask(api -> api.get("/v1/releases/latest"));
+        Api.Response latest = nodes.ask(Latest::ask);
         if (latest.headers().firstValue("Hushcount-Test").isEmpty() || latest.status() != 404) {
             throw new Failure("the day needs a new cluster, made with --test-clock 2026-03-04T23:59:00Z");
         }
@@ -154,24 +156,24 @@ final class DayConductor implements Callable<Integer> {
 
     private Hour hour(Nodes nodes, Instant minute, Histogram lags) {
         long seconds = seconds();
-        Gauges gauges = Gauges.scrape(nodes);
+        Gauges gauges = nodes.scrape();
         Hour hour = new Hour(
                 minute,
                 seconds,
                 lags.getValueAtPercentile(50),
                 lags.getMaxValue(),
                 gauges.pages().size(),
-                (long) gauges.of("counter_keys").getSum(),
-                (long) gauges.of("ledger_listener_bytes").getMax() >> 20,
-                (long) gauges.of("counter_off_heap_bytes").getMax() >> 20,
-                (long) gauges.of("disk_free_bytes").getMin() >> 20);
+                (long) gauges.of("counter_keys").sum(),
+                (long) gauges.of("ledger_listener_bytes").summaryStatistics().getMax() >> 20,
+                (long) gauges.of("counter_off_heap_bytes").summaryStatistics().getMax() >> 20,
+                (long) gauges.of("disk_free_bytes").summaryStatistics().getMin() >> 20);
         System.err.println(hour);
         return hour;
     }
 
     private void awaitArchives(Nodes nodes) {
         Deadline deadline = Deadline.after(ARCHIVE_PATIENCE);
-        while (!isArchived(Gauges.scrape(nodes))) {
+        while (!isArchived(nodes.scrape())) {
             if (deadline.passed()) {
                 throw new Failure("the day was not archived within " + ARCHIVE_PATIENCE.toMinutes() + " minutes");
             }
@@ -181,8 +183,8 @@ final class DayConductor implements Callable<Integer> {
 
     private static boolean isArchived(Gauges gauges) {
         // With no answer at all, the maximum is minus infinity.
-        return gauges.of("counter_unarchived_days").getMax() == 0
-                && gauges.of("counter_missing_days").getMax() == 0;
+        return gauges.of("counter_unarchived_days").summaryStatistics().getMax() == 0
+                && gauges.of("counter_missing_days").summaryStatistics().getMax() == 0;
     }
 
     /** The rest of the second day has no events. */

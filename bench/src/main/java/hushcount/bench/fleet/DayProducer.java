@@ -1,5 +1,6 @@
 package hushcount.bench.fleet;
 
+import hushcount.bench.Latest;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.generate.Amounts;
@@ -66,7 +67,7 @@ final class DayProducer implements Callable<Integer> {
     /** Ends with the run's last minute. */
     private void follow(Nodes nodes) {
         while (clock.isBefore(DayLoad.SPAN.minute(DayLoad.SPAN.minutes() - 1))) {
-            nodes.ask(api -> api.get("/v1/releases/latest"))
+            nodes.ask(Latest::ask)
                     .headers()
                     .firstValue("Hushcount-Clock")
                     .ifPresent(time -> clock = Instant.parse(time));

@@ -1,5 +1,6 @@
 package hushcount.bench.fleet;
 
+import hushcount.bench.Latest;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
@@ -103,11 +104,11 @@ final class FleetObserver implements Callable<Integer> {
 
     private static Optional<Lag> lag(Api node, Instant minute) {
         Instant end = minute.plus(Duration.ofMinutes(1));
-        sleepUntil(end.minus(LEAD));
+        Deadline.sleepUntil(end.minus(LEAD));
         var _ = Nodes.async(() -> Nodes.tryOnce(node, api -> api.get("/v1/top?n=1")));
-        sleepUntil(end);
-        BooleanSupplier named = () -> Nodes.tryOnce(node, api -> api.get("/v1/releases/latest"))
-                .filter(latest -> Analyst.isPublished(latest, minute))
+        Deadline.sleepUntil(end);
+        BooleanSupplier named = () -> Nodes.tryOnce(node, Latest::ask)
+                .filter(latest -> Latest.hasReached(latest, minute))
                 .isPresent();
         BooleanSupplier whole = () -> serves(node, "/v1/top?n=1&minute=" + minute);
         return secondsUntil(named, end)
@@ -125,7 +126,7 @@ final class FleetObserver implements Callable<Integer> {
     }
 
     private static LookUps timeLookUps(List<Api> nodes, Sample sample, Instant minute) {
-        sleepUntil(minute);
+        Deadline.sleepUntil(minute);
         Histogram micros = new Histogram(2);
         int failed = 0;
         for (int turn = 0; Instant.now().isBefore(minute.plus(Duration.ofMinutes(1))); turn++) {
@@ -146,9 +147,5 @@ final class FleetObserver implements Callable<Integer> {
         return Nodes.tryOnce(node, api -> api.get(path))
                 .filter(answer -> answer.status() == 200)
                 .isPresent();
-    }
-
-    private static void sleepUntil(Instant time) {
-        Deadline.sleep(Duration.between(Instant.now(), time));
     }
 }

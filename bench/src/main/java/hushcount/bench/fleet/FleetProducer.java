@@ -1,5 +1,6 @@
 package hushcount.bench.fleet;
 
+import hushcount.bench.Processes;
 import hushcount.cli.api.Connection;
 import hushcount.cli.generate.Amounts;
 import hushcount.client.HushcountClient;
@@ -104,13 +105,13 @@ final class FleetProducer implements Callable<Integer> {
         Score before = driver.score();
         driver.awaitUntil(Duration.ZERO);
         Duration from = Duration.ZERO;
-        Duration cpuBefore = cpu();
+        Duration cpuBefore = Processes.THIS.cpu();
         for (int minute = 1; minute <= span.minutes(); minute++) {
             Duration until = minute == span.minutes() ? length : Duration.between(start, span.minute(minute));
             driver.awaitUntil(until);
             Score now = driver.score();
             Score stretch = now.since(before);
-            Duration cpu = cpu();
+            Duration cpu = Processes.THIS.cpu();
             double seconds = until.minus(from).toNanos() / 1e9;
             minutes.add(new Minute(
                     seconds,
@@ -132,10 +133,6 @@ final class FleetProducer implements Callable<Integer> {
 
     private long dueBy(Traffic traffic, Duration age) {
         return share.countAmong(traffic.pace().dueBefore(age.toNanos()));
-    }
-
-    private static Duration cpu() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
     }
 
     private static byte[] compress(Histogram fine) {

@@ -1,5 +1,6 @@
 package hushcount.bench.fleet;
 
+import hushcount.bench.Gauges;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
@@ -66,6 +67,15 @@ final class Nodes {
 
     static <T> CompletableFuture<T> async(Supplier<T> task) {
         return CompletableFuture.supplyAsync(task, THREADS);
+    }
+
+    /** Of the nodes that answer. */
+    Gauges scrape() {
+        return new Gauges(
+                apis.stream().map(node -> async(() -> tryOnce(node, api -> api.get("/metrics")))).toList().stream()
+                        .flatMap(answer -> answer.join().stream())
+                        .map(Api.Response::body)
+                        .toList());
     }
 
     /** Goes round the nodes until one answers with more than "ask again". */

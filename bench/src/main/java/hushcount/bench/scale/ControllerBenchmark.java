@@ -1,7 +1,7 @@
 package hushcount.bench.scale;
 
 import hushcount.bench.Figures;
-import hushcount.bench.speed.Processes;
+import hushcount.bench.Processes;
 import hushcount.cli.api.Access;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;

@@ -1,9 +1,9 @@
 package hushcount.bench.scale;
 
 import hushcount.bench.Figures;
+import hushcount.bench.Processes;
 import hushcount.bench.speed.CountCheck;
 import hushcount.bench.speed.LagWatch;
-import hushcount.bench.speed.Processes;
 import hushcount.bench.speed.Window;
 import hushcount.bench.speed.Workload;
 import hushcount.cli.api.Deadline;
@@ -82,10 +82,10 @@ final class ScaleTrial implements AutoCloseable {
                 .map(cluster.nodes()::get)
                 .toList();
         LagWatch lags = new LagWatch(cluster, asked, measured, workload.minutes());
-        CompletableFuture<Gauges> first = at(measured, () -> Gauges.read(cluster));
-        CompletableFuture<Gauges> last = at(begin.plus(workload.end()), () -> Gauges.read(cluster));
-        List<CompletableFuture<Gauges>> releases = lags.minutes().stream()
-                .map(minute -> at(minute.plusSeconds(60).plus(AFTER_RELEASE), () -> Gauges.read(cluster)))
+        CompletableFuture<NodeCosts> first = at(measured, () -> NodeCosts.read(cluster));
+        CompletableFuture<NodeCosts> last = at(begin.plus(workload.end()), () -> NodeCosts.read(cluster));
+        List<CompletableFuture<NodeCosts>> releases = lags.minutes().stream()
+                .map(minute -> at(minute.plusSeconds(60).plus(AFTER_RELEASE), () -> NodeCosts.read(cluster)))
                 .toList();
         Iterator<HushcountClient> client = clients.iterator();
         try (LoadDriver driver = LoadDriver.start(
@@ -112,7 +112,7 @@ final class ScaleTrial implements AutoCloseable {
     private static <T> CompletableFuture<T> at(Instant time, Supplier<T> task) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    Deadline.sleep(Duration.between(Instant.now(), time));
+                    Deadline.sleepUntil(time);
                     return task.get();
                 },
                 Thread::startVirtualThread);

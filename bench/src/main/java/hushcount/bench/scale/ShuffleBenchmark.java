@@ -1,7 +1,7 @@
 package hushcount.bench.scale;
 
 import hushcount.bench.Figures;
-import hushcount.bench.speed.Processes;
+import hushcount.bench.Processes;
 import hushcount.cli.generate.Amounts;
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.setup.Hosts;

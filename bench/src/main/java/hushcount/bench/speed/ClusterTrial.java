@@ -1,6 +1,7 @@
 package hushcount.bench.speed;
 
 import hushcount.bench.Figures;
+import hushcount.bench.Processes;
 import hushcount.cli.api.Access;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;

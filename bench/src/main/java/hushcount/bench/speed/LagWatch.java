@@ -1,5 +1,6 @@
 package hushcount.bench.speed;
 
+import hushcount.bench.Latest;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
@@ -52,14 +53,11 @@ public final class LagWatch {
 
     private static Duration lag(Api api, Instant minute) {
         Instant end = minute.plus(Duration.ofMinutes(1));
-        Deadline.sleep(Duration.between(Instant.now(), end));
+        Deadline.sleepUntil(end);
         Deadline deadline = Deadline.after(PATIENCE);
         while (!deadline.passed()) {
-            Api.Response latest = api.get("/v1/releases/latest");
             // A chart needs every shard, so it shows that the whole release can be read.
-            if (latest.status() == 200
-                    && !Instant.parse(latest.json().required("minute").asString())
-                            .isBefore(minute)
+            if (Latest.hasReached(Latest.ask(api), minute)
                     && api.get("/v1/top?n=1&minute=" + minute).status() == 200) {
                 return Duration.between(end, Instant.now());
             }

@@ -1,6 +1,7 @@
 package hushcount.bench.speed;
 
 import hushcount.bench.Figures;
+import hushcount.bench.Processes;
 import hushcount.cli.api.Failure;
 import hushcount.generator.load.LoadDriver;
 import hushcount.generator.load.Score;

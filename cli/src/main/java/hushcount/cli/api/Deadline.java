@@ -1,6 +1,7 @@
 package hushcount.cli.api;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.BooleanSupplier;
 
 /** A limit on waiting. */
@@ -24,6 +25,10 @@ public record Deadline(long nanos) {
             sleep(POLL_PAUSE);
         }
         return true;
+    }
+
+    public static void sleepUntil(Instant time) {
+        sleep(Duration.between(Instant.now(), time));
     }
 
     public static void sleep(Duration pause) {

@@ -12,6 +12,7 @@ import hushcount.server.config.Json;
 import hushcount.server.controller.Protocol.Heartbeat;
 import hushcount.server.controller.Protocol.Order;
 import hushcount.server.controller.Protocol.Outcome;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.RpcException;
 import java.io.IOException;
@@ -53,7 +54,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         this.fresh = new FreshViews(peers, () -> view, this::askLeader);
         this.witness = new Witness(witnessFile);
         peers.register(
-                Protocol.WITNESS,
+                PeerMethod.WITNESS,
                 request -> CompletableFuture.supplyAsync(
                         () -> Json.write(witness.record(Json.read(request, Integer.class))), witnessWriter));
     }
@@ -91,17 +92,17 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
 
     @Override
     public CompletableFuture<Status> status() {
-        return leader.call(Protocol.STATUS, Protocol.NOTHING, PATIENCE, PATIENCE)
+        return leader.call(PeerMethod.STATUS, Protocol.NOTHING, PATIENCE, PATIENCE)
                 .thenApply(answer -> Json.read(answer, Status.class));
     }
 
     @Override
     public CompletableFuture<JsonNode> admin(String operator, AdminRequest request) {
-        return order(Protocol.ADMIN, new Order(operator, request));
+        return order(PeerMethod.ADMIN, new Order(operator, request));
     }
 
     CompletableFuture<JsonNode> restore(String operator, ClosedDay day) {
-        return order(Protocol.RESTORE_DAY, new Protocol.Restoration(operator, day));
+        return order(PeerMethod.RESTORE_DAY, new Protocol.Restoration(operator, day));
     }
 
     private CompletableFuture<JsonNode> order(int method, Object order) {
@@ -121,7 +122,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     }
 
     private CompletableFuture<View> askLeader() {
-        return fetch(Protocol.FRESH_VIEW, QUICK, PATIENCE).thenApply(_ -> Objects.requireNonNull(view));
+        return fetch(PeerMethod.FRESH_VIEW, QUICK, PATIENCE).thenApply(_ -> Objects.requireNonNull(view));
     }
 
     private CompletableFuture<Void> fetch(int method, Duration attempt, Duration patience) {
@@ -148,8 +149,8 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     private Duration watch() throws InterruptedException {
         // The first view must be fresh: a node deletes the copies that its view does not give it.
         CompletableFuture<Void> next = view == null
-                ? fetch(Protocol.FRESH_VIEW, SLOW, QUICK)
-                : fetch(Protocol.WATCH, heartbeat().plus(QUICK), QUICK);
+                ? fetch(PeerMethod.FRESH_VIEW, SLOW, QUICK)
+                : fetch(PeerMethod.WATCH_VIEW, heartbeat().plus(QUICK), QUICK);
         if (succeeds(next)) {
             return Duration.ZERO;
         }
@@ -164,7 +165,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         byte[] heartbeat =
                 Json.write(new Heartbeat(reports.get(), witness.minute(), seen == null ? 0 : seen.version()));
         Duration attempt = QUICK.plus(heartbeat()).dividedBy(2);
-        boolean heard = succeeds(leader.call(Protocol.REPORT, heartbeat, attempt, heartbeat()));
+        boolean heard = succeeds(leader.call(PeerMethod.REPORT, heartbeat, attempt, heartbeat()));
         // Shards close their minute one after another; this merges their wake-ups.
         Thread.sleep(heard ? BETWEEN_REPORTS : leader.pause());
         return heard ? heartbeat() : Duration.ZERO;

@@ -7,6 +7,7 @@ import hushcount.server.config.Genesis;
 import hushcount.server.config.Json;
 import hushcount.server.controller.Protocol.Heartbeat;
 import hushcount.server.controller.Protocol.Order;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.Replica;
@@ -74,13 +75,13 @@ public final class ControllerService implements AutoCloseable {
         this.rosters = rosters;
         this.clock = clock;
         this.worker = Worker.urgent("controller", this::step);
-        peers.register(Protocol.REPORT, this::hear);
-        peers.register(Protocol.WATCH, this::watch);
-        peers.register(Protocol.FRESH_VIEW, this::freshView);
-        peers.register(Protocol.VOUCH, this::vouch);
-        peers.registerForAnyCertificate(Protocol.STATUS, _ -> status());
-        peers.register(Protocol.ADMIN, request -> carryOut(Json.read(request, Order.class)));
-        peers.register(Protocol.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
+        peers.register(PeerMethod.REPORT, this::hear);
+        peers.register(PeerMethod.WATCH_VIEW, this::watch);
+        peers.register(PeerMethod.FRESH_VIEW, this::freshView);
+        peers.register(PeerMethod.VOUCH, this::vouch);
+        peers.registerForAnyCertificate(PeerMethod.STATUS, _ -> status());
+        peers.register(PeerMethod.ADMIN, request -> carryOut(Json.read(request, Order.class)));
+        peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
         worker.start();
     }
 

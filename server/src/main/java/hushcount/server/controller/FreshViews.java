@@ -3,6 +3,7 @@ package hushcount.server.controller;
 import hushcount.server.cluster.Placement;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Json;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -61,7 +62,7 @@ final class FreshViews {
         byte[] version = Json.write(view.version());
         var _ = Quorum.of(
                         controller.members(),
-                        node -> peers.call(Peers.Lane.CONTROL, node, Protocol.VOUCH, version, FOR_VOUCHING)
+                        node -> peers.call(Peers.Lane.CONTROL, node, PeerMethod.VOUCH, version, FOR_VOUCHING)
                                 .whenComplete((_, doubt) -> {
                                     if (doubt != null) {
                                         askLeader(read, doubted);

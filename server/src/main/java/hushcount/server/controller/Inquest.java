@@ -9,6 +9,7 @@ import hushcount.server.counter.CounterService;
 import hushcount.server.ledger.LedgerService;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Outbox;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.ReplicaStatus;
 import java.time.Duration;
@@ -55,7 +56,7 @@ public final class Inquest {
         this.ledger = ledger;
         this.counter = counter;
         peers.register(
-                Protocol.TESTIFY,
+                PeerMethod.TESTIFY,
                 request -> CompletableFuture.supplyAsync(
                         () -> Json.write(testify(Json.read(request, Question.class))), Thread::startVirtualThread));
     }
@@ -127,7 +128,7 @@ public final class Inquest {
         List<CompletableFuture<Optional<Testimony>>> calls = Stream.concat(
                         shard.placement().holders().stream().filter(census::up), counting)
                 .distinct()
-                .map(node -> peers.call(Peers.Lane.CONTROL, node, Protocol.TESTIFY, question, TIMEOUT)
+                .map(node -> peers.call(Peers.Lane.CONTROL, node, PeerMethod.TESTIFY, question, TIMEOUT)
                         .thenApply(answer -> Optional.of(Json.read(answer, Testimony.class)))
                         .exceptionally(_ -> Optional.empty()))
                 .toList();

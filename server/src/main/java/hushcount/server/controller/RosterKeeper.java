@@ -5,6 +5,7 @@ import hushcount.server.cluster.Roster;
 import hushcount.server.config.Json;
 import hushcount.server.config.NodeAddress;
 import hushcount.server.config.NodeConfig;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.DamagedFileException;
@@ -63,7 +64,7 @@ public final class RosterKeeper {
         // Or all the nodes of a large cluster would ask the same one at once.
         nextOther = peers.self().hashCode();
         peers.registerForAnyCertificate(
-                Protocol.ROSTER,
+                PeerMethod.ROSTER,
                 request -> CompletableFuture.completedFuture(newerThan(Json.read(request, Long.class))));
     }
 
@@ -121,7 +122,7 @@ public final class RosterKeeper {
         }
         for (String node : asked) {
             if (asking.add(node)) {
-                var _ = peers.call(Peers.Lane.CONTROL, node, Protocol.ROSTER, Json.write(roster.version()), TIMEOUT)
+                var _ = peers.call(Peers.Lane.CONTROL, node, PeerMethod.ROSTER, Json.write(roster.version()), TIMEOUT)
                         .thenAccept(
                                 answer -> heard(node, answer.length == 0 ? roster : Json.read(answer, Roster.class)))
                         .whenComplete((_, _) -> asking.remove(node));

@@ -1,6 +1,7 @@
 package hushcount.server.controller;
 
 import hushcount.server.cluster.ClusterClock;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -31,7 +32,7 @@ public final class SampledClock implements ClusterClock {
         this.peers = peers;
         this.wallClock = wallClock;
         peers.register(
-                Protocol.CLOCK,
+                PeerMethod.CLOCK,
                 _ -> CompletableFuture.completedFuture(ByteBuffer.allocate(Long.BYTES)
                         .putLong(wallClock.millis())
                         .array()));
@@ -57,7 +58,7 @@ public final class SampledClock implements ClusterClock {
         Long asked = askedAtNanos.get(node);
         if (asked == null || nanos - asked > REFRESH.toNanos()) {
             askedAtNanos.put(node, nanos);
-            var _ = peers.call(Peers.Lane.CONTROL, node, Protocol.CLOCK, Protocol.NOTHING, REFRESH)
+            var _ = peers.call(Peers.Lane.CONTROL, node, PeerMethod.CLOCK, Protocol.NOTHING, REFRESH)
                     .thenAccept(answer ->
                             samples.put(node, new Sample(ByteBuffer.wrap(answer).getLong(), System.nanoTime())));
         }

@@ -14,6 +14,7 @@ import hushcount.server.config.Minutes;
 import hushcount.server.controller.ControllerState.AuditEntry;
 import hushcount.server.controller.Protocol.Heartbeat;
 import hushcount.server.controller.Protocol.Outcome;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
@@ -242,7 +243,7 @@ final class Tenure {
         List<byte[]> answers = await(Quorum.of(
                 nodes,
                 node -> office.peers()
-                        .call(Peers.Lane.CONTROL, node, Protocol.WITNESS, Json.write(minute), STEP_TIMEOUT)));
+                        .call(Peers.Lane.CONTROL, node, PeerMethod.WITNESS, Json.write(minute), STEP_TIMEOUT)));
         return answers.stream()
                 .mapToInt(answer -> Json.read(answer, Integer.class))
                 .max()

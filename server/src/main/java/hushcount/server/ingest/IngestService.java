@@ -14,6 +14,7 @@ import hushcount.server.config.NodeAddress;
 import hushcount.server.config.NodeConfig;
 import hushcount.server.config.Role;
 import hushcount.server.config.Token;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.Ingest;
 import hushcount.wire.RouteTable;
@@ -40,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  * through the Java client's own engine to whichever nodes lead their shards.
  */
 public final class IngestService implements AutoCloseable {
-    private static final int TOTALS_METHOD = 5;
     /** Long enough to ride out an election. Events still without a verdict then get {@code retry}. */
     private static final Duration DEADLINE = Duration.ofSeconds(8);
 
@@ -80,7 +80,8 @@ public final class IngestService implements AutoCloseable {
                 .labelNames("protocol", "status")
                 .register(registry);
         peers.register(
-                TOTALS_METHOD, day -> totals.of(Json.read(day, Integer.class)).thenApply(Json::write));
+                PeerMethod.VERDICT_TOTALS,
+                day -> totals.of(Json.read(day, Integer.class)).thenApply(Json::write));
         InetSocketAddress address =
                 new InetSocketAddress(config.self().host(), config.self().ingestPort());
         port = new RpcServer(
@@ -168,7 +169,7 @@ public final class IngestService implements AutoCloseable {
         for (NodeAddress node : view().topology().roster().nodes()) {
             answers.put(
                     node.id(),
-                    peers.call(Peers.Lane.REQUESTS, node.id(), TOTALS_METHOD, Json.write(day), FOR_TOTALS)
+                    peers.call(Peers.Lane.REQUESTS, node.id(), PeerMethod.VERDICT_TOTALS, Json.write(day), FOR_TOTALS)
                             .<@Nullable Tally>handle(
                                     (answer, failure) -> failure == null ? Json.read(answer, Tally.class) : null));
         }
@@ -199,7 +200,7 @@ public final class IngestService implements AutoCloseable {
     private final class PeerTransport implements Transport {
         @Override
         public CompletableFuture<byte[]> ingest(RouteTable.Node node, byte[] request, Duration timeout) {
-            return peers.call(Peers.Lane.REQUESTS, node.id(), Ingest.METHOD, request, timeout);
+            return peers.call(Peers.Lane.REQUESTS, node.id(), PeerMethod.INGEST, request, timeout);
         }
 
         @Override

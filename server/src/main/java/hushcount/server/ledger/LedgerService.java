@@ -1,6 +1,5 @@
 package hushcount.server.ledger;
 
-import com.sun.management.OperatingSystemMXBean;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.NodeReport;
@@ -16,6 +15,7 @@ import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Standing;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.ReplicaStatus;
@@ -24,11 +24,9 @@ import hushcount.wire.Ingest;
 import hushcount.wire.MalformedException;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -46,16 +44,11 @@ public final class LedgerService implements AutoCloseable {
     private static final Duration UPKEEP_GAP = Duration.ofMillis(500);
     /** How soon a new leader seals a minute that is over. */
     private static final Duration LEADER_GAP = Duration.ofMillis(25);
-    /** Beyond this the node would soon be killed for lack of memory, and again after each restart. */
-    private static final long MOST_LISTENER_BYTES =
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 3 * 2;
-    /** A copy's snapshot and log take up to this many times its memory. */
-    private static final int DISK_PER_MEMORY = 3;
 
     private final Genesis genesis;
     private final ClusterView cluster;
     private final ClusterClock clock;
-    private final DiskGuard disk;
+    private final Capacity capacity;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Worker upkeep = new Worker("ledger-upkeep", this::keepUp);
     private final Worker leader = new Worker("ledger-leader", this::lead);
@@ -66,10 +59,6 @@ public final class LedgerService implements AutoCloseable {
     private final TimeBarrier barrier;
     private final LedgerMetrics metrics;
     private volatile List<DayRules> openDays = List.of();
-    private volatile LongSupplier counterBytes = () -> 0;
-    private volatile BooleanSupplier countersHaveRoom = () -> true;
-    private volatile boolean diskHasRoom = true;
-    private volatile long listenerBytes;
     private volatile boolean stopping;
 
     /** Starts at once. The directory must be on the same file system as Raft's, which links to files in it. */
@@ -85,21 +74,21 @@ public final class LedgerService implements AutoCloseable {
         this.genesis = genesis;
         this.cluster = cluster;
         this.clock = clock;
-        this.disk = disk;
+        capacity = new Capacity(disk);
         feedServer = new FeedServer(peers, copies);
         feed = new PeerFeed(peers, cluster);
         barrier = new TimeBarrier(peers, cluster, copies);
         metrics = new LedgerMetrics(registry, copies.values());
-        room = new Room(peers, () -> diskHasRoom, this::memoryHasRoom);
+        room = new Room(peers, capacity::hasDisk, capacity::hasMemory);
         // A node that would refuse all events is not fit to lead.
         Stamina stamina = new Stamina(
                 peers,
                 shard -> Optional.ofNullable(copies.get(shard))
-                        .filter(_ -> diskHasRoom && !stopping)
+                        .filter(_ -> capacity.hasDisk() && !stopping)
                         .map(copy -> copy.replica));
         keeper = new Keeper(
                 genesis, peers.self(), stamina, directory, raft, copies, new Surroundings(raft), leader::wake);
-        peers.register(Ingest.METHOD, this::ingest);
+        peers.register(PeerMethod.INGEST, this::ingest);
         cluster.onChange(upkeep::wake);
         upkeep.start();
         leader.start();
@@ -127,17 +116,18 @@ public final class LedgerService implements AutoCloseable {
 
     public List<NodeReport.LedgerCopy> report() {
         return copies.values().stream()
-                .map(copy -> copy.report(memoryHasRoom()))
+                .map(copy -> copy.report(capacity.hasMemory()))
                 .toList();
     }
 
     /** See {@link NodeReport#roomBytes}. */
     public long roomBytes() {
-        return Math.max(
-                0,
-                Math.min(
-                        MOST_LISTENER_BYTES - listenerBytes - counterBytes.getAsLong(),
-                        disk.roomBytes() / DISK_PER_MEMORY));
+        return capacity.roomBytes();
+    }
+
+    /** The node's counters need memory too, and only refusing events stops them from growing. */
+    public void shareMemory(LongSupplier counterBytes, BooleanSupplier countersHaveRoom) {
+        capacity.shareMemory(counterBytes, countersHaveRoom);
     }
 
     /** For a node that is about to stop. */
@@ -183,20 +173,13 @@ public final class LedgerService implements AutoCloseable {
         if (copy != null) {
             return copy.ingest(
                     part.batch(),
-                    copy.mayLog(view) && diskHasRoom && memoryHasRoom() && room.onOtherNodes(copy.shard.placement()));
+                    copy.mayLog(view)
+                            && capacity.hasDisk()
+                            && capacity.hasMemory()
+                            && room.onOtherNodes(copy.shard.placement()));
         }
         boolean starting = view == null || keeper.gives(view, part.shard());
         return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());
-    }
-
-    /** The node's counters need memory too, and only refusing events stops them from growing. */
-    public void shareMemory(LongSupplier counterBytes, BooleanSupplier countersHaveRoom) {
-        this.counterBytes = counterBytes;
-        this.countersHaveRoom = countersHaveRoom;
-    }
-
-    private boolean memoryHasRoom() {
-        return listenerBytes + counterBytes.getAsLong() < MOST_LISTENER_BYTES && countersHaveRoom.getAsBoolean();
     }
 
     private Duration keepUp() throws IOException, InterruptedException {
@@ -219,22 +202,17 @@ public final class LedgerService implements AutoCloseable {
             copy.checkRescue(view.progress().nextMinute());
             Proposer.Orders orders = ordersFor(copy);
             if (orders != null) {
-                copy.steward.tend(copy.shard, orders, copy.proposer.isStrained() || !diskHasRoom);
+                copy.steward.tend(copy.shard, orders, copy.proposer.isStrained() || !capacity.hasDisk());
             }
         }
         return UPKEEP_GAP;
     }
 
     private void measure() {
-        LongSummaryStatistics sizes = copies.values().stream()
+        capacity.measure(copies.values().stream()
                 .mapToLong(copy -> copy.machine.listenerBytes())
-                .summaryStatistics();
-        listenerBytes = sizes.getSum();
-        long largest = Math.max(0, sizes.getMax());
-        // Only a snapshot shortens a log, and it is written beside the last one.
-        disk.alsoReserve(largest + largest / 2);
-        diskHasRoom = disk.hasRoom();
-        if (disk.roomBytes() < DISK_PER_MEMORY * largest) {
+                .summaryStatistics());
+        if (capacity.needsShortLogs()) {
             copies.values().forEach(copy -> copy.replica.shortenLog());
         }
     }

@@ -1,6 +1,7 @@
 package hushcount.server.ledger;
 
 import hushcount.server.cluster.Placement;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
@@ -13,7 +14,6 @@ import java.util.function.BooleanSupplier;
 
 /** Whether a shard's other nodes have room for more events. Followers take all that a leader logs, so it must ask. */
 final class Room {
-    private static final int METHOD = 33;
     private static final int VERSION = 1;
     private static final Duration REFRESH = Duration.ofSeconds(1);
     private static final Duration VALID = Duration.ofSeconds(5);
@@ -28,7 +28,7 @@ final class Room {
     Room(Peers peers, BooleanSupplier disk, BooleanSupplier memory) {
         this.peers = peers;
         peers.register(
-                METHOD,
+                PeerMethod.ROOM,
                 _ -> CompletableFuture.completedFuture(new ByteWriter()
                         .writeByte(VERSION)
                         .writeBoolean(disk.getAsBoolean())
@@ -62,7 +62,7 @@ final class Room {
         Long asked = askedAtNanos.get(node);
         if (asked == null || now - asked > REFRESH.toNanos()) {
             askedAtNanos.put(node, now);
-            var _ = peers.call(Peers.Lane.CONTROL, node, METHOD, new byte[0], REFRESH)
+            var _ = peers.call(Peers.Lane.CONTROL, node, PeerMethod.ROOM, new byte[0], REFRESH)
                     .thenAccept(bytes -> answers.put(node, read(bytes)));
         }
         return Optional.ofNullable(answers.get(node)).filter(answer -> now - answer.atNanos() < VALID.toNanos());

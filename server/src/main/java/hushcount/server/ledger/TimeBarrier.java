@@ -3,6 +3,7 @@ package hushcount.server.ledger;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.ledger.state.Standing;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
@@ -17,7 +18,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Waits until every shard judges events by a given time. One replica that has applied it shows that it is committed. */
 final class TimeBarrier {
-    private static final int METHOD = 31;
     private static final int VERSION = 1;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
@@ -32,7 +32,7 @@ final class TimeBarrier {
         this.peers = peers;
         this.cluster = cluster;
         this.copies = copies;
-        peers.register(METHOD, this::hold);
+        peers.register(PeerMethod.LEDGER_TIME, this::hold);
     }
 
     CompletableFuture<Void> await(long millis) {
@@ -103,7 +103,7 @@ final class TimeBarrier {
         }
 
         private void ask(String node) {
-            var _ = peers.call(Peers.Lane.CONTROL, node, METHOD, request, CALL_TIMEOUT)
+            var _ = peers.call(Peers.Lane.CONTROL, node, PeerMethod.LEDGER_TIME, request, CALL_TIMEOUT)
                     .thenAccept(this::note)
                     .whenComplete((_, _) -> asking.remove(node));
         }

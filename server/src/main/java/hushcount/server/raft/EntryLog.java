@@ -51,7 +51,7 @@ final class EntryLog extends RaftLogBase {
     @Override
     protected void openImpl(long snapshotIndex, Consumer<LogEntryProto> reader) throws IOException {
         disk.runNow(writer -> {
-            for (Segment segment : files.segments()) {
+            for (LogSegment segment : files.segments()) {
                 writer.adopt(segment, (entry, place) -> {
                     Slot slot = index.add(entry);
                     slot.place = place;
@@ -163,12 +163,12 @@ final class EntryLog extends RaftLogBase {
     /** Deletes the closed segments that the snapshot covers, on the caller's thread. */
     void purgeToSnapshot() throws IOException {
         updateSnapshotIndexFromStateMachine();
-        List<Segment> covered = new ArrayList<>();
+        List<LogSegment> covered = new ArrayList<>();
         disk.runNow(writer -> covered.addAll(writer.takeThrough(getSnapshotIndex())));
         if (!covered.isEmpty()) {
             index.removeThrough(covered.getLast().last());
         }
-        for (Segment segment : covered) {
+        for (LogSegment segment : covered) {
             Files.delete(segment.file());
         }
     }

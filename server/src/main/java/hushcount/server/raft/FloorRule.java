@@ -35,9 +35,10 @@ final class FloorRule {
     private FloorRule() {}
 
     /** The answers include this replica's own. */
-    static Outcome assess(String self, Map<String, Standing> answers, GroupView view) {
-        Standing newest = Collections.max(answers.values(), Comparator.comparing(Standing::last));
-        long term = answers.values().stream().mapToLong(Standing::term).max().orElseThrow();
+    static Outcome assess(String self, Map<String, ReplicaStanding> answers, GroupView view) {
+        ReplicaStanding newest = Collections.max(answers.values(), Comparator.comparing(ReplicaStanding::last));
+        long term =
+                answers.values().stream().mapToLong(ReplicaStanding::term).max().orElseThrow();
         var floor = new Floor(term, newest.last());
         Membership members = newest.members();
         if (members.equals(Membership.NONE)) {
@@ -50,9 +51,9 @@ final class FloorRule {
         if (!members.everyMajorityMeets(witnesses(self, members, answers))) {
             return waitingFor(members.all(), answers);
         }
-        if (!members.everyMajorityMeets(nodesThat(Standing::intact, answers))) {
+        if (!members.everyMajorityMeets(nodesThat(ReplicaStanding::intact, answers))) {
             return new Waiting("too few copies are intact to be sure that nothing acknowledged is lost; intact: "
-                    + nodesThat(Standing::intact, answers));
+                    + nodesThat(ReplicaStanding::intact, answers));
         }
         boolean leaderHeard = !nodesThat(answer -> answer.leader() && answer.term() == term, answers)
                 .isEmpty();
@@ -60,7 +61,7 @@ final class FloorRule {
     }
 
     /** A replica is no witness of its own past, except of what it decided as the only member. */
-    private static Set<String> witnesses(String self, Membership members, Map<String, Standing> answers) {
+    private static Set<String> witnesses(String self, Membership members, Map<String, ReplicaStanding> answers) {
         var witnesses = new HashSet<>(answers.keySet());
         var alone = List.of(self);
         boolean wasAlone = members.current().equals(alone) || members.previous().equals(alone);
@@ -70,25 +71,25 @@ final class FloorRule {
         return witnesses;
     }
 
-    private static Outcome assessBirth(Map<String, Standing> answers, GroupView view, Floor floor) {
+    private static Outcome assessBirth(Map<String, ReplicaStanding> answers, GroupView view, Floor floor) {
         if (!answers.keySet().containsAll(view.members())) {
             return waitingFor(view.members(), answers);
         }
-        boolean seeded = !floor.last().equals(Standing.NOTHING);
+        boolean seeded = !floor.last().equals(ReplicaStanding.NOTHING);
         boolean lostLog = answers.values().stream().anyMatch(answer -> answer.term() > 0 && !answer.intact());
         return (seeded || view.mayStartEmpty()) && !lostLog
                 ? new Birth(floor)
                 : new Waiting("no member holds the group's state");
     }
 
-    private static Set<String> nodesThat(Predicate<Standing> test, Map<String, Standing> answers) {
+    private static Set<String> nodesThat(Predicate<ReplicaStanding> test, Map<String, ReplicaStanding> answers) {
         return answers.entrySet().stream()
                 .filter(answer -> test.test(answer.getValue()))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private static Waiting waitingFor(List<String> members, Map<String, Standing> answers) {
+    private static Waiting waitingFor(List<String> members, Map<String, ReplicaStanding> answers) {
         var silent = members.stream().filter(id -> !answers.containsKey(id)).toList();
         return new Waiting("waiting to hear from " + String.join(", ", silent));
     }

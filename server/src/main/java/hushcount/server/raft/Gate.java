@@ -82,7 +82,7 @@ final class Gate {
     }
 
     /** Closes for a restart within this process, which remembers how far it was if it can, and so needs no peer. */
-    void close(Optional<Standing> reached) {
+    void close(Optional<ReplicaStanding> reached) {
         open = false;
         Floor known = floor;
         floor = known == null || reached.isEmpty()
@@ -94,7 +94,7 @@ final class Gate {
 
     /** The operator has decided that this replica's log is the group's. */
     void waive() {
-        floor = new Floor(0, Standing.NOTHING);
+        floor = new Floor(0, ReplicaStanding.NOTHING);
     }
 
     /** For a replica without a past. It must still not elect, or be, a leader that lacks the group's first state. */
@@ -156,15 +156,15 @@ final class Gate {
     }
 
     /** Asks the caller's members and everyone that an answer names, and keeps the answers from the given term on. */
-    private Map<String, Standing> survey(RatisRun run, GroupView view, long leastTerm) {
-        Standing own = run.standing();
-        Map<String, Standing> answers = new HashMap<>(Map.of(link.self(), own));
+    private Map<String, ReplicaStanding> survey(RatisRun run, GroupView view, long leastTerm) {
+        ReplicaStanding own = run.standing();
+        Map<String, ReplicaStanding> answers = new HashMap<>(Map.of(link.self(), own));
         Set<String> asked = new HashSet<>(answers.keySet());
         Set<String> toAsk = new HashSet<>(view.members());
         toAsk.addAll(own.members().all());
         toAsk.removeAll(asked);
         while (!toAsk.isEmpty()) {
-            Map<String, CompletableFuture<Optional<Standing>>> calls = new HashMap<>();
+            Map<String, CompletableFuture<Optional<ReplicaStanding>>> calls = new HashMap<>();
             toAsk.forEach(node -> calls.put(node, link.standing(node, leastTerm)));
             asked.addAll(toAsk);
             calls.forEach((node, call) -> call.join()

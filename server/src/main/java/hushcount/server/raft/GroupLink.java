@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
 import java.io.IOException;
@@ -25,12 +26,12 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
     static final int HEADER_BYTES = 1 + Long.BYTES;
 
     enum Method {
-        APPEND(10),
-        HEARTBEAT(11),
-        VOTE(12),
-        TAKE_OVER(13),
-        STANDING(14),
-        OFFER_SNAPSHOT(15);
+        APPEND(PeerMethod.RAFT_APPEND),
+        HEARTBEAT(PeerMethod.RAFT_HEARTBEAT),
+        VOTE(PeerMethod.RAFT_VOTE),
+        TAKE_OVER(PeerMethod.RAFT_TAKE_OVER),
+        STANDING(PeerMethod.RAFT_STANDING),
+        OFFER_SNAPSHOT(PeerMethod.RAFT_OFFER_SNAPSHOT);
 
         final int number;
 
@@ -68,9 +69,9 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
     }
 
     /** Asks for a replica's standing, after it has moved to the given term if it was behind. Empty if it is silent. */
-    CompletableFuture<Optional<Standing>> standing(String node, long leastTerm) {
+    CompletableFuture<Optional<ReplicaStanding>> standing(String node, long leastTerm) {
         return send(Method.STANDING, node, withNumber(leastTerm))
-                .thenApply(reply -> Optional.of(Standing.decode(reply)))
+                .thenApply(reply -> Optional.of(ReplicaStanding.decode(reply)))
                 .exceptionally(_ -> Optional.empty());
     }
 

@@ -65,10 +65,10 @@ final class LogFiles {
         writeTerm(term);
         Path draft = directory.resolve("segment.tmp");
         try (var output = Files.newOutputStream(draft)) {
-            Segment.writeRecord(entry, Segment.writeHeader(output), 0, output);
+            LogSegment.writeRecord(entry, LogSegment.writeHeader(output), 0, output);
         }
         Directories.sync(draft);
-        Directories.move(draft, Segment.closed(directory, index, index).file());
+        Directories.move(draft, LogSegment.closed(directory, index, index).file());
     }
 
     LogWriter writer(int segmentBytes) {
@@ -82,9 +82,9 @@ final class LogFiles {
 
     private TermIndex keepWhatContinues(TermIndex snapshot, Quarantine quarantine) throws IOException {
         TermIndex last = snapshot;
-        List<Segment> segments = segments();
+        List<LogSegment> segments = segments();
         for (int i = 0; i < segments.size(); i++) {
-            Segment segment = segments.get(i);
+            LogSegment segment = segments.get(i);
             if (segment.last() < snapshot.getIndex()) {
                 Files.delete(segment.file());
                 continue;
@@ -95,12 +95,12 @@ final class LogFiles {
                 quarantine.setAside(segment.file(), "the entries before it are missing");
                 continue;
             }
-            Segment.Contents contents = segment.read((_, _, _) -> {});
+            LogSegment.Contents contents = segment.read((_, _, _) -> {});
             List<TermIndex> entries = contents.entries();
             if (entries.stream()
                     .anyMatch(entry -> entry.getIndex() == snapshot.getIndex() && !entry.equals(snapshot))) {
                 // A deposed leader's entries, overtaken by a copied snapshot. The evidence goes last.
-                for (Segment overtaken : segments.subList(i, segments.size()).reversed()) {
+                for (LogSegment overtaken : segments.subList(i, segments.size()).reversed()) {
                     Directories.deleteTree(overtaken.file());
                 }
                 break;
@@ -119,21 +119,21 @@ final class LogFiles {
         return last;
     }
 
-    private void close(Segment segment, int bytes, long lastIndex) throws IOException {
+    private void close(LogSegment segment, int bytes, long lastIndex) throws IOException {
         try (var channel = FileChannel.open(segment.file(), StandardOpenOption.WRITE)) {
             channel.truncate(bytes);
             channel.force(true);
         }
         Files.move(
                 segment.file(),
-                Segment.closed(directory, segment.first(), lastIndex).file(),
+                LogSegment.closed(directory, segment.first(), lastIndex).file(),
                 StandardCopyOption.ATOMIC_MOVE);
     }
 
-    List<Segment> segments() throws IOException {
+    List<LogSegment> segments() throws IOException {
         return Directories.list(directory).stream()
-                .flatMap(file -> Segment.named(file).stream())
-                .sorted(Comparator.comparingLong(Segment::first))
+                .flatMap(file -> LogSegment.named(file).stream())
+                .sorted(Comparator.comparingLong(LogSegment::first))
                 .toList();
     }
 

@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class LogWriter {
     /** A segment's file, under whatever name it has now. */
     static final class File {
-        private Segment segment;
+        private LogSegment segment;
 
-        private File(Segment segment) {
+        private File(LogSegment segment) {
             this.segment = segment;
         }
 
-        private synchronized Segment segment() {
+        private synchronized LogSegment segment() {
             return segment;
         }
 
@@ -33,7 +33,7 @@ final class LogWriter {
         }
 
         private synchronized void endAt(Path directory, long last) throws IOException {
-            Segment closed = Segment.closed(directory, segment.first(), last);
+            LogSegment closed = LogSegment.closed(directory, segment.first(), last);
             Files.move(segment.file(), closed.file(), StandardCopyOption.ATOMIC_MOVE);
             segment = closed;
         }
@@ -68,7 +68,7 @@ final class LogWriter {
     }
 
     /** Takes over a closed segment that follows the others. */
-    void adopt(Segment segment, Visitor visitor) throws IOException {
+    void adopt(LogSegment segment, Visitor visitor) throws IOException {
         File file = new File(segment);
         if (!segment.read((entry, offset, length) -> visitor.accept(entry, new Place(file, offset, length)))
                 .whole()) {
@@ -82,15 +82,15 @@ final class LogWriter {
             closeSegment();
         }
         if (output == null) {
-            Segment segment = Segment.open(directory, entry.getIndex());
+            LogSegment segment = LogSegment.open(directory, entry.getIndex());
             output = new DirectOutput(segment.file());
             files.add(new File(segment));
-            Segment.writeHeader(output);
+            LogSegment.writeHeader(output);
             syncedBytes = 0;
             nameUnsynced = true;
         }
         int offset = (int) output.size();
-        Segment.writeRecord(entry, offset, syncedBytes, output);
+        LogSegment.writeRecord(entry, offset, syncedBytes, output);
         lastIndex = entry.getIndex();
         unsynced = true;
         return new Place(files.getLast(), offset, (int) output.size() - offset);
@@ -131,8 +131,8 @@ final class LogWriter {
     }
 
     /** Gives up the closed segments that hold nothing after an index. The caller deletes them. */
-    List<Segment> takeThrough(long index) {
-        List<Segment> taken = new ArrayList<>();
+    List<LogSegment> takeThrough(long index) {
+        List<LogSegment> taken = new ArrayList<>();
         while (!files.isEmpty() && files.getFirst().segment().last() <= index) {
             taken.add(files.removeFirst().segment());
         }

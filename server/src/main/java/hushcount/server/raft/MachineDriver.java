@@ -120,7 +120,7 @@ final class MachineDriver extends BaseStateMachine {
     @Override
     public @Nullable SnapshotInfo getLatestSnapshot() {
         TermIndex position = parts.files().snapshotLabel().position();
-        return position.equals(Standing.NOTHING) ? null : new FileListSnapshotInfo(List.of(), position);
+        return position.equals(ReplicaStanding.NOTHING) ? null : new FileListSnapshotInfo(List.of(), position);
     }
 
     /** A failure ends the run under the lock, or a waiting snapshot could capture half an entry. */

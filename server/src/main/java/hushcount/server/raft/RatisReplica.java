@@ -182,7 +182,7 @@ final class RatisReplica implements Replica {
                         new NotLeaderException(parts.link().groupId(), leaderHint())));
     }
 
-    private ReplicaStatus status(RatisRun run, Standing standing, long snapshotIndex) {
+    private ReplicaStatus status(RatisRun run, ReplicaStanding standing, long snapshotIndex) {
         boolean gated = standing.gate() != Gate.State.OPEN;
         var working = run.isLeader() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER;
         return new ReplicaStatus(

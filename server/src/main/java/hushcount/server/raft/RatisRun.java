@@ -144,11 +144,11 @@ final class RatisRun {
     }
 
     /** Throws {@link IllegalStateException} if Ratis has closed the log. */
-    Standing standing() {
+    ReplicaStanding standing() {
         // The term comes first: entries that arrive from an earlier term after it is read are not acknowledged.
         long term = term();
         boolean leader = division.getInfo().isLeader() && term() == term;
-        return new Standing(
+        return new ReplicaStanding(
                 Math.max(term, parts.gate().floorTerm()),
                 orSnapshot(division.getRaftLog().getLastEntryTermIndex()),
                 members(),
@@ -157,7 +157,7 @@ final class RatisRun {
                 parts.files().isIntact());
     }
 
-    Optional<Standing> readableStanding() {
+    Optional<ReplicaStanding> readableStanding() {
         try {
             return Optional.of(standing());
         } catch (IllegalStateException logClosed) {
@@ -165,7 +165,7 @@ final class RatisRun {
         }
     }
 
-    Standing standingFrom(long leastTerm) throws IOException {
+    ReplicaStanding standingFrom(long leastTerm) throws IOException {
         if (leastTerm > term()) {
             Terms.raise(division, link, leastTerm);
             parts.files().log().syncNames();
@@ -233,10 +233,10 @@ final class RatisRun {
     }
 
     /** Returns how far the replica had come, if that can still be read. */
-    Optional<Standing> stop() {
+    Optional<ReplicaStanding> stop() {
         driver.halt();
         proposals.failAll();
-        Optional<Standing> reached = readableStanding();
+        Optional<ReplicaStanding> reached = readableStanding();
         // The next run mends these files, so this one's writer must end even if Ratis does not.
         try (Closeable _ = log::releaseFiles) {
             // Ratis's close waits for all committed entries to be applied, and for good if the log fails meanwhile.

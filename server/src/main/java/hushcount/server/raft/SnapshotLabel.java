@@ -15,7 +15,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param membersEntry the last change of members up to there; the default instance before the first
  */
 record SnapshotLabel(TermIndex position, LogEntryProto membersEntry) {
-    static final SnapshotLabel NONE = new SnapshotLabel(Standing.NOTHING, LogEntryProto.getDefaultInstance());
+    static final SnapshotLabel NONE = new SnapshotLabel(ReplicaStanding.NOTHING, LogEntryProto.getDefaultInstance());
     static final SnapshotLabel SEED = new SnapshotLabel(TermIndex.valueOf(1, 0), LogEntryProto.getDefaultInstance());
 
     private static final String NAME = ".label";

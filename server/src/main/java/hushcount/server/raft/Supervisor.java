@@ -205,7 +205,7 @@ final class Supervisor {
         try {
             return SnapshotLabel.readFrom(snapshot).position().getIndex();
         } catch (DamagedFileException | NoSuchFileException e) {
-            return Standing.NOTHING.getIndex();
+            return ReplicaStanding.NOTHING.getIndex();
         }
     }
 

@@ -66,7 +66,7 @@ public final class DirectOutput extends OutputStream {
         try (FileChannel channel = open(file)) {
             int padded = Math.ceilDiv(length, BLOCK_BYTES) * BLOCK_BYTES;
             for (int at = 0; at < padded; at += WRITE_BYTES) {
-                writeFully(
+                FileChannels.writeFully(
                         channel,
                         source.memory()
                                 .asSlice(at, Math.min(WRITE_BYTES, padded - at))
@@ -74,12 +74,6 @@ public final class DirectOutput extends OutputStream {
                         at);
             }
             channel.truncate(length).force(false);
-        }
-    }
-
-    private static void writeFully(FileChannel channel, ByteBuffer blocks, long position) throws IOException {
-        while (blocks.hasRemaining()) {
-            channel.write(blocks, position + blocks.position());
         }
     }
 
@@ -134,7 +128,7 @@ public final class DirectOutput extends OutputStream {
         ByteBuffer blocks = buffer.duplicate()
                 .put(ZEROS, 0, rest == 0 ? 0 : BLOCK_BYTES - rest)
                 .flip();
-        writeFully(channel, blocks, bufferStart);
+        FileChannels.writeFully(channel, blocks, bufferStart);
         buffer.put(0, buffer, whole, rest).position(rest);
         bufferStart += whole;
     }

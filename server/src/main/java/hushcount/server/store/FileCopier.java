@@ -3,6 +3,7 @@ package hushcount.server.store;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
@@ -22,9 +23,6 @@ import java.util.concurrent.ExecutionException;
  */
 public final class FileCopier implements AutoCloseable {
     static final int VERSION = 1;
-    static final int OPEN = 20;
-    static final int READ = 21;
-    static final int RELEASE = 22;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -64,8 +62,8 @@ public final class FileCopier implements AutoCloseable {
      */
     public void fetch(String node, String kind, String name, Path target) throws IOException {
         Directories.deleteTree(target);
-        var listing =
-                new ByteReader(call(node, OPEN, request().writeString(kind).writeString(name)));
+        var listing = new ByteReader(
+                call(node, PeerMethod.OPEN_FILES, request().writeString(kind).writeString(name)));
         long loan = listing.readLong();
         try {
             Directories.create(target);
@@ -82,7 +80,11 @@ public final class FileCopier implements AutoCloseable {
         } finally {
             // A loan that is not released expires.
             var _ = peers.call(
-                    Peers.Lane.FILES, node, RELEASE, request().writeLong(loan).toByteArray(), TIMEOUT);
+                    Peers.Lane.FILES,
+                    node,
+                    PeerMethod.RELEASE_FILES,
+                    request().writeLong(loan).toByteArray(),
+                    TIMEOUT);
         }
     }
 
@@ -96,7 +98,7 @@ public final class FileCopier implements AutoCloseable {
         try (OutputStream output = Files.newOutputStream(file, CREATE_NEW, WRITE)) {
             for (long offset = 0; offset < size; ) {
                 var request = request().writeLong(loan).writeVarint(number).writeVarint(offset);
-                byte[] piece = call(node, READ, request);
+                byte[] piece = call(node, PeerMethod.READ_FILE, request);
                 output.write(piece);
                 offset += piece.length;
             }

@@ -1,5 +1,6 @@
 package hushcount.server.store;
 
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
@@ -46,9 +47,9 @@ final class FileLender implements AutoCloseable {
     }
 
     FileLender(Peers peers) {
-        register(peers, FileCopier.OPEN, this::open);
-        register(peers, FileCopier.READ, this::read);
-        register(peers, FileCopier.RELEASE, request -> {
+        register(peers, PeerMethod.OPEN_FILES, this::open);
+        register(peers, PeerMethod.READ_FILE, this::read);
+        register(peers, PeerMethod.RELEASE_FILES, request -> {
             release(request.readLong());
             return new byte[0];
         });
@@ -117,10 +118,8 @@ final class FileLender implements AutoCloseable {
         OpenFile file = loan.files.get(request.readVarint());
         long offset = request.readVarlong();
         var piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, file.size() - offset));
-        while (piece.hasRemaining()) {
-            if (file.channel().read(piece, offset + piece.position()) < 0) {
-                throw new EOFException("a file shrank while it was being copied");
-            }
+        if (!FileChannels.readFully(file.channel(), piece, offset)) {
+            throw new EOFException("a file shrank while it was being copied");
         }
         return piece.array();
     }

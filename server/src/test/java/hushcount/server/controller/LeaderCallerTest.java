@@ -6,6 +6,7 @@ import hushcount.server.config.Genesis;
 import hushcount.server.config.NodeAddress;
 import hushcount.server.config.NodeConfig;
 import hushcount.server.config.Settings;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.MemoryNetwork;
 import java.io.IOException;
@@ -28,16 +29,17 @@ class LeaderCallerTest {
                 new NodeConfig(nodes.getLast(), nodes, false, Genesis.create(nodes, Settings.DEFAULT, List.of(), null));
         MemoryNetwork network = new MemoryNetwork();
         List<Peers> peers = nodes.stream().map(node -> network.join(node.id())).toList();
-        peers.get(4).register(Protocol.STATUS, CompletableFuture::completedFuture);
+        peers.get(4).register(PeerMethod.STATUS, CompletableFuture::completedFuture);
         network.cut((from, to) -> !from.equals("n5") && !to.equals("n5"));
         Peers self = peers.getLast();
         LeaderCaller caller =
                 new LeaderCaller(self, new RosterKeeper(config, dir.resolve("roster"), self, (_, _) -> {}));
 
         assertThat(IntStream.range(0, 5)
-                        .anyMatch(_ -> caller.call(Protocol.STATUS, Protocol.NOTHING, ATTEMPT, ATTEMPT.plusMillis(100))
-                                .handle((_, failure) -> failure == null)
-                                .join()))
+                        .anyMatch(
+                                _ -> caller.call(PeerMethod.STATUS, Protocol.NOTHING, ATTEMPT, ATTEMPT.plusMillis(100))
+                                        .handle((_, failure) -> failure == null)
+                                        .join()))
                 .isTrue();
     }
 }

@@ -13,8 +13,8 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class FloorRuleTest {
-    private static final Standing BLANK =
-            new Standing(0, Standing.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, false);
+    private static final ReplicaStanding BLANK =
+            new ReplicaStanding(0, ReplicaStanding.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, false);
 
     @Test
     void aNewcomerNeedsTwoOfThreeAndTheLeader() {
@@ -36,7 +36,7 @@ class FloorRuleTest {
 
     @Test
     void duringAChangeBothSetsOfMembersMustBeHeard() {
-        var changing = new Standing(
+        var changing = new ReplicaStanding(
                 3, TermIndex.valueOf(3, 9), new Membership(ids("abd"), ids("abc")), true, Gate.State.OPEN, true);
         var answers = new HashMap<>(Map.of("a", BLANK, "b", changing, "c", follower(8, "abc")));
         assertThat(assess("a", answers, "abc")).isEqualTo(new Waiting("waiting to hear from d"));
@@ -55,12 +55,14 @@ class FloorRuleTest {
         var answers = new HashMap<>(Map.of("a", BLANK, "b", BLANK, "c", BLANK, "d", BLANK));
         assertThat(assess("a", answers, "abcde")).isEqualTo(new Waiting("waiting to hear from e"));
         answers.put("e", BLANK);
-        assertThat(assess("a", answers, "abcde")).isEqualTo(new Birth(new Floor(0, Standing.NOTHING)));
-        answers.put("e", new Standing(2, Standing.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, false));
+        assertThat(assess("a", answers, "abcde")).isEqualTo(new Birth(new Floor(0, ReplicaStanding.NOTHING)));
+        answers.put(
+                "e",
+                new ReplicaStanding(2, ReplicaStanding.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, false));
         assertThat(assess("a", answers, "abcde")).isEqualTo(new Waiting("no member holds the group's state"));
     }
 
-    private static FloorRule.Outcome assess(String self, Map<String, Standing> answers, String callersMembers) {
+    private static FloorRule.Outcome assess(String self, Map<String, ReplicaStanding> answers, String callersMembers) {
         return FloorRule.assess(self, answers, new GroupView(ids(callersMembers), true));
     }
 
@@ -68,12 +70,14 @@ class FloorRuleTest {
         return new Floor(3, TermIndex.valueOf(3, index));
     }
 
-    private static Standing leader(long index, String members) {
-        return new Standing(3, TermIndex.valueOf(3, index), Membership.of(ids(members)), true, Gate.State.OPEN, true);
+    private static ReplicaStanding leader(long index, String members) {
+        return new ReplicaStanding(
+                3, TermIndex.valueOf(3, index), Membership.of(ids(members)), true, Gate.State.OPEN, true);
     }
 
-    private static Standing follower(long index, String members) {
-        return new Standing(3, TermIndex.valueOf(3, index), Membership.of(ids(members)), false, Gate.State.OPEN, true);
+    private static ReplicaStanding follower(long index, String members) {
+        return new ReplicaStanding(
+                3, TermIndex.valueOf(3, index), Membership.of(ids(members)), false, Gate.State.OPEN, true);
     }
 
     private static List<String> ids(String letters) {

@@ -1,7 +1,7 @@
 package hushcount.bench.flink;
 
 import hushcount.bench.speed.FlinkOrder;
-import hushcount.bench.speed.Processes;
+import hushcount.bench.Processes;
 import hushcount.bench.speed.Window;
 import hushcount.bench.speed.Workload;
 import hushcount.cli.api.Deadline;

@@ -4,6 +4,7 @@ import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
@@ -31,7 +32,6 @@ import java.util.function.IntFunction;
  * release, which the view must have. The methods block, and a node runs one at a time.
  */
 public final class Backups {
-    private static final int RESTORE_METHOD = 51;
     private static final int VERSION = 1;
     private static final String KIND = "counter-restore";
     private static final Duration RESTORE_TIMEOUT = Duration.ofMinutes(10);
@@ -66,7 +66,7 @@ public final class Backups {
         this.copies = copies;
         copier.serve(KIND, _ -> new FileCopier.Offer(scratch, List.of(offered)));
         peers.register(
-                RESTORE_METHOD,
+                PeerMethod.RESTORE_COUNTS,
                 request -> CompletableFuture.supplyAsync(() -> receive(request), Thread::startVirtualThread));
     }
 
@@ -107,7 +107,7 @@ public final class Backups {
             StringBuilder failures = new StringBuilder("no holder of counter shard " + shard + " took the archive");
             for (String node : view.topology().counters().get(shard).holders()) {
                 try {
-                    peers.call(Peers.Lane.FILES, node, RESTORE_METHOD, request, RESTORE_TIMEOUT)
+                    peers.call(Peers.Lane.FILES, node, PeerMethod.RESTORE_COUNTS, request, RESTORE_TIMEOUT)
                             .join();
                     return;
                 } catch (CompletionException e) {

@@ -4,6 +4,7 @@ import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
 import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Lends a shard's files to its other holders, and takes theirs. What arrives is audited against the releases. */
 public final class PeerFiles {
-    private static final int ASK_METHOD = 52;
     private static final int VERSION = 1;
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(3);
     private static final String KIND = "counter";
@@ -49,7 +49,7 @@ public final class PeerFiles {
         this.copier = copier;
         this.copies = copies;
         copier.serve(KIND, this::offer);
-        peers.register(ASK_METHOD, this::answer);
+        peers.register(PeerMethod.COUNTER_FILES, this::answer);
     }
 
     /** Takes a peer's newest file, if it reaches past a minute. */
@@ -100,7 +100,7 @@ public final class PeerFiles {
         byte[] request = new ByteWriter().writeByte(VERSION).writeString(name).toByteArray();
         BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
         for (String node : nodes) {
-            var _ = peers.call(Peers.Lane.FILES, node, ASK_METHOD, request, ASK_TIMEOUT)
+            var _ = peers.call(Peers.Lane.FILES, node, PeerMethod.COUNTER_FILES, request, ASK_TIMEOUT)
                     .whenComplete((_, refusal) -> replies.add(new Reply(node, refusal)));
         }
         List<String> failures = new ArrayList<>();

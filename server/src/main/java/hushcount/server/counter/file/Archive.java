@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import hushcount.server.counter.file.Section.Kind;
-import hushcount.server.store.HugePages;
+import hushcount.server.store.MappedFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
@@ -46,7 +46,7 @@ public final class Archive implements AutoCloseable {
             return new Archive(
                     arena,
                     DayContents.scan(
-                                    HugePages.readAtRandom(
+                                    MappedFiles.readAtRandom(
                                             channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)),
                                     false)
                             .filter(contents -> contents.directory().isPresent())

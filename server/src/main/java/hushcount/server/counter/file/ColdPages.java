@@ -1,8 +1,8 @@
 package hushcount.server.counter.file;
 
-import static hushcount.server.store.HugePages.SMALL_BYTES;
+import static hushcount.server.store.MappedFiles.PAGE_BYTES;
 
-import hushcount.server.store.HugePages;
+import hushcount.server.store.MappedFiles;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.BitSet;
@@ -31,7 +31,7 @@ public final class ColdPages {
         long indexStart = new TableCursor(run).indexStart();
         run.readAhead(indexStart, content.byteSize() - indexStart);
         content.asSlice(indexStart).load();
-        cold = HugePages.absentPages(content);
+        cold = MappedFiles.absentPages(content);
     }
 
     /** If the block that the run has just read was in memory, reads as much from a page that is not. */
@@ -43,8 +43,8 @@ public final class ColdPages {
             if (!cold.get(page) && !cold.get(pageOf(block + TableWriter.BLOCK_BYTES))) {
                 read = cold.nextSetBit(ThreadLocalRandom.current().nextInt(cold.length()));
             }
-            touch(block + (long) (read - page) * SMALL_BYTES);
-            touch(block + (long) (read - page) * SMALL_BYTES + TableWriter.BLOCK_BYTES);
+            touch(block + (long) (read - page) * PAGE_BYTES);
+            touch(block + (long) (read - page) * PAGE_BYTES + TableWriter.BLOCK_BYTES);
         }
     }
 
@@ -55,6 +55,6 @@ public final class ColdPages {
     }
 
     private int pageOf(long offset) {
-        return (int) ((content.address() % SMALL_BYTES + offset) / SMALL_BYTES);
+        return (int) ((content.address() % PAGE_BYTES + offset) / PAGE_BYTES);
     }
 }

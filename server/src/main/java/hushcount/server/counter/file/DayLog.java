@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.store.Directories;
-import hushcount.server.store.HugePages;
+import hushcount.server.store.MappedFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -140,7 +140,7 @@ public final class DayLog implements AutoCloseable {
         long size = channel.size();
         if (size >= mapping.byteSize()) {
             long reach = Math.max(FIRST_MAPPING_BYTES, size * MAPPING_GROWTH);
-            mapping = HugePages.readAtRandom(channel.map(FileChannel.MapMode.READ_ONLY, 0, reach, arena));
+            mapping = MappedFiles.readAtRandom(channel.map(FileChannel.MapMode.READ_ONLY, 0, reach, arena));
             // The JDK has extended the file to the mapping's size.
             channel.truncate(size);
         }

@@ -1,18 +1,19 @@
 package hushcount.server.counter.file;
 
+import static hushcount.server.store.NativeMemory.ALL;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.management.OperatingSystemMXBean;
 import hushcount.server.store.Directories;
 import hushcount.server.store.HugePages;
+import hushcount.server.store.MappedFiles;
+import hushcount.server.store.MemoryShares;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -22,15 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The memory of a node's open days, as equal pages of zeros that never move. Pages that may be paged out come from a
- * scratch file once the counters hold a sixth of the machine's memory. The others are refused at two fifths, so that a
- * shard stops before the system kills the node.
+ * scratch file once memory is short, and the others are refused at last: see {@link MemoryShares}.
  */
 public final class Pages {
     public static final int BYTES = 1 << 15;
-
-    /** Pages are known by bare addresses, since a segment for each would be one more cache miss for every read. */
-    @SuppressWarnings("restricted")
-    public static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
     private static final int MEMORY_REGION_BYTES = HugePages.BYTES;
     private static final int FILE_REGION_BYTES = 8 << 20;
@@ -39,7 +35,7 @@ public final class Pages {
     private static final int FILE_WRITE_BYTES = 4096;
 
     private final Path directory;
-    private final long machineBytes;
+    private final MemoryShares shares;
     private @Nullable Region inMemory;
     private @Nullable Region inFile;
     private volatile long residentBytes;
@@ -63,14 +59,12 @@ public final class Pages {
 
     /** Scratch files go in the directory, and have no name once they are open. */
     public Pages(Path directory) {
-        this(
-                directory,
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+        this(directory, MemoryShares.THIS_MACHINE.machine());
     }
 
     public Pages(Path directory, long machineBytes) {
         this.directory = directory;
-        this.machineBytes = machineBytes;
+        this.shares = new MemoryShares(machineBytes);
     }
 
     /** What the system cannot page out. */
@@ -80,7 +74,7 @@ public final class Pages {
 
     /** False some time before pages are refused: rows that are on their way must still fit. */
     public boolean hasRoom() {
-        return residentBytes < machineBytes / 3;
+        return residentBytes < shares.countersBeforeRefusing();
     }
 
     public Lease lease() {
@@ -100,8 +94,7 @@ public final class Pages {
                     inMemory = mapMemory();
                 }
                 long page = take(inMemory);
-                // A fresh page that is read before it is written faults twice, and the second fault interrupts every
-                // core.
+                // Read before it is written, a fresh page faults twice, and interrupts every core.
                 ALL.asSlice(page, BYTES).fill((byte) 0);
                 return page;
             }
@@ -110,7 +103,7 @@ public final class Pages {
         /** Returns the address of a page that may lie on the disk, where it may be damaged. */
         public long pageable() {
             synchronized (Pages.this) {
-                if (residentBytes < machineBytes / 6) {
+                if (residentBytes < shares.countersBeforeSpilling()) {
                     return resident();
                 }
                 if (inFile == null || !inFile.hasRoom()) {
@@ -144,7 +137,7 @@ public final class Pages {
     }
 
     private Region mapMemory() {
-        if (residentBytes >= machineBytes / 5 * 2) {
+        if (residentBytes >= shares.countersAtMost()) {
             throw new OutOfMemoryError("the day's keys fill the memory that counters may use; add nodes");
         }
         HugePages pages = new HugePages(MEMORY_REGION_BYTES);
@@ -172,7 +165,7 @@ public final class Pages {
                 }
                 Arena arena = Arena.ofShared();
                 MemorySegment memory = file.map(FileChannel.MapMode.READ_WRITE, 0, FILE_REGION_BYTES, arena);
-                return new Region(HugePages.readAtRandom(memory), arena::close);
+                return new Region(MappedFiles.readAtRandom(memory), arena::close);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,7 +1,8 @@
 package hushcount.server.counter.file;
 
-import hushcount.server.store.HugePages;
+import hushcount.server.store.MappedFiles;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.Crc;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.zip.CRC32C;
@@ -38,14 +39,14 @@ public record Section(Kind kind, int first, int last, MemorySegment content, int
     /** Keeps the writer's array. */
     public static Section of(Kind kind, int first, int last, ByteWriter content) {
         MemorySegment bytes = MemorySegment.ofArray(content.array()).asSlice(0, content.size());
-        return new Section(kind, first, last, bytes, checksum(content.array(), 0, content.size()));
+        return new Section(kind, first, last, bytes, Crc.of(content.array(), 0, content.size()));
     }
 
     /** The whole content, verified. */
     public byte[] bytes() {
         readAhead(0, content.byteSize());
         byte[] bytes = content.toArray(ValueLayout.JAVA_BYTE);
-        expect(checksum(bytes, 0, bytes.length));
+        expect(Crc.of(bytes, 0, bytes.length));
         return bytes;
     }
 
@@ -80,14 +81,8 @@ public record Section(Kind kind, int first, int last, MemorySegment content, int
         long end = content.isMapped() ? Math.min(from + bytes, content.byteSize()) : 0;
         // The system may ignore what lies beyond the first 128 KiB of a request.
         for (long at = from; at < end; at += STEP_BYTES) {
-            HugePages.readSoon(content.asSlice(at, Math.min(STEP_BYTES, end - at)));
+            MappedFiles.readSoon(content.asSlice(at, Math.min(STEP_BYTES, end - at)));
         }
-    }
-
-    static int checksum(byte[] bytes, int offset, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, offset, length);
-        return (int) crc.getValue();
     }
 
     private void expect(int found) {

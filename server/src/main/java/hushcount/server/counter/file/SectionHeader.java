@@ -3,6 +3,7 @@ package hushcount.server.counter.file;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.Crc;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ final class SectionHeader {
         ByteWriter rest = new ByteWriter().writeByte(VERSION).writeByte(KINDS.indexOf(kind));
         rest.writeInt(first).writeInt(last).writeLong(length).writeInt(checksum);
         return new ByteWriter()
-                .writeInt(Section.checksum(rest.array(), 0, rest.size()))
+                .writeInt(Crc.of(rest.array(), 0, rest.size()))
                 .writeRaw(rest.toByteArray())
                 .toByteArray();
     }
@@ -33,7 +34,7 @@ final class SectionHeader {
         List<Section> sections = new ArrayList<>();
         for (long at = offset; file.byteSize() - at >= BYTES; ) {
             ByteReader header = new ByteReader(file.asSlice(at, BYTES).toArray(ValueLayout.JAVA_BYTE));
-            if (header.readInt() != Section.checksum(header.array(), Integer.BYTES, BYTES - Integer.BYTES)) {
+            if (header.readInt() != Crc.of(header.array(), Integer.BYTES, BYTES - Integer.BYTES)) {
                 break;
             }
             header.expectVersion(VERSION, "a counter's file");

@@ -1,6 +1,7 @@
 package hushcount.server.counter.file;
 
 import hushcount.server.counter.file.Section.Kind;
+import hushcount.server.store.FileChannels;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -54,7 +55,7 @@ final class SectionWriter {
         if (headerOffset >= bufferOffset) {
             buffer.put((int) (headerOffset - bufferOffset), header);
         } else {
-            writeFully(ByteBuffer.wrap(header), headerOffset);
+            FileChannels.writeFully(channel, ByteBuffer.wrap(header), headerOffset);
         }
     }
 
@@ -85,14 +86,8 @@ final class SectionWriter {
     }
 
     private void flush() throws IOException {
-        writeFully(buffer.flip(), bufferOffset);
+        FileChannels.writeFully(channel, buffer.flip(), bufferOffset);
         bufferOffset += buffer.limit();
         buffer.clear();
-    }
-
-    private void writeFully(ByteBuffer bytes, long offset) throws IOException {
-        while (bytes.hasRemaining()) {
-            channel.write(bytes, offset + bytes.position());
-        }
     }
 }

@@ -6,6 +6,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.Crc;
 import hushcount.wire.LittleEndian;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -151,7 +152,7 @@ final class TableCursor {
             block = new byte[2 * length];
         }
         MemorySegment.copy(table, ValueLayout.JAVA_BYTE, start, block, 0, length);
-        require(LittleEndian.getInt(block, 0) == Section.checksum(block, Integer.BYTES, length - Integer.BYTES));
+        require(LittleEndian.getInt(block, 0) == Crc.of(block, Integer.BYTES, length - Integer.BYTES));
         blockNumber = number;
         blockEnd = length;
         id = LittleEndian.getInt(block, Integer.BYTES);

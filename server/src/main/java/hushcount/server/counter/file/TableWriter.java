@@ -1,6 +1,7 @@
 package hushcount.server.counter.file;
 
 import hushcount.wire.ByteWriter;
+import hushcount.wire.Crc;
 import hushcount.wire.LittleEndian;
 import hushcount.wire.Varint;
 import java.util.Arrays;
@@ -110,7 +111,7 @@ final class TableWriter {
     private void endBlock(int lastId) {
         LittleEndian.putInt(block, Integer.BYTES, firstId);
         LittleEndian.putInt(block, 2 * Integer.BYTES, lastId);
-        LittleEndian.putInt(block, 0, Section.checksum(block, Integer.BYTES, size - Integer.BYTES));
+        LittleEndian.putInt(block, 0, Crc.of(block, Integer.BYTES, size - Integer.BYTES));
         sink.write(block, size);
         index.writeLong((long) firstId << OFFSET_BITS | offset);
         offset += size;

@@ -3,6 +3,7 @@ package hushcount.server.counter.serve;
 import hushcount.server.cluster.Topology;
 import hushcount.server.counter.query.UnavailableException;
 import hushcount.server.counter.serve.ReadRequest.Part;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.RpcException;
 import java.time.Duration;
@@ -144,7 +145,7 @@ final class ClusterRead {
     private void send(String node, List<Part> parts) {
         ReadRequest request = new ReadRequest(whole.scan(), whole.bulk(), whole.proofMinute(), parts);
         Peers.Lane lane = whole.bulk() ? Peers.Lane.FILES : Peers.Lane.READS;
-        var _ = peers.call(lane, node, ReadRequest.METHOD, request.encode(), whole.timeout())
+        var _ = peers.call(lane, node, PeerMethod.READ_COUNTS, request.encode(), whole.timeout())
                 .thenApply(request::decodeAnswers)
                 .whenComplete((found, failure) -> {
                     if (failure == null) {

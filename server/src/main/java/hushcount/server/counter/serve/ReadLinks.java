@@ -4,6 +4,7 @@ import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.Worker;
 import hushcount.server.config.NodeAddress;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +34,7 @@ final class ReadLinks implements AutoCloseable {
     /** An empty read. */
     static CompletableFuture<byte[]> ping(Peers peers, String node) {
         byte[] empty = new ReadRequest(false, false, 0, List.of()).encode();
-        return peers.call(Peers.Lane.READS, node, ReadRequest.METHOD, empty, PING_TIMEOUT);
+        return peers.call(Peers.Lane.READS, node, PeerMethod.READ_COUNTS, empty, PING_TIMEOUT);
     }
 
     private Duration pingNext() {

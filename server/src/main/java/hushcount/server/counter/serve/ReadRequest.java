@@ -14,7 +14,6 @@ import java.util.Optional;
  * @param proofMinute a published minute, at which each part gives its shard's digest
  */
 record ReadRequest(boolean scan, boolean bulk, int proofMinute, List<Part> parts) {
-    static final int METHOD = 50;
     private static final int VERSION = 1;
 
     /** @param question a {@link Scan} or a {@link LookUp} */

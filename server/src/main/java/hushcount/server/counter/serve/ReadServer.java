@@ -8,6 +8,7 @@ import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.serve.ReadRequest.Part;
 import hushcount.server.counter.tally.History;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
 import java.io.IOException;
@@ -52,7 +53,7 @@ public final class ReadServer implements AutoCloseable {
         this.views = views;
         this.hasher = hasher;
         this.stores = stores;
-        peers.register(ReadRequest.METHOD, bytes -> handle(ReadRequest.decode(bytes)));
+        peers.register(PeerMethod.READ_COUNTS, bytes -> handle(ReadRequest.decode(bytes)));
         links = new ReadLinks(peers, views);
     }
 

@@ -1,6 +1,6 @@
 package hushcount.server.counter.tally;
 
-import static hushcount.server.counter.file.Pages.ALL;
+import static hushcount.server.store.NativeMemory.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
@@ -22,11 +22,9 @@ final class Candidates {
     private static final int ROUGH_MINUTES = 256;
     private static final int EXACT_MINUTES = 64;
 
-    // A record: the ordinal with a bit for exact bars, the bar, and the key's address, a bit for being unsaved and its
-    // length.
+    // A record: the ordinal, with a bit for exact bars | the bar | the key's address, a bit if unsaved, and its length.
     private static final int BAR = 4;
     private static final int KEY = 8;
-    private static final int RECORD_BYTES = 16;
     private static final int EXACT = Integer.MIN_VALUE;
     private static final int UNSAVED = Pages.BYTES;
 
@@ -126,7 +124,7 @@ final class Candidates {
             byte[] key = key(record);
             if (plan.publisher().firstListed(key, 0, key.length, minute, minute, count) == minute) {
                 listed.key(ordinal, key);
-                MemorySegment.copy(ALL, records.address(records.size() - 1), ALL, record, RECORD_BYTES);
+                MemorySegment.copy(ALL, records.address(records.size() - 1), ALL, record, Records.BYTES);
                 records.removeLast();
                 return;
             }

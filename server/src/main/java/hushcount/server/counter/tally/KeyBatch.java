@@ -2,7 +2,7 @@ package hushcount.server.counter.tally;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
-import hushcount.server.counter.file.Pages;
+import hushcount.server.store.NativeMemory;
 
 /** Keys that are looked for together, so that their cache misses overlap. */
 final class KeyBatch {
@@ -24,7 +24,7 @@ final class KeyBatch {
     void warm() {
         long sum = 0;
         for (int i = 0; i < size; i++) {
-            sum += Pages.ALL.get(JAVA_LONG_UNALIGNED, addresses[i]);
+            sum += NativeMemory.ALL.get(JAVA_LONG_UNALIGNED, addresses[i]);
         }
         warmed += sum;
     }

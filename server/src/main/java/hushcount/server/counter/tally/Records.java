@@ -7,8 +7,9 @@ import java.util.function.LongSupplier;
 
 /** An array of 16-byte records off the heap. It grows a page at a time, so it is never copied. */
 final class Records {
-    private static final int RECORD_BYTES = 16;
-    private static final int PER_PAGE = Pages.BYTES / RECORD_BYTES;
+    static final int BYTES = 16;
+
+    private static final int PER_PAGE = Pages.BYTES / BYTES;
     private static final int PAGE_BITS = Integer.numberOfTrailingZeros(PER_PAGE);
 
     private final LongSupplier source;
@@ -54,6 +55,6 @@ final class Records {
     }
 
     private static long address(long[] pages, int index) {
-        return pages[index >>> PAGE_BITS] + (long) (index & (PER_PAGE - 1)) * RECORD_BYTES;
+        return pages[index >>> PAGE_BITS] + (long) (index & (PER_PAGE - 1)) * BYTES;
     }
 }

@@ -1,6 +1,6 @@
 package hushcount.server.counter.tally;
 
-import static hushcount.server.counter.file.Pages.ALL;
+import static hushcount.server.store.NativeMemory.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import hushcount.server.counter.file.Pages;

@@ -3,6 +3,7 @@ package hushcount.server.ledger.feed;
 import hushcount.server.cluster.Worker;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Outbox;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
@@ -50,7 +51,7 @@ public final class FeedServer implements AutoCloseable {
     /** Serves the replicas that the map holds, by shard, at the time of each poll. */
     public FeedServer(Peers peers, Map<Integer, ? extends Source> sources) {
         this.sources = sources;
-        peers.register(Poll.METHOD, this::receive);
+        peers.register(PeerMethod.POLL_ROWS, this::receive);
         worker.start();
     }
 

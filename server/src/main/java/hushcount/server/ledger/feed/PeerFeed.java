@@ -7,6 +7,7 @@ import hushcount.server.cluster.Worker;
 import hushcount.server.config.Minutes;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Outbox;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -201,7 +202,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
 
     private CompletableFuture<List<Reply>> call(String node, Poll poll) {
         Duration timeout = Duration.ofMillis((long) poll.waitMillis() + GRACE_MILLIS);
-        return peers.call(Peers.Lane.DELTAS, node, Poll.METHOD, poll.encode(), timeout)
+        return peers.call(Peers.Lane.DELTAS, node, PeerMethod.POLL_ROWS, poll.encode(), timeout)
                 .thenApply(Reply::decodeAll);
     }
 

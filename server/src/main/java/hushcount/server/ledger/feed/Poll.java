@@ -12,7 +12,6 @@ import java.util.List;
  * @param waitMillis how long the other may let rows gather, unless a seal comes first
  */
 record Poll(int waitMillis, List<Ask> asks) {
-    static final int METHOD = 30;
     static final int VERSION = 1;
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.

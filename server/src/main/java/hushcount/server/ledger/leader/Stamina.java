@@ -1,5 +1,6 @@
 package hushcount.server.ledger.leader;
 
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
@@ -12,7 +13,6 @@ import java.util.function.IntFunction;
 
 /** Tells other nodes whether this one could lead a shard well, and asks them the same. */
 public final class Stamina {
-    private static final int METHOD = 32;
     private static final int VERSION = 1;
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
     /** A replica that keeps up trails its own log by the entries in flight, and no more. */
@@ -26,7 +26,7 @@ public final class Stamina {
     public Stamina(Peers peers, IntFunction<Optional<Replica>> replicas) {
         this.peers = peers;
         this.replicas = replicas;
-        peers.register(METHOD, request -> CompletableFuture.completedFuture(answer(request)));
+        peers.register(PeerMethod.LEDGER_STAMINA, request -> CompletableFuture.completedFuture(answer(request)));
     }
 
     String self() {
@@ -42,7 +42,7 @@ public final class Stamina {
     CompletableFuture<Boolean> isFit(String node, int shard, Duration rest) {
         ByteWriter request =
                 new ByteWriter().writeByte(VERSION).writeVarint(shard).writeVarint(rest.toNanos());
-        return peers.call(Peers.Lane.CONTROL, node, METHOD, request.toByteArray(), TIMEOUT)
+        return peers.call(Peers.Lane.CONTROL, node, PeerMethod.LEDGER_STAMINA, request.toByteArray(), TIMEOUT)
                 .thenApply(answer -> new ByteReader(answer).readBoolean())
                 .exceptionally(_ -> false);
     }

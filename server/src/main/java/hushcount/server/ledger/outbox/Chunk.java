@@ -3,8 +3,8 @@ package hushcount.server.ledger.outbox;
 import hushcount.server.config.Genesis;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.Crc;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /**
  * A link of a shard's chain: rows of one minute, grouped by counter shard. The log fixes where chunks are cut, so they
@@ -26,12 +26,6 @@ public final class Chunk {
     /** The slices, one after another. */
     public byte[] body() {
         return body;
-    }
-
-    static int checksum(byte[] bytes, int offset, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, offset, length);
-        return (int) crc.getValue();
     }
 
     /** A chunk's place in the chain, and where its slices lie. Each slice has a checksum, as each is read alone. */
@@ -80,7 +74,7 @@ public final class Chunk {
         }
 
         boolean vouchesFor(int counterShard, byte[] bytes, int offset) {
-            return checksum(bytes, offset, length(counterShard)) == checksums[counterShard];
+            return Crc.of(bytes, offset, length(counterShard)) == checksums[counterShard];
         }
 
         void writeTo(ByteWriter out) {
@@ -147,7 +141,7 @@ public final class Chunk {
         Chunk build(Cursor from, int sealedMinute, int child) {
             int[] checksums = new int[counterShards];
             for (int shard = 0; shard < counterShards; shard++) {
-                checksums[shard] = checksum(body, starts[shard], starts[shard + 1] - starts[shard]);
+                checksums[shard] = Crc.of(body, starts[shard], starts[shard + 1] - starts[shard]);
             }
             return new Chunk(new Header(from, from.after(digest, sealedMinute, child), child, starts, checksums), body);
         }

@@ -45,11 +45,11 @@ public final class Outbox implements AutoCloseable {
     public record Reading(Relation relation, Cursor next, int child) {}
 
     private final Path directory;
-    private final TreeMap<Long, Segment> segments = new TreeMap<>();
-    private final LinkedHashMap<Long, Segment.Stored> headers = new LinkedHashMap<>();
-    private @Nullable Segment writing;
+    private final TreeMap<Long, ChunkSegment> segments = new TreeMap<>();
+    private final LinkedHashMap<Long, ChunkSegment.Stored> headers = new LinkedHashMap<>();
+    private @Nullable ChunkSegment writing;
     /** The segments that still have their memory, oldest first. */
-    private final Deque<Segment> inMemory = new ArrayDeque<>();
+    private final Deque<ChunkSegment> inMemory = new ArrayDeque<>();
 
     private volatile @Nullable Cursor end;
     private @Nullable DamagedFileException damage;
@@ -63,8 +63,8 @@ public final class Outbox implements AutoCloseable {
         close();
         Files.createDirectories(directory);
         for (Path file : snapshot == null ? List.<Path>of() : Directories.list(snapshot)) {
-            if (file.toString().endsWith(Segment.SUFFIX)) {
-                Segment segment = Segment.open(Files.createLink(directory.resolve(file.getFileName()), file));
+            if (file.toString().endsWith(ChunkSegment.SUFFIX)) {
+                ChunkSegment segment = ChunkSegment.open(Files.createLink(directory.resolve(file.getFileName()), file));
                 segments.put(segment.firstSeq(), segment);
             }
         }
@@ -77,17 +77,18 @@ public final class Outbox implements AutoCloseable {
     }
 
     public synchronized long bytes() {
-        return segments.values().stream().mapToLong(Segment::bytes).sum();
+        return segments.values().stream().mapToLong(ChunkSegment::bytes).sum();
     }
 
     /** Also fails once a reader has found damage, so that the replica starts again and makes or fetches the file anew. */
     public synchronized void append(Chunk chunk) throws IOException {
         throwIfDamaged();
-        byte[] head = Segment.headOf(chunk);
+        byte[] head = ChunkSegment.headOf(chunk);
         int length = head.length + chunk.body().length;
         if (writing == null || !writing.hasRoomFor(length)) {
             endSegment();
-            writing = Segment.create(directory, chunk.header().from().seq()).fillingIn(memoryFor(length));
+            writing =
+                    ChunkSegment.create(directory, chunk.header().from().seq()).fillingIn(memoryFor(length));
             segments.put(chunk.header().from().seq(), writing);
             inMemory.add(writing);
         }
@@ -99,7 +100,7 @@ public final class Outbox implements AutoCloseable {
     public synchronized void linkInto(Path snapshot) throws IOException {
         throwIfDamaged();
         endSegment();
-        for (Segment segment : segments.values()) {
+        for (ChunkSegment segment : segments.values()) {
             segment.linkInto(snapshot);
         }
     }
@@ -107,7 +108,7 @@ public final class Outbox implements AutoCloseable {
     /** Deletes the files that hold no rows after that minute. */
     public synchronized void trimThrough(int minute) throws IOException {
         while (!segments.isEmpty()) {
-            Segment oldest = segments.firstEntry().getValue();
+            ChunkSegment oldest = segments.firstEntry().getValue();
             if (oldest.lastMinute() > minute || oldest.equals(writing)) {
                 return;
             }
@@ -143,7 +144,7 @@ public final class Outbox implements AutoCloseable {
             boolean mayGetThere = cursor.seq() > last.seq() && cursor.sealedMinute() >= last.sealedMinute();
             return mayGetThere ? Relation.AHEAD : Relation.DIVERGED;
         }
-        Map.Entry<Long, Segment> holder = segments.floorEntry(cursor.seq());
+        Map.Entry<Long, ChunkSegment> holder = segments.floorEntry(cursor.seq());
         if (holder == null) {
             return Relation.TRIMMED;
         }
@@ -155,8 +156,8 @@ public final class Outbox implements AutoCloseable {
     private Reading copy(Cursor from, int[] counterShards, int enoughBytes, ByteWriter out) throws IOException {
         int limit = out.size() + enoughBytes;
         for (long seq = from.seq(); ; seq++) {
-            Segment segment = segments.floorEntry(seq).getValue();
-            Segment.Stored chunk = stored(segment, seq);
+            ChunkSegment segment = segments.floorEntry(seq).getValue();
+            ChunkSegment.Stored chunk = stored(segment, seq);
             Chunk.Header header = chunk.header();
             for (int shard : counterShards) {
                 if (header.length(shard) > 0) {
@@ -177,9 +178,9 @@ public final class Outbox implements AutoCloseable {
         damage = null;
         headers.clear();
         inMemory.clear();
-        List<Segment> open = new ArrayList<>(segments.values());
+        List<ChunkSegment> open = new ArrayList<>(segments.values());
         segments.clear();
-        for (Segment segment : open) {
+        for (ChunkSegment segment : open) {
             segment.close();
         }
         Directories.deleteTree(directory);
@@ -204,8 +205,8 @@ public final class Outbox implements AutoCloseable {
         return new HugePages(Math.ceilDiv(length, SEGMENT_BYTES) * (long) SEGMENT_BYTES);
     }
 
-    private Segment.Stored stored(Segment segment, long seq) throws IOException {
-        Segment.Stored chunk = headers.get(seq);
+    private ChunkSegment.Stored stored(ChunkSegment segment, long seq) throws IOException {
+        ChunkSegment.Stored chunk = headers.get(seq);
         if (chunk == null) {
             chunk = segment.read(seq);
             headers.put(seq, chunk);

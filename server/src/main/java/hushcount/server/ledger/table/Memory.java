@@ -1,5 +1,6 @@
 package hushcount.server.ledger.table;
 
+import static hushcount.server.store.NativeMemory.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -22,9 +23,6 @@ final class Memory implements AutoCloseable {
     static final int UNIT_BITS = 5;
     static final int UNIT_BYTES = 1 << UNIT_BITS;
     static final int PAGE_BYTES = 1 << 15;
-
-    @SuppressWarnings("restricted")
-    private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
     private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
@@ -85,10 +83,6 @@ final class Memory implements AutoCloseable {
 
     static int getByte(long address, int offset) {
         return ALL.get(JAVA_BYTE, (address & NATIVE_MASK) + offset) & 0xff;
-    }
-
-    static void putByte(long address, int offset, int value) {
-        ALL.set(JAVA_BYTE, (address & NATIVE_MASK) + offset, (byte) value);
     }
 
     static int getChar(long address, int offset) {

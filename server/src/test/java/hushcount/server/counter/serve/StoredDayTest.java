@@ -31,7 +31,7 @@ import hushcount.server.ledger.feed.DeltaFeed.Deltas;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Slice;
 import hushcount.server.store.DirectOutput;
-import hushcount.server.store.HugePages;
+import hushcount.server.store.MappedFiles;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
@@ -295,9 +295,9 @@ class StoredDayTest {
                 assumeFalse(run.content().isLoaded(), "this file system keeps everything in memory");
                 History history = new History(PLAN, tally.history().keys(), List.of(run));
                 LookUps.one(history, HASHER, Reference.key(1001), MIDNIGHT);
-                int before = HugePages.absentPages(run.content()).cardinality();
+                int before = MappedFiles.absentPages(run.content()).cardinality();
                 LookUps.one(history, HASHER, Reference.key(1000), MIDNIGHT);
-                assertThat(before - HugePages.absentPages(run.content()).cardinality())
+                assertThat(before - MappedFiles.absentPages(run.content()).cardinality())
                         .isBetween(1, 2);
             }
         }

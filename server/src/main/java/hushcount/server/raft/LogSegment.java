@@ -1,10 +1,11 @@
 package hushcount.server.raft;
 
 import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.FileChannels;
+import hushcount.wire.Crc;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param last the last index that a closed segment's name promises; the largest long for the open one
  */
-record Segment(Path file, long first, long last) {
+record LogSegment(Path file, long first, long last) {
     private static final Pattern NAME = Pattern.compile("log_(?:(\\d+)-(\\d+)|inprogress_(\\d+))");
     /** A tag and the version. */
     private static final byte[] HEADER = {'H', 'C', 'R', 'L', 0, 0, 0, 2};
@@ -51,23 +52,23 @@ record Segment(Path file, long first, long last) {
         void accept(LogEntryProto entry, int offset, int length);
     }
 
-    static Optional<Segment> named(Path file) {
+    static Optional<LogSegment> named(Path file) {
         Matcher name = NAME.matcher(file.getFileName().toString());
         if (!name.matches()) {
             return Optional.empty();
         }
         return Optional.of(
                 name.group(3) == null
-                        ? new Segment(file, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)))
-                        : new Segment(file, Long.parseLong(name.group(3)), Long.MAX_VALUE));
+                        ? new LogSegment(file, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)))
+                        : new LogSegment(file, Long.parseLong(name.group(3)), Long.MAX_VALUE));
     }
 
-    static Segment open(Path directory, long first) {
-        return new Segment(directory.resolve("log_inprogress_" + first), first, Long.MAX_VALUE);
+    static LogSegment open(Path directory, long first) {
+        return new LogSegment(directory.resolve("log_inprogress_" + first), first, Long.MAX_VALUE);
     }
 
-    static Segment closed(Path directory, long first, long last) {
-        return new Segment(directory.resolve("log_" + first + "-" + last), first, last);
+    static LogSegment closed(Path directory, long first, long last) {
+        return new LogSegment(directory.resolve("log_" + first + "-" + last), first, last);
     }
 
     /** Returns the first record's offset. */
@@ -113,8 +114,9 @@ record Segment(Path file, long first, long last) {
 
     LogEntryProto readRecord(FileChannel channel, int offset, int length, long index) throws IOException {
         byte[] bytes = new byte[length];
-        int read = Channels.newInputStream(channel.position(offset)).readNBytes(bytes, 0, length);
-        LogEntryProto entry = read < length ? null : parse(bytes, 0, index).entry();
+        LogEntryProto entry = FileChannels.readFully(channel, ByteBuffer.wrap(bytes), offset)
+                ? parse(bytes, 0, index).entry()
+                : null;
         if (entry == null) {
             throw new DamagedFileException(file, "entry " + index + " fails its checks");
         }
@@ -147,9 +149,7 @@ record Segment(Path file, long first, long last) {
     }
 
     private static boolean checksumHolds(byte[] bytes, int from, int to) {
-        var crc = new CRC32C();
-        crc.update(bytes, from, to - from);
-        return (int) crc.getValue() == ByteBuffer.wrap(bytes).getInt(to);
+        return Crc.of(bytes, from, to - from) == ByteBuffer.wrap(bytes).getInt(to);
     }
 
     /** The synced bytes, and a hash of them and of the mark's own place. */

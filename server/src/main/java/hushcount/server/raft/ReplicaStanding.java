@@ -12,7 +12,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param last the last entry of its log or snapshot, or {@link #NOTHING}
  * @param intact it has caught up once, and has noticed no loss since; an old copy of such a disk says the same
  */
-record Standing(long term, TermIndex last, Membership members, boolean leader, Gate.State gate, boolean intact) {
+record ReplicaStanding(long term, TermIndex last, Membership members, boolean leader, Gate.State gate, boolean intact) {
     static final TermIndex NOTHING = TermIndex.valueOf(0, -1);
 
     byte[] encode() {
@@ -27,9 +27,9 @@ record Standing(long term, TermIndex last, Membership members, boolean leader, G
                 .toByteArray();
     }
 
-    static Standing decode(byte[] bytes) {
+    static ReplicaStanding decode(byte[] bytes) {
         var in = new ByteReader(bytes);
-        return new Standing(
+        return new ReplicaStanding(
                 in.readVarlong(),
                 TermIndex.valueOf(in.readVarlong(), in.readSignedVarint()),
                 new Membership(readIds(in), readIds(in)),

@@ -1,44 +1,33 @@
 package hushcount.bench.scale;
 
 import hushcount.bench.Figures;
+import hushcount.bench.Gauges;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
-import hushcount.cli.local.LocalNode;
 import hushcount.server.config.Role;
-import java.util.HashMap;
+import hushcount.server.peer.PeerMethod;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.DoubleStream;
 
-/** Every node's metrics at one moment, by name and labels. */
-record Gauges(List<Map<String, Double>> nodes) {
-    private static final String PREFIX = "hushcount_";
+/** What the nodes' metrics at one moment say of their lag and their costs. */
+record NodeCosts(Gauges gauges) {
     private static final Map<String, List<Integer>> METHODS_BY_KIND = new TreeMap<>(Map.of(
-            "raft_appends", List.of(10),
-            "raft_heartbeats", List.of(11),
-            "polls_for_rows", List.of(30),
-            "clocks_and_room", List.of(33, 77),
-            "reports", List.of(70),
-            "views", List.of(71, 72)));
+            "raft_appends", List.of(PeerMethod.RAFT_APPEND),
+            "raft_heartbeats", List.of(PeerMethod.RAFT_HEARTBEAT),
+            "polls_for_rows", List.of(PeerMethod.POLL_ROWS),
+            "clocks_and_room", List.of(PeerMethod.ROOM, PeerMethod.CLOCK),
+            "reports", List.of(PeerMethod.REPORT),
+            "views", List.of(PeerMethod.WATCH_VIEW, PeerMethod.FRESH_VIEW)));
 
-    static Gauges read(LocalCluster cluster) {
-        List<CompletableFuture<Map<String, Double>>> reads = cluster.nodes().stream()
-                .map(node -> CompletableFuture.supplyAsync(() -> read(cluster, node), Thread::startVirtualThread))
+    static NodeCosts read(LocalCluster cluster) {
+        List<CompletableFuture<String>> reads = cluster.nodes().stream()
+                .map(node -> CompletableFuture.supplyAsync(
+                        () -> cluster.api(node, Role.OPERATOR).get("/metrics").text(), Thread::startVirtualThread))
                 .toList();
-        return new Gauges(reads.stream().map(CompletableFuture::join).toList());
-    }
-
-    private static Map<String, Double> read(LocalCluster cluster, LocalNode node) {
-        Map<String, Double> values = new HashMap<>();
-        cluster.api(node, Role.OPERATOR).get("/metrics").text().lines().forEach(line -> {
-            if (line.startsWith(PREFIX)) {
-                int space = line.lastIndexOf(' ');
-                values.put(line.substring(PREFIX.length(), space), Double.parseDouble(line.substring(space + 1)));
-            }
-        });
-        return values;
+        return new NodeCosts(
+                new Gauges(reads.stream().map(CompletableFuture::join).toList()));
     }
 
     /** How long after the last minute's end the median node and the slowest had reached each stage of its release. */
@@ -51,9 +40,9 @@ record Gauges(List<Map<String, Double>> nodes) {
     }
 
     /** Adds the sizes now, and the work for each minute since an earlier reading. */
-    Figures addCosts(Figures figures, Gauges earlier, int minutes) {
+    Figures addCosts(Figures figures, NodeCosts earlier, int minutes) {
         Figures calls = new Figures();
-        double nodeMinutes = (double) nodes.size() * minutes;
+        double nodeMinutes = (double) gauges.pages().size() * minutes;
         METHODS_BY_KIND.forEach((kind, methods) -> calls.put(
                 kind,
                 methods.stream()
@@ -70,26 +59,18 @@ record Gauges(List<Map<String, Double>> nodes) {
     }
 
     private List<Double> medianAndMost(String name) {
-        double[] sorted = each(name).sorted().toArray();
+        double[] sorted = gauges.of(name).sorted().toArray();
         if (sorted.length == 0) {
             throw new Failure("no node has the metric " + name);
         }
         return List.of(sorted[sorted.length / 2], sorted[sorted.length - 1]);
     }
 
-    private double rise(Gauges earlier, String name) {
+    private double rise(NodeCosts earlier, String name) {
         return sum(name) - earlier.sum(name);
     }
 
     private double sum(String name) {
-        return each(name).sum();
-    }
-
-    /** A name without labels stands for all its labels. */
-    private DoubleStream each(String name) {
-        return nodes.stream()
-                .flatMap(node -> node.entrySet().stream())
-                .filter(value -> value.getKey().equals(name) || value.getKey().startsWith(name + "{"))
-                .mapToDouble(Map.Entry::getValue);
+        return gauges.of(name).sum();
     }
 }

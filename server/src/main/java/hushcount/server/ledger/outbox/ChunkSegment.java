@@ -4,10 +4,12 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.DirectOutput;
+import hushcount.server.store.FileChannels;
 import hushcount.server.store.HugePages;
 import hushcount.server.store.Manifest;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.Crc;
 import hushcount.wire.LittleEndian;
 import hushcount.wire.RpcException;
 import java.io.IOException;
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>chunk: header length (4) | header checksum (4) | version (1), header | slices</pre>
  */
-final class Segment implements AutoCloseable {
+final class ChunkSegment implements AutoCloseable {
     static final String SUFFIX = ".chunks";
 
     private static final int VERSION = 1;
@@ -57,24 +59,24 @@ final class Segment implements AutoCloseable {
     /** Gives the file's checksum. Null for a file that was found, or is still being filled. */
     private @Nullable CompletableFuture<Integer> saving;
 
-    private Segment(Path file) {
+    private ChunkSegment(Path file) {
         this.file = file;
     }
 
     /** The file stays empty until it is saved. */
-    static Segment create(Path directory, long firstSeq) throws IOException {
-        return new Segment(
+    static ChunkSegment create(Path directory, long firstSeq) throws IOException {
+        return new ChunkSegment(
                 Files.createFile(directory.resolve(String.format(Locale.ROOT, "%019d%s", firstSeq, SUFFIX))));
     }
 
     /** Owns the memory until {@link #leaveMemory}. */
-    Segment fillingIn(HugePages pages) {
+    ChunkSegment fillingIn(HugePages pages) {
         memory = pages;
         return this;
     }
 
-    static Segment open(Path file) throws IOException {
-        Segment segment = new Segment(file);
+    static ChunkSegment open(Path file) throws IOException {
+        ChunkSegment segment = new ChunkSegment(file);
         try {
             for (long size = Files.size(file); segment.bytes < size; ) {
                 segment.index(segment.readAt(segment.bytes, size));
@@ -92,7 +94,7 @@ final class Segment implements AutoCloseable {
         chunk.header().writeTo(head);
         int length = head.size() - PREFIX_BYTES;
         LittleEndian.putInt(head.array(), 0, length);
-        LittleEndian.putInt(head.array(), Integer.BYTES, Chunk.checksum(head.array(), PREFIX_BYTES, length));
+        LittleEndian.putInt(head.array(), Integer.BYTES, Crc.of(head.array(), PREFIX_BYTES, length));
         return head.toByteArray();
     }
 
@@ -216,7 +218,7 @@ final class Segment implements AutoCloseable {
         }
         byte[] header = new byte[length];
         read(position + PREFIX_BYTES, header, 0, length);
-        if (Chunk.checksum(header, 0, length) != LittleEndian.getInt(prefix, Integer.BYTES)) {
+        if (Crc.of(header, 0, length) != LittleEndian.getInt(prefix, Integer.BYTES)) {
             throw new DamagedFileException(file, "a chunk's header fails its checksum");
         }
         ByteReader in = new ByteReader(header);
@@ -232,11 +234,8 @@ final class Segment implements AutoCloseable {
         if (channel == null) {
             channel = FileChannel.open(file);
         }
-        ByteBuffer buffer = ByteBuffer.wrap(target, offset, length);
-        while (buffer.hasRemaining()) {
-            if (channel.read(buffer, position + length - buffer.remaining()) < 0) {
-                throw new DamagedFileException(file, "it ends early");
-            }
+        if (!FileChannels.readFully(channel, ByteBuffer.wrap(target, offset, length), position)) {
+            throw new DamagedFileException(file, "it ends early");
         }
     }
 }

@@ -1,4 +1,4 @@
-package hushcount.bench.speed;
+package hushcount.bench;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -10,7 +10,11 @@ import java.util.stream.Collectors;
 
 /** What some processes use, as the operating system sees it. */
 public record Processes(List<ProcessHandle> handles) {
-    public static final Processes THIS = new Processes(List.of(ProcessHandle.current()));
+    public static final Processes THIS = of(ProcessHandle.current());
+
+    public static Processes of(ProcessHandle process) {
+        return new Processes(List.of(process));
+    }
 
     /** User and system time of all their threads so far, the JVMs' compilers and collectors included. */
     public Duration cpu() {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An open segment of three writes, each of three entries. */
-class SegmentTest {
+class LogSegmentTest {
     private static final int SECTOR = 512;
 
     private final List<Integer> offsets = new ArrayList<>();
@@ -37,7 +37,7 @@ class SegmentTest {
                 writer.sync();
             }
         }
-        sound = Files.readAllBytes(Segment.open(directory, 0).file());
+        sound = Files.readAllBytes(LogSegment.open(directory, 0).file());
         writer.close();
     }
 
@@ -52,7 +52,7 @@ class SegmentTest {
                     Arrays.fill(bytes, Math.max(start, sector), sector + SECTOR, (byte) 0);
                 }
             }
-            Segment.Contents contents = read(Arrays.copyOf(bytes, random.nextInt(start, bytes.length + 1)));
+            LogSegment.Contents contents = read(Arrays.copyOf(bytes, random.nextInt(start, bytes.length + 1)));
             assertThat(contents.whole()).isTrue();
             assertThat(contents.entries()).hasSizeGreaterThanOrEqualTo(6);
         }
@@ -76,8 +76,8 @@ class SegmentTest {
         }
     }
 
-    private Segment.Contents read(byte[] bytes) throws IOException {
-        Segment segment = Segment.open(directory, 0);
+    private LogSegment.Contents read(byte[] bytes) throws IOException {
+        LogSegment segment = LogSegment.open(directory, 0);
         Files.write(segment.file(), bytes);
         return segment.read((_, _, _) -> {});
     }

@@ -1,0 +1,62 @@
+package hushcount.server.ledger;
+
+import hushcount.server.store.DiskGuard;
+import hushcount.server.store.MemoryShares;
+import java.util.LongSummaryStatistics;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/** Whether this node has the memory and the disk for more events, and for more copies. {@link Room} tells the others. */
+final class Capacity {
+    private static final long MOST_BYTES = MemoryShares.THIS_MACHINE.listenersAndCounters();
+    /** A copy's snapshot and log take up to this many times its memory. */
+    private static final int DISK_PER_MEMORY = 3;
+
+    private final DiskGuard disk;
+    private volatile LongSupplier counterBytes = () -> 0;
+    private volatile BooleanSupplier countersHaveRoom = () -> true;
+    private volatile long listenerBytes;
+    private volatile long largestCopyBytes;
+    private volatile boolean hasDisk = true;
+
+    Capacity(DiskGuard disk) {
+        this.disk = disk;
+    }
+
+    void shareMemory(LongSupplier counterBytes, BooleanSupplier countersHaveRoom) {
+        this.counterBytes = counterBytes;
+        this.countersHaveRoom = countersHaveRoom;
+    }
+
+    /** Takes note of the memory of each ledger copy, and looks at the disk. */
+    void measure(LongSummaryStatistics copyBytes) {
+        long largest = Math.max(0, copyBytes.getMax());
+        listenerBytes = copyBytes.getSum();
+        largestCopyBytes = largest;
+        // Only a snapshot shortens a log, and it is written beside the last one.
+        disk.alsoReserve(largest + largest / 2);
+        hasDisk = disk.hasRoom();
+    }
+
+    /** As of the last measurement. */
+    boolean hasDisk() {
+        return hasDisk;
+    }
+
+    boolean hasMemory() {
+        return spareMemory() > 0 && countersHaveRoom.getAsBoolean();
+    }
+
+    boolean needsShortLogs() {
+        return disk.roomBytes() < DISK_PER_MEMORY * largestCopyBytes;
+    }
+
+    /** The memory of the largest further copy that would fit. */
+    long roomBytes() {
+        return Math.max(0, Math.min(spareMemory(), disk.roomBytes() / DISK_PER_MEMORY));
+    }
+
+    private long spareMemory() {
+        return MOST_BYTES - listenerBytes - counterBytes.getAsLong();
+    }
+}

@@ -1,0 +1,61 @@
+package hushcount.server.peer;
+
+import hushcount.wire.Ingest;
+
+/** The number of every method that nodes call on each other. A number keeps its meaning in later releases. */
+public final class PeerMethod {
+    /** Batches for the ledgers that a node leads, as on the ingest port. */
+    public static final int INGEST = Ingest.METHOD;
+    /** A node's totals of verdicts for a day. */
+    public static final int VERDICT_TOTALS = 5;
+
+    public static final int RAFT_APPEND = 10;
+    public static final int RAFT_HEARTBEAT = 11;
+    public static final int RAFT_VOTE = 12;
+    public static final int RAFT_TAKE_OVER = 13;
+    public static final int RAFT_STANDING = 14;
+    public static final int RAFT_OFFER_SNAPSHOT = 15;
+
+    public static final int OPEN_FILES = 20;
+    public static final int READ_FILE = 21;
+    public static final int RELEASE_FILES = 22;
+
+    /** The counters' poll for a node's ledgers' rows. */
+    public static final int POLL_ROWS = 30;
+    /** Which of a node's ledgers have reached a time. */
+    public static final int LEDGER_TIME = 31;
+    /** Whether a node is fit to lead a ledger shard. */
+    public static final int LEDGER_STAMINA = 32;
+    /** Whether a node has the disk and memory for more events. */
+    public static final int ROOM = 33;
+
+    public static final int READ_COUNTS = 50;
+    public static final int RESTORE_COUNTS = 51;
+    /** What a node holds of a counter shard's day. */
+    public static final int COUNTER_FILES = 52;
+
+    /** To any controller replica: a view's version. Fails unless its whole log is applied and leads to that view. */
+    public static final int VOUCH = 69;
+    /** To the controller's leader: a node's heartbeat. */
+    public static final int REPORT = 70;
+    /** To the controller's leader: a view's version, answered with a patch once there is a newer one, or after a while. */
+    public static final int WATCH_VIEW = 71;
+    /** To the controller's leader: a view's version, answered with a patch to the present view. */
+    public static final int FRESH_VIEW = 72;
+    /** To the controller's leader. */
+    public static final int STATUS = 73;
+    /** To the controller's leader: an operator's order. */
+    public static final int ADMIN = 74;
+    /** A minute, answered with the newest that the node's witness file holds once it holds that one. */
+    public static final int WITNESS = 75;
+    /** A roster's version, answered with the newest roster that the node knows if that is newer. */
+    public static final int ROSTER = 76;
+    /** A node's wall clock. */
+    public static final int CLOCK = 77;
+    /** What a node knows of a ledger shard that is to be rescued. */
+    public static final int TESTIFY = 78;
+    /** To the controller's leader: a closed day from a backup. */
+    public static final int RESTORE_DAY = 79;
+
+    private PeerMethod() {}
+}

@@ -1,0 +1,30 @@
+package hushcount.server.store;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/** How a node divides its machine's memory, in bytes. The heap takes a quarter, and the page cache what is left. */
+public record MemoryShares(long machine) {
+    public static final MemoryShares THIS_MACHINE = new MemoryShares(
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+
+    /** From here on, the counters' pages that may be paged out come from a scratch file. */
+    public long countersBeforeSpilling() {
+        return machine / 6;
+    }
+
+    /** From here on the node refuses events. Rows that are on their way must still fit. */
+    public long countersBeforeRefusing() {
+        return machine / 3;
+    }
+
+    /** From here on a counter shard that needs a page stops, before the system kills the node. */
+    public long countersAtMost() {
+        return machine / 5 * 2;
+    }
+
+    /** From here on the node refuses events, or it would soon be killed, and again after each restart. */
+    public long listenersAndCounters() {
+        return machine / 3 * 2;
+    }
+}
