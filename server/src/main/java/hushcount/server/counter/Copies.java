@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** The copies that the topology gives this node, each in a directory named by its shard. */
 final class Copies implements AutoCloseable {
-    /** The part of the heap that closed minutes may take while they wait for a checkpoint. */
+    /** Closed minutes that wait for a checkpoint may take this part of the heap's size, mostly outside it. */
     private static final int UNSAVED_HEAP_DIVISOR = 6;
 
     private final Path root;

@@ -9,6 +9,7 @@ import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.ledger.feed.DeltaFeed;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -36,6 +37,7 @@ final class Driver implements AutoCloseable {
     private final ScheduledExecutorService recoveries = Executors.newScheduledThreadPool(
             RECOVERY_THREADS,
             Thread.ofPlatform().daemon().name("counter-recovery-", 1).factory());
+    private boolean inLull;
 
     Driver(Copies copies, ClusterView views, DeltaFeed feed, PeerFiles peerFiles, MinuteDelays delays) {
         this.delays = delays;
@@ -88,9 +90,18 @@ final class Driver implements AutoCloseable {
             pulls.doubt();
             views.reportSoon();
         }
-        pulls.renew(held, arrivals);
+        Lull lull = Lull.now();
+        pulls.renew(awake(held, lull), arrivals);
         held.forEach(this::recoverIfOrdered);
-        return REST;
+        return inLull ? Collections.min(List.of(REST, lull.left())) : REST;
+    }
+
+    private Collection<ShardCopy> awake(Collection<ShardCopy> held, Lull lull) {
+        if (inLull && lull.left().isZero()) {
+            pulls.doubt();
+        }
+        inLull = lull.left().isPositive();
+        return inLull ? held.stream().filter(copy -> !lull.follows(copy.closedMinute())).toList() : held;
     }
 
     private void recoverIfOrdered(ShardCopy copy) {

@@ -54,6 +54,10 @@ final class Saver implements AutoCloseable {
         }
         copies.follow(view);
         onChange.run();
+        Lull lull = Lull.now();
+        if (lull.follows(view.progress().nextMinute() - 1)) {
+            return lull.left();
+        }
         long started = System.nanoTime();
         boolean due = started - nextRoundNanos >= 0;
         long crowded = copies.mostUnsavedBytes() / 2;

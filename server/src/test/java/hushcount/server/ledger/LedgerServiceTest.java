@@ -12,6 +12,7 @@ import hushcount.server.cluster.NodeReport.LedgerCopy;
 import hushcount.server.cluster.Placement;
 import hushcount.server.cluster.Progress;
 import hushcount.server.config.Minutes;
+import hushcount.server.counter.file.Pages;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.feed.DeltaFeed;
 import hushcount.server.ledger.outbox.Cursor;
@@ -80,6 +81,29 @@ class LedgerServiceTest {
             ledgers.replan(new Caps(50, 2, 0));
             until(() -> ledgers.copy("a", 1).orElseThrow().trouble() != null);
             assertThat(ledgers.offer("a", 1, event)).isInstanceOf(Ingest.Busy.class);
+        }
+    }
+
+    @Test
+    void refusesEventsWhileTheCountersFillTheirMemoryAndLosesNone() throws IOException {
+        Pages pages = new Pages(root.resolve("pages"), 24 << 20);
+        try (BareLedgers ledgers = new BareLedgers(root, List.of("a"))) {
+            ledgers.on("a").shareMemory(pages::residentBytes, pages::hasRoom);
+            assertThat(ledgers.send(1, new Event(1, 1, T0, "x")).verdict(0)).isEqualTo(Verdict.COUNTED);
+            Event refused = new Event(2, 2, T0, "y");
+            try (Pages.Lease day = pages.lease()) {
+                while (pages.hasRoom()) {
+                    day.resident();
+                }
+                assertThat(ledgers.offer("a", 1, refused)).isInstanceOf(Ingest.Busy.class);
+                ledgers.setClock(NOON + 1);
+                assertThat(Fixtures.sums(minuteAfter(ledgers.on("a"), START).slices())).isEqualTo(Map.of("x/US", 1L));
+            }
+            assertThat(ledgers.send(1, refused).verdict(0)).isEqualTo(Verdict.COUNTED);
+
+            // Listeners and keys also have a limit together.
+            ledgers.on("a").shareMemory(() -> Long.MAX_VALUE / 2, () -> true);
+            assertThat(ledgers.offer("a", 1, new Event(3, 3, T0, "z"))).isInstanceOf(Ingest.Busy.class);
         }
     }
 

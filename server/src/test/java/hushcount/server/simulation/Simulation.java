@@ -239,12 +239,12 @@ final class Simulation {
         ShardCopy copy = node.counters.get(shard);
         if (copy != null && view().standing(minute) instanceof View.Published(Day day, Publication proof)) {
             copy.store()
-                    .history(node.view, proof.minute(), proof.digests().get(shard))
-                    .ifPresent(history -> {
+                    .read(node.view, proof.minute(), proof.digests().get(shard), history -> LookUps.one(history, world.hasher, key, minute))
+                    .ifPresent(value -> {
                         long expected = publishers
                                 .computeIfAbsent(day.number(), _ -> new Publisher(day.plan()))
                                 .publish(key, 0, key.length, Minutes.ofDay(minute), world.oracle.count(track, minute));
-                        assertThat(LookUps.one(history, world.hasher, key, minute))
+                        assertThat(value)
                                 .as("P1, P2: %s at %s on %s", track, Minutes.format(minute), node.self())
                                 .isEqualTo(expected);
                         reads++;

@@ -70,8 +70,8 @@ final class LiveDay implements AutoCloseable {
                 .orElse(Match.UNKNOWN);
     }
 
-    History history() {
-        return tally.history();
+    <T> T read(Function<History, T> reader) {
+        return tally.read(reader);
     }
 
     @Nullable

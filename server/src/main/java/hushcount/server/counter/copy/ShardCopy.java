@@ -162,6 +162,13 @@ public final class ShardCopy {
                 .map(next -> Position.read(next.position()));
     }
 
+    public synchronized int closedMinute() {
+        if (counting != null) {
+            return counting.get(DayTally::closedMinute);
+        }
+        return start == null ? 0 : start.minute() - 1;
+    }
+
     boolean distrusted() {
         return faults.distrusted();
     }
@@ -175,13 +182,6 @@ public final class ShardCopy {
         return counting == null
                 ? closedMinute() + 1
                 : Minutes.firstOf(counting.identity().day());
-    }
-
-    private int closedMinute() {
-        if (counting != null) {
-            return counting.get(DayTally::closedMinute);
-        }
-        return start == null ? 0 : start.minute() - 1;
     }
 
     private int durableMinute() {

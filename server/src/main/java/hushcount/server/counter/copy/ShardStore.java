@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,13 +65,13 @@ public final class ShardStore implements AutoCloseable {
         return shard;
     }
 
-    /** The day, if this copy's digest at the proof's minute is the published one and the plan is the same. */
-    public Optional<History> history(View view, int proofMinute, long digest) throws IOException {
+    /** Reads the day, if this copy's digest at the proof's minute is the published one and the plan is the same. */
+    public <T> Optional<T> read(View view, int proofMinute, long digest, Function<History, T> reader) throws IOException {
         int day = Minutes.day(proofMinute);
         LiveDay inMemory = live.get(day);
         if (inMemory != null) {
             return inMemory.compare(proofMinute, digest) == Match.SAME
-                    ? Optional.of(inMemory.history())
+                    ? Optional.of(inMemory.read(reader))
                     : Optional.empty();
         }
         if (!archived.contains(day)) {
@@ -79,7 +80,7 @@ public final class ShardStore implements AutoCloseable {
         DayContents archive = archive(day);
         return planOf(view, archive.commit().identity())
                 .filter(_ -> Match.of(archive.commit(), proofMinute, digest) == Match.SAME)
-                .map(plan -> History.ofArchive(plan, archive));
+                .map(plan -> reader.apply(History.ofArchive(plan, archive)));
     }
 
     /** Has the day replaced by a sound copy. Until then its sound parts are still read. */

@@ -84,6 +84,7 @@ public final class Pages {
     /** Pages that are given back together. Nothing stops a read of them after that. */
     public final class Lease implements AutoCloseable {
         private final List<Region> sources = new ArrayList<>();
+        private boolean hasFilePages;
 
         private Lease() {}
 
@@ -109,8 +110,13 @@ public final class Pages {
                 if (inFile == null || !inFile.hasRoom()) {
                     inFile = mapFile();
                 }
+                hasFilePages = true;
                 return take(inFile);
             }
+        }
+
+        public boolean hasFilePages() {
+            return hasFilePages;
         }
 
         public long bytes() {

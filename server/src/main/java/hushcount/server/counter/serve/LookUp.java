@@ -126,11 +126,25 @@ public final class LookUp implements Run.Points {
             }
             for (long sought : byHash) {
                 if (ordinals[(int) sought] >= known) {
-                    run.seek((int) (((sought >>> Integer.SIZE) * known) >>> (Integer.SIZE - 1)));
+                    run.seek(standIn(sought, known));
                     cold.evenOut(run);
                 }
             }
         }
+        history.newestThrough(minutes[minutes.length - 1]).ifPresent(newest -> {
+            for (long sought : byHash) {
+                key = (int) sought;
+                if (ordinals[key] < newest.keyCount()) {
+                    newest.points(ordinals[key], this);
+                } else {
+                    newest.points(standIn(sought, newest.keyCount()), (_, _, _) -> {});
+                }
+            }
+        });
+    }
+
+    private static int standIn(long rankAndIndex, long known) {
+        return (int) (((rankAndIndex >>> Integer.SIZE) * known) >>> (Integer.SIZE - 1));
     }
 
     private byte[] publish() {

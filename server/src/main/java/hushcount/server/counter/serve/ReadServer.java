@@ -101,8 +101,7 @@ public final class ReadServer implements AutoCloseable {
         ByteReader question = new ByteReader(part.question());
         try {
             return store.get()
-                    .history(view, request.proofMinute(), part.digest())
-                    .map(history -> request.scan()
+                    .read(view, request.proofMinute(), part.digest(), history -> request.scan()
                             ? scan(part.shard(), history, lastPublished, Scan.decode(question))
                             : LookUp.answer(history, lastPublished, hasher, question));
         } catch (DamageException | InternalError e) {

@@ -168,6 +168,11 @@ final class Release {
     /** That these keys were played is public, so each is sought only until the newest run that has it. */
     private static long[] exact(History history, long[] byOrdinal, int minute) {
         long[] values = new long[byOrdinal.length];
+        history.newestThrough(minute).ifPresent(newest -> {
+            for (long sought : byOrdinal) {
+                newest.points((int) (sought >>> Integer.SIZE), (_, count, _) -> values[(int) sought] = count);
+            }
+        });
         for (Section section : history.through(minute, Kind.RUN).reversed()) {
             Run run = new Run(section);
             for (long sought : byOrdinal) {

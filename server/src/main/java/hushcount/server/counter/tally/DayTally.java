@@ -19,12 +19,15 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The state machine of one counter shard's day. It takes the open minute's rows from every ledger, in any order, and
  * closes the minute once all have sealed it. Closed minutes stay in memory until a checkpoint has saved them. Minutes
- * count from the epoch here. One thread at a time may use it, and after an exception it must take no more rows.
- * Only {@link #history} and {@link #stamps} are for any thread at any time.
+ * count from the epoch here. A digest needs no run, so a minute's run is written only when the counts are to change or
+ * to be saved. One thread at a time may use it, and after an exception it must take no more rows.
+ * Only {@link #read} and {@link #stamps} are for any thread at any time.
  */
 public final class DayTally implements AutoCloseable {
     /** A checkpoint's keys pass through the heap, and hours of them may be waiting after a release was withheld. */
@@ -40,6 +43,7 @@ public final class DayTally implements AutoCloseable {
     private final Streams streams;
     private final Stamp[] stamps = new Stamp[Minutes.PER_DAY];
     private final List<Unsaved> unsaved = new ArrayList<>();
+    private final RunBuffers buffers = new RunBuffers();
     private volatile History history;
     private volatile int stampCount;
     private int savedKeyCount;
@@ -75,7 +79,7 @@ public final class DayTally implements AutoCloseable {
         this.open = new OpenMinute(plan, hasher, keys, candidates, next - midnight);
         this.streams = new Streams(position, next);
         this.savedPosition = position;
-        this.history = new History(plan, keys.index(), List.of());
+        this.history = new History(plan, keys.index(), List.of(), null);
     }
 
     /** Goes on from a log, after an {@link Audit} of all of it. */
@@ -122,6 +126,7 @@ public final class DayTally implements AutoCloseable {
     /** Ignores an answer unless its cursor is wanted, so a repeated or stale one does no harm. */
     public void accept(Cursor from, Deltas deltas) {
         if (isCounting() && streams.unsealed().contains(from)) {
+            writeRun();
             for (Slice slice : deltas.slices()) {
                 if (slice.counterShard() == identity.shard()) {
                     open.add(slice);
@@ -137,12 +142,18 @@ public final class DayTally implements AutoCloseable {
         if (!isCounting() || !streams.unsealed().isEmpty()) {
             return false;
         }
+        writeRun();
         byte[] position = streams.position();
         OpenMinute.Changes changes = open.close();
-        if (!changes.sections().isEmpty()) {
-            List<Section> sections = new ArrayList<>(history.sections());
-            sections.addAll(changes.sections());
-            history = new History(plan, keys.index(), sections);
+        NewestMinute unwritten = changes.unwritten();
+        List<Section> added = changes.sections();
+        if (unwritten != null && keys.mayBePagedOut()) {
+            // Writing the run checks the counts, and neither a digest nor a reader may rest on a damaged one.
+            added = joined(added, List.of(takeRun(unwritten)));
+            unwritten = null;
+        }
+        if (unwritten != null || !added.isEmpty()) {
+            history = new History(plan, keys.index(), joined(history.sections(), added), unwritten);
         }
         long heads = hasher.hash(position);
         int count = stampCount;
@@ -150,7 +161,7 @@ public final class DayTally implements AutoCloseable {
         stamps[count] = new Stamp(heads, Digests.chain(hasher, identity, previous, minute, heads, changes.content()));
         // Last, so that whoever sees the stamp sees the minute's history.
         stampCount = count + 1;
-        unsaved.add(new Unsaved(changes.sections(), keyCount(), position));
+        unsaved.add(new Unsaved(added, keyCount(), position));
         unsavedBytes += unsaved.getLast().bytes();
         streams.openNextMinute();
         return true;
@@ -174,8 +185,14 @@ public final class DayTally implements AutoCloseable {
                 minute == savedMinute() ? savedPosition : unsavedAt(minute).position());
     }
 
+    /** It holds until the next call of {@link #saved}. */
     public History history() {
         return history;
+    }
+
+    /** The reader must not keep the history. */
+    public <T> T read(Function<History, T> reader) {
+        return buffers.reading(() -> reader.apply(history));
     }
 
     /** What the log lacks, through a minute that is closed and not saved, or through an earlier one if keys are many. */
@@ -183,6 +200,7 @@ public final class DayTally implements AutoCloseable {
         if (freed) {
             throw new IllegalStateException("the day was closed");
         }
+        writeRun();
         int from = savedMinute() + 1;
         int through = wanted;
         while (through > from && unsavedAt(through).keyCount() - savedKeyCount > CHECKPOINT_KEYS) {
@@ -213,9 +231,10 @@ public final class DayTally implements AutoCloseable {
         unsavedBytes -= written.stream().mapToLong(Unsaved::bytes).sum();
         written.clear();
         readFrom(log, history.keys());
+        buffers.retire(log.commit().last());
     }
 
-    /** The heap that closed minutes take until they are saved. */
+    /** The memory that closed minutes take until they are saved. */
     public long unsavedBytes() {
         return unsavedBytes;
     }
@@ -231,7 +250,31 @@ public final class DayTally implements AutoCloseable {
     @Override
     public void close() {
         freed = true;
+        Optional.ofNullable(history.newest()).ifPresent(NewestMinute::close);
         keys.close();
+        buffers.close();
+    }
+
+    private void writeRun() {
+        NewestMinute unwritten = history.newest();
+        if (unwritten != null) {
+            List<Section> run = List.of(takeRun(unwritten));
+            Unsaved last = unsaved.removeLast();
+            unsaved.add(new Unsaved(joined(last.sections(), run), last.keyCount(), last.position()));
+            unsavedBytes += unsaved.getLast().bytes() - last.bytes();
+            history = new History(plan, history.keys(), joined(history.sections(), run), null);
+        }
+    }
+
+    private Section takeRun(NewestMinute unwritten) {
+        Section run = buffers.hold(open.run(unwritten));
+        unwritten.written(run);
+        open.clearChanges();
+        return run;
+    }
+
+    private static List<Section> joined(List<Section> first, List<Section> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
     }
 
     /** A shard may move away while its rows arrive, and nothing else would stop a write to the memory that it had. */
@@ -245,7 +288,7 @@ public final class DayTally implements AutoCloseable {
         List<Section> sections = new ArrayList<>(log.sections(Kind.RUN));
         sections.addAll(log.sections(Kind.LISTINGS));
         unsaved.forEach(minute -> sections.addAll(minute.sections()));
-        history = new History(plan, index, sections);
+        history = new History(plan, index, sections, history.newest());
     }
 
     private Unsaved unsavedAt(int minute) {

@@ -64,6 +64,10 @@ final class KeyTable implements AutoCloseable {
         return key -> ordinalOf(key, known);
     }
 
+    boolean mayBePagedOut() {
+        return pages.hasFilePages();
+    }
+
     long bytes() {
         return pages.bytes();
     }

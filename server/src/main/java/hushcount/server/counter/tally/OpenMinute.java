@@ -16,8 +16,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Adds rows to the counts, and at the minute's end lists keys and writes down what changed. */
+/** Adds rows to the counts, lists keys at the minute's end, and then writes down what changed. */
 final class OpenMinute {
     private static final ThreadLocal<Rows> ROWS = ThreadLocal.withInitial(Rows::new);
 
@@ -40,8 +41,12 @@ final class OpenMinute {
     private long content;
     private int minute;
 
-    /** @param content see {@link Digests} */
-    record Changes(long content, List<Section> sections) {}
+    /**
+     * @param content see {@link Digests}
+     * @param sections all but the run
+     * @param unwritten null if the minute needs no run
+     */
+    record Changes(long content, List<Section> sections, @Nullable NewestMinute unwritten) {}
 
     private static final class Rows {
         final KeyBatch keys = new KeyBatch();
@@ -108,7 +113,7 @@ final class OpenMinute {
         }
     }
 
-    /** Ends this minute, and opens the next. */
+    /** Ends this minute, and opens the next. Its run must be written and cleared before that takes rows or ends. */
     Changes close() {
         BitSet listed = new BitSet(0);
         ByteWriter listings = new ByteWriter(0);
@@ -129,19 +134,37 @@ final class OpenMinute {
                 },
                 (ordinal, key) -> Listings.write(newCandidates, minute, ordinal, key));
         List<Section> sections = new ArrayList<>();
-        if (changedCount > 0) {
-            sections.add(takeChanges(listed));
-        }
         if (listings.size() > 0) {
             sections.add(Section.of(Kind.LISTINGS, minute, minute, listings));
         }
         if (newCandidates.size() > 0) {
             sections.add(Section.of(Kind.CANDIDATES, minute, minute, newCandidates));
         }
-        Changes changes = new Changes(content, sections);
+        Changes changes = new Changes(content, sections, changedCount > 0 ? new NewestMinute(minute, entries, listed) : null);
         content = 0;
         minute++;
         return changes;
+    }
+
+    /** The run of the minute that closed last. After a failure it may be tried again. */
+    Section run(NewestMinute closed) {
+        Run.OfMinute run = new Run.OfMinute(closed.minute(), changedCount, closed.listed());
+        KeyBatch batch = ROWS.get().keys;
+        long sum = 0;
+        for (int index = 0; index < changed.length; ) {
+            index = gatherChanged(index, batch);
+            sum += writePoints(batch, ROWS.get().counts, run);
+        }
+        if (sum != changedSum) {
+            throw new DamageException("a count that was paged out is damaged");
+        }
+        return run.finish();
+    }
+
+    void clearChanges() {
+        Arrays.fill(changed, 0);
+        changedCount = 0;
+        changedSum = 0;
     }
 
     private void count(Rows rows, byte[] bytes) {
@@ -194,21 +217,6 @@ final class OpenMinute {
         }
     }
 
-    private Section takeChanges(BitSet listed) {
-        Run.OfMinute run = new Run.OfMinute(minute, changedCount, listed);
-        KeyBatch batch = ROWS.get().keys;
-        for (int index = 0; index < changed.length; ) {
-            index = gatherChanged(index, batch);
-            writePoints(batch, ROWS.get().counts, run);
-        }
-        if (changedSum != 0) {
-            throw new DamageException("a count that was paged out is damaged");
-        }
-        Arrays.fill(changed, 0);
-        changedCount = 0;
-        return run.finish();
-    }
-
     /** Puts the changed ordinals from a word of bits on into the batch, and returns the first word that did not fit. */
     private int gatherChanged(int from, KeyBatch batch) {
         int count = 0;
@@ -222,15 +230,16 @@ final class OpenMinute {
         return index;
     }
 
-    private void writePoints(KeyBatch batch, long[] counts, Run.OfMinute run) {
+    /** Returns the weighted sum of the counts. */
+    private long writePoints(KeyBatch batch, long[] counts, Run.OfMinute run) {
         entries.fetch(batch);
         long sum = 0;
         for (int i = 0; i < batch.size; i++) {
             counts[i] = entries.count(batch.addresses[i]);
             sum += weight(batch.addresses[i]) * counts[i];
         }
-        changedSum -= sum;
         run.add(batch.ordinals, counts, batch.size);
+        return sum;
     }
 
     private static long weight(long entry) {

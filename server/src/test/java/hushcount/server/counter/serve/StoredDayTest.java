@@ -105,6 +105,28 @@ class StoredDayTest {
     }
 
     @Test
+    void aMinuteReadsTheSameBeforeAndAfterItsRunIsWritten() {
+        History beforeClose;
+        try (DayTally tally = empty()) {
+            for (int minute = 2; minute < 40; minute += 2) {
+                countThrough(tally, minute, new Random(0));
+                History unwritten = tally.history();
+                assertThat(unwritten.newestThrough(minute)).isPresent();
+                byte[] fromTable = read(unwritten, minute);
+                byte[] earlier = read(unwritten, minute - 1);
+
+                countThrough(tally, minute + 1, new Random(0));
+                assertThat(tally.history().newestThrough(minute)).isEmpty();
+                assertThat(read(tally.history(), minute)).isEqualTo(fromTable);
+                assertThat(read(tally.history(), minute - 1)).isEqualTo(earlier);
+                assertThat(read(unwritten, minute)).isEqualTo(fromTable);
+            }
+            beforeClose = tally.history();
+        }
+        assertThatIllegalStateException().isThrownBy(() -> new Release(beforeClose, new Scan(39, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1)));
+    }
+
+    @Test
     void aKeyIsListedInTheFirstMinuteThatItsPublishedValueAllowsAcrossRestarts() throws IOException {
         int[] counts = new int[KEYS.size()];
         Map<Integer, Integer> expected = new HashMap<>();
@@ -293,7 +315,7 @@ class StoredDayTest {
             try (DayLog cold = recovered(root.resolve("uncached"))) {
                 Section run = cold.contents().sections(Kind.RUN).getFirst();
                 assumeFalse(run.content().isLoaded(), "this file system keeps everything in memory");
-                History history = new History(PLAN, tally.history().keys(), List.of(run));
+                History history = new History(PLAN, tally.history().keys(), List.of(run), null);
                 LookUps.one(history, HASHER, Reference.key(1001), MIDNIGHT);
                 int before = MappedFiles.absentPages(run.content()).cardinality();
                 LookUps.one(history, HASHER, Reference.key(1000), MIDNIGHT);
