@@ -30,10 +30,16 @@ final class EventLoop {
         this.selector = selector;
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
     private static EventLoop start(int number) {
         try {
             EventLoop loop = new EventLoop(Selector.open());
-            Thread.ofPlatform().name("rpc-" + number).daemon().start(loop::run);
+            // Look-ups and seals pass through here. A JVM ignores priorities unless it is told otherwise, as a node is.
+            Thread.ofPlatform()
+                    .name("rpc-" + number)
+                    .priority(Thread.MAX_PRIORITY)
+                    .daemon()
+                    .start(loop::run);
             return loop;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

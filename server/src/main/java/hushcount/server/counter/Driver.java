@@ -101,7 +101,11 @@ final class Driver implements AutoCloseable {
             pulls.doubt();
         }
         inLull = lull.left().isPositive();
-        return inLull ? held.stream().filter(copy -> !lull.follows(copy.closedMinute())).toList() : held;
+        return inLull
+                ? held.stream()
+                        .filter(copy -> !lull.follows(copy.closedMinute()))
+                        .toList()
+                : held;
     }
 
     private void recoverIfOrdered(ShardCopy copy) {

@@ -77,6 +77,8 @@ public final class HttpApi implements AutoCloseable {
         QueuedThreadPool threads = new QueuedThreadPool(MOST_THREADS, 4);
         threads.setName("http");
         threads.setDaemon(true);
+        // So that a look-up is read at once on a busy core. The router lowers it for other requests.
+        threads.setThreadsPriority(Thread.MAX_PRIORITY);
         threads.setStopTimeout(IDLE_WHEN_FULL.toMillis());
         server = new Server(threads);
         server.addConnector(connector(server, config, tls));

@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpHeader;
@@ -26,6 +27,9 @@ import tools.jackson.core.exc.JacksonIOException;
 /** Finds a request's route, checks its token, admits it to its lane, and turns every failure into a problem. */
 final class Router extends Handler.Abstract {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+
+    /** These are short, and keep their thread's high priority. */
+    private static final Set<String> URGENT = Set.of("GET /v1/counts", "GET /v1/releases/latest", "GET /v1/top");
 
     private final List<Route> routes;
     private final Tokens tokens;
@@ -58,10 +62,12 @@ final class Router extends Handler.Abstract {
         request.addIdleTimeoutListener(_ -> false);
         Reply reply = new Reply(request, response, testCluster, turns);
         String name = "other";
+        int priority = Thread.currentThread().getPriority();
         try (reply) {
             String path = Objects.requireNonNullElse(request.getHttpURI().getDecodedPath(), "");
             Route route = find(request.getMethod(), path, reply);
             name = route.method() + " " + route.path();
+            setPriority(URGENT.contains(name) ? priority : Thread.NORM_PRIORITY);
             answer(route, Objects.requireNonNull(route.match(path)), request, reply);
         } catch (Refusal refusal) {
             reply.problem(refusal.status(), String.valueOf(refusal.getMessage()));
@@ -75,11 +81,18 @@ final class Router extends Handler.Abstract {
         } catch (RuntimeException e) {
             LOG.error("{} failed", name, e);
             reply.problem(500, "The node failed to answer. Its log has the cause.");
+        } finally {
+            setPriority(priority);
         }
         seconds.labelValues(name, Integer.toString(response.getStatus()))
                 .observe((System.nanoTime() - startNanos) / 1e9);
         reply.finish(callback);
         return true;
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+    private static void setPriority(int priority) {
+        Thread.currentThread().setPriority(priority);
     }
 
     private Route find(String method, String path, Reply reply) {

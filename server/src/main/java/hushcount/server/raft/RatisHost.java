@@ -29,8 +29,12 @@ public final class RatisHost implements RaftHost {
     private final Set<Long> unborn = ConcurrentHashMap.newKeySet();
     private final Semaphore snapshotTurn = new Semaphore(1);
     /** Never shut down, so that late answers still fail their futures; its threads end when idle. */
-    private final Executor pool = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("raft-pool-", 0).factory());
+    @SuppressWarnings("ThreadPriorityCheck") // They would inherit the priority of a network thread.
+    private final Executor pool = Executors.newCachedThreadPool(Thread.ofPlatform()
+            .daemon()
+            .priority(Thread.NORM_PRIORITY)
+            .name("raft-pool-", 0)
+            .factory());
 
     private boolean closed;
 

@@ -32,8 +32,15 @@ final class FileLender implements AutoCloseable {
     private final Map<String, FileCopier.Source> sources = new ConcurrentHashMap<>();
     private final Map<Long, Loan> loans = new ConcurrentHashMap<>();
     private final Semaphore freeLoans = new Semaphore(MOST_LOANS);
+
+    @SuppressWarnings("ThreadPriorityCheck") // They would inherit the priority of a network thread.
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
-            THREADS, Thread.ofPlatform().daemon().name("file-lender-", 0).factory());
+            THREADS,
+            Thread.ofPlatform()
+                    .daemon()
+                    .priority(Thread.NORM_PRIORITY)
+                    .name("file-lender-", 0)
+                    .factory());
 
     private record OpenFile(FileChannel channel, long size) {}
 

@@ -97,7 +97,8 @@ class LedgerServiceTest {
                 }
                 assertThat(ledgers.offer("a", 1, refused)).isInstanceOf(Ingest.Busy.class);
                 ledgers.setClock(NOON + 1);
-                assertThat(Fixtures.sums(minuteAfter(ledgers.on("a"), START).slices())).isEqualTo(Map.of("x/US", 1L));
+                assertThat(Fixtures.sums(minuteAfter(ledgers.on("a"), START).slices()))
+                        .isEqualTo(Map.of("x/US", 1L));
             }
             assertThat(ledgers.send(1, refused).verdict(0)).isEqualTo(Verdict.COUNTED);
 

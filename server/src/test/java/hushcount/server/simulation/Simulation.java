@@ -239,7 +239,11 @@ final class Simulation {
         ShardCopy copy = node.counters.get(shard);
         if (copy != null && view().standing(minute) instanceof View.Published(Day day, Publication proof)) {
             copy.store()
-                    .read(node.view, proof.minute(), proof.digests().get(shard), history -> LookUps.one(history, world.hasher, key, minute))
+                    .read(
+                            node.view,
+                            proof.minute(),
+                            proof.digests().get(shard),
+                            history -> LookUps.one(history, world.hasher, key, minute))
                     .ifPresent(value -> {
                         long expected = publishers
                                 .computeIfAbsent(day.number(), _ -> new Publisher(day.plan()))

@@ -66,7 +66,8 @@ public final class ShardStore implements AutoCloseable {
     }
 
     /** Reads the day, if this copy's digest at the proof's minute is the published one and the plan is the same. */
-    public <T> Optional<T> read(View view, int proofMinute, long digest, Function<History, T> reader) throws IOException {
+    public <T> Optional<T> read(View view, int proofMinute, long digest, Function<History, T> reader)
+            throws IOException {
         int day = Minutes.day(proofMinute);
         LiveDay inMemory = live.get(day);
         if (inMemory != null) {

@@ -37,14 +37,20 @@ public final class ReadServer implements AutoCloseable {
     private final IntFunction<Optional<ShardStore>> stores;
     private final ReadLinks links;
     private final Releases releases = new Releases();
-    private final Queue small = new Queue("counter-read-");
-    private final Queue bulk = new Queue("counter-bulk-read-");
+    private final Queue small = new Queue("counter-read-", Thread.MAX_PRIORITY);
+    private final Queue bulk = new Queue("counter-bulk-read-", Thread.NORM_PRIORITY);
 
     private record Queue(ExecutorService threads, Semaphore room) {
-        Queue(String name) {
+        @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+        Queue(String name, int priority) {
             this(
                     Executors.newFixedThreadPool(
-                            THREADS, Thread.ofPlatform().daemon().name(name, 1).factory()),
+                            THREADS,
+                            Thread.ofPlatform()
+                                    .daemon()
+                                    .priority(priority)
+                                    .name(name, 1)
+                                    .factory()),
                     new Semaphore(ROOM));
         }
     }
@@ -101,9 +107,13 @@ public final class ReadServer implements AutoCloseable {
         ByteReader question = new ByteReader(part.question());
         try {
             return store.get()
-                    .read(view, request.proofMinute(), part.digest(), history -> request.scan()
-                            ? scan(part.shard(), history, lastPublished, Scan.decode(question))
-                            : LookUp.answer(history, lastPublished, hasher, question));
+                    .read(
+                            view,
+                            request.proofMinute(),
+                            part.digest(),
+                            history -> request.scan()
+                                    ? scan(part.shard(), history, lastPublished, Scan.decode(question))
+                                    : LookUp.answer(history, lastPublished, hasher, question));
         } catch (DamageException | InternalError e) {
             store.get().noteDamage(Minutes.day(request.proofMinute()), e);
             return Optional.empty();

@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param sections those of one kind are in the order of their minutes
  * @param newest a last minute whose run is not among the sections
  */
-public record History(Plan plan, KeyIndex keys, List<Section> sections, @Nullable NewestMinute newest) {
+public record History(
+        Plan plan,
+        KeyIndex keys,
+        List<Section> sections,
+        @Nullable NewestMinute newest) {
     public static History ofArchive(Plan plan, DayContents archive) {
         return new History(plan, archive.directory().orElseThrow(), archive.sections(), null);
     }

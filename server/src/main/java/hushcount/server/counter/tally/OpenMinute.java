@@ -46,7 +46,8 @@ final class OpenMinute {
      * @param sections all but the run
      * @param unwritten null if the minute needs no run
      */
-    record Changes(long content, List<Section> sections, @Nullable NewestMinute unwritten) {}
+    record Changes(
+            long content, List<Section> sections, @Nullable NewestMinute unwritten) {}
 
     private static final class Rows {
         final KeyBatch keys = new KeyBatch();
@@ -140,7 +141,8 @@ final class OpenMinute {
         if (newCandidates.size() > 0) {
             sections.add(Section.of(Kind.CANDIDATES, minute, minute, newCandidates));
         }
-        Changes changes = new Changes(content, sections, changedCount > 0 ? new NewestMinute(minute, entries, listed) : null);
+        Changes changes =
+                new Changes(content, sections, changedCount > 0 ? new NewestMinute(minute, entries, listed) : null);
         content = 0;
         minute++;
         return changes;

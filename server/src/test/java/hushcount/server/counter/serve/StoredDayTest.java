@@ -123,7 +123,9 @@ class StoredDayTest {
             }
             beforeClose = tally.history();
         }
-        assertThatIllegalStateException().isThrownBy(() -> new Release(beforeClose, new Scan(39, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1)));
+        assertThatIllegalStateException()
+                .isThrownBy(
+                        () -> new Release(beforeClose, new Scan(39, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1)));
     }
 
     @Test
