@@ -163,7 +163,7 @@ or two rows for each key meets the refusal before its state is twice the memory.
 
 Mappings are marked for random reads, since this machine's disk otherwise read 8 MiB for each touched page. Passes over a whole
 section ask for it ahead, as do large look-ups, which took 13.7 s without that. Small reads halved a cold look-up, to 6 ms. They
-also uncovered the neighbour attack that large reads had hidden: [0.3 ms, inside the deadline](../docs/privacy-audit.md#what-stays-open).
+also uncovered the neighbour attack that large reads had hidden, which is [now evened out](safety-review.md#the-neighbour-attack).
 
 An audit used 16 bytes of heap a key, and writing an archive over 30, so a large shard could have ended the JVM at a restart or at
 midnight. The audit now walks all runs side by side, and the archive is sorted in passes, with 4 bytes a key.

@@ -68,5 +68,5 @@ To check the tests, three bugs were planted in turn: no gate, votes below the fl
   distrusting every disk.
 - A vote that only the candidate knows of could be given twice, if the voter's disk is rolled back, and the candidate is
   both silent and still counting votes after the voter has restarted. It needs a group of five.
-- A damaged last entry of the log cannot be told from a torn write. Other copies cover it; a one-node cluster loses it.
+- A damaged last entry of the log, or a blank sector in its last write, cannot be told from a torn write. Other copies cover it; a one-node cluster loses it.
 - The soak test stops nodes by cutting their network and closing them. Power cuts are imitated only by editing files.

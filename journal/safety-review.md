@@ -54,11 +54,73 @@ for the newcomer that once stood still for 40 s ([restart-gate.md](restart-gate.
 Ratis's source was read for transactions, the log's cache and elections, and the JDK's for sockets and interrupts. Jetty's
 was not read.
 
+## A second review
+
+Another model, which had written none of it either, read what was rewritten for speed after commit c4a80fe: our own Raft log,
+direct I/O, the outbox, the listener table, the counters' ids and pages, reads without the leader, the feed, the planner and the
+client. It read the log against the source of Ratis 3.3.0. What it says of the JDK's and the kernel's direct I/O is from memory.
+
+| What went wrong | Fix | Evidence |
+|---|---|---|
+| A counter shard that moved away was freed while the counting thread still held it. Its next rows were written to unmapped memory, or to whatever was mapped there next. | A freed day takes no rows and closes no minute. | `StoredDayTest`, which crashed the JVM before |
+| One flipped bit in a record's length, anywhere in the open segment, could make the record reach past the file's end. That passed for a torn write: all later entries were dropped, and the replica still vouched for its past. | Each record starts with a mark that says how much was synced before it. A bad record is damage if a later mark covers it. | `SegmentTest`, which failed before |
+| A last write of which only later sectors arrived counted as damage. After a power cut on two nodes of three, the group would wait for `declare-lost`. | With the marks, a blank sector can count as torn without hiding older damage. | The same |
+| A cold open day showed whether a key was played. | [Below](#the-neighbour-attack) | `StoredDayTest`, `bench/run timing` |
+| A move of the controller that was called off could still commit. Two of the old three could then confirm a stale `latest`. | A replica confirms a view only if its log has that view's members. | Found by reading. `FreshViewsTest` has the rule, and the race was not staged. |
+| A node asked removed first nodes for rosters, and believed them. | It asks outside the roster only until it has one that names itself. | `RosterKeeperTest`, which failed before |
+| If Ratis closed itself on a hanging disk, the old run's writer could go on while the next run mended the files. | Stopping a run waits for its writer. | Reading only |
+
+After these, `bench/run faults` with a kill of all nodes, two power cuts and an added node had no violation in 70,654 acknowledged events.
+
+### The neighbour attack
+
+An analyst plays a key just after the target's, looks it up, and so has the target's pages cached. A key that nobody played is
+then the slower by up to 31 reads. On this disk that was 0.3 ms, inside the deadline. By calculation a network disk with reads of
+a millisecond would show it over HTTP, at default settings, on any node that is short of cache.
+
+| Option | Verdict |
+|---|---|
+| Load a whole run if any of it is absent | Tens of megabytes for each look-up on a node that is short of memory |
+| Pad the time once a look-up has waited for the disk | Needs a guess at the disk's speed, and slows every look-up afterwards |
+| Issue all of a look-up's reads at once | Hides one key behind the deadline, but not a request that misses it |
+| **A seek whose block is cached reads an absent one too** (`ColdPages`) | Kept. It needs no clock, costs what a cold look-up costs anyway, and ends once the run is cached. |
+
+The chance that the played key is the slower went from 0.329 ± 0.074 to 0.510 ± 0.024. A warm look-up pays one `mincore` for
+each run: 11 µs became 24 to 37 in separate runs on a shared machine, and a run of 40 MiB adds 23 to 37 µs.
+
+### Keys are known by a hash
+
+The first design said that a key's identity is its exact bytes, never a short hash. Counters now use
+[103 bits](counter-storage.md#keys-in-memory-three-layouts) of SipHash, under a key that never leaves the servers. Producers get two
+other keys. So a hostile producer cannot search for a collision, and can only send more keys.
+
+| Who tries | Chance of a collision in a day |
+|---|---|
+| Nobody, with 300 million keys | 4e-15 |
+| A producer that sends 4.5 million new keys a second, with any of those 300 million | 1e-11 |
+| Analysts who look up 2⁴⁸ keys, with one of a target's 120 | 3e-15, which is assumption A6 of the proof |
+
+Ledgers still sum rows by their bytes. Their 32-bit fingerprints are for one listener, and a collision only tightens that listener's caps.
+
+### Checked and found sound
+
+| Subject | Why it holds |
+|---|---|
+| The flush index | It moves only after the sync, falls at a truncation, and ignores an entry that was truncated while it was written. Ratis commits nothing beyond it. |
+| Truncated changes of members | Our log does not report them, but Ratis drops them itself before each append. |
+| Purges | They take only closed segments within a synced snapshot, and recovery deletes any that come back. |
+| Rewriting a log's last block | Its old bytes are written again as they were, so either version of a sector holds them. |
+| Direct I/O that is refused, or blocks over 4 KiB | The file is opened normally. Every sync forces the file either way. |
+| A split during a snapshot | The old table is freed only when its last dump ends. |
+| Reused memory | The outbox's holds no listener. Dumps leave out the free space of sheets. |
+| Readers of a counter | They hold a lock against splits and freeing, and ignore keys that are newer than their history. |
+| Fenced tries at a split | The child starts with no fence, but a try for the parent can no longer count the child's listeners. |
+| Rough listing bars | They are bounds, so step 5 of the proof is unchanged. |
+
 ## Still open
 
-- Nothing guards the counters' memory.
-- If power loss keeps a later page of a log's last write and drops an earlier one, that counts as damage. On two nodes of
-  three at once, the group waits for `declare-lost`. Treating zeroed sectors as torn would hide real damage instead.
-- A node still believes a roster from one of its first nodes after that one is removed.
+- Keys in the counters' scratch file are open to the neighbour attack, by [one read](../docs/privacy-audit.md#what-stays-open).
+- A disk that ruins a whole sector when the power fails can ruin acknowledged entries in the log's last one. The other copies cover that.
+- A crash between the two snapshots of an erasure leaves some of the old day's entries in the log until the next snapshot.
 
 [moves.md](moves.md#room) has what was done about the review's findings on placement, splits and the disk's reserve.
