@@ -63,7 +63,7 @@ client. It read the log against the source of Ratis 3.3.0. What it says of the J
 | What went wrong | Fix | Evidence |
 |---|---|---|
 | A counter shard that moved away was freed while the counting thread still held it. Its next rows were written to unmapped memory, or to whatever was mapped there next. | A freed day takes no rows and closes no minute. | `StoredDayTest`, which crashed the JVM before |
-| One flipped bit in a record's length, anywhere in the open segment, could make the record reach past the file's end. That passed for a torn write: all later entries were dropped, and the replica still vouched for its past. | Each record starts with a mark that says how much was synced before it. A bad record is damage if a later mark covers it. | `SegmentTest`, which failed before |
+| One flipped bit in a record's length, anywhere in the open segment, could make the record reach past the file's end. That passed for a torn write: all later entries were dropped, and the replica still vouched for its past. | Each record starts with a mark that says how much was synced before it. A bad record is damage if a later mark covers it. | `LogSegmentTest`, which failed before |
 | A last write of which only later sectors arrived counted as damage. After a power cut on two nodes of three, the group would wait for `declare-lost`. | With the marks, a blank sector can count as torn without hiding older damage. | The same |
 | A cold open day showed whether a key was played. | [Below](#the-neighbour-attack) | `StoredDayTest`, `bench/run timing` |
 | A move of the controller that was called off could still commit. Two of the old three could then confirm a stale `latest`. | A replica confirms a view only if its log has that view's members. | Found by reading. `FreshViewsTest` has the rule, and the race was not staged. |
