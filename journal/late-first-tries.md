@@ -65,3 +65,10 @@ engine resent at once after `stale route`, so a try was nearly always in flight 
 event is counted. The cluster simulation delays first tries past their resends, and its oracle checks the same on real ledgers.
 Its first version routed a held try on arrival, and so failed at seed 77, evidently by handing it to a child born since. A real
 try is routed when it is sent. A server that forwarded tries between shards would need children to inherit the numbers.
+
+With the ledger's check removed, the simulation fails within 30 seeds. With the engine's raise removed, 23 cases of
+`DispatcherTest` fail. The ceiling and the floor are tested in parts; no real cluster has had 4,097 producers.
+
+In one run of `bench/run faults --faults=PAUSE,KILL,PAUSE_AT_MINUTE_END,ADD_NODE` on a shared machine, acknowledgements waited
+1.07, 1.72 and 1.66 s at the first three faults, with no violation. One run of `bench/network-faults 120` passed. That shows
+little, since the bug was rare there.
