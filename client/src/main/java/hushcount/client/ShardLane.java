@@ -131,9 +131,8 @@ final class ShardLane {
     /** Events marked {@code retry} go to the back, where a listener that is being shed holds up nobody. */
     void finish(Attempt finished, Verdicts verdicts, long now) {
         attempt = null;
-        // A log entry costs the servers as much as thousands of events. So a busy lane whose caller did not wait for
-        // the
-        // answer rests for as long again as the answer took, which makes its next batch larger.
+        // A log entry costs the servers as much as thousands of events. So a busy lane whose caller did not wait
+        // for the answer rests for as long again as the answer took, which makes its next batch larger.
         if (!waiting.isEmpty() && finished.batch.count() >= STREAM_EVENTS) {
             gatherUntilMillis = Math.min(2 * now - finished.sentMillis, finished.sentMillis + STREAM_GAP_MILLIS);
         }

@@ -21,6 +21,19 @@ public record Topology(
         return ledgers.stream().filter(shard -> shard.id() == id).findFirst();
     }
 
+    /** The next version, as are the two below. */
+    public Topology with(Roster changed) {
+        return new Topology(version + 1, changed, origin, ledgers, counters, tokens);
+    }
+
+    public Topology withLedgers(List<LedgerShard> changed) {
+        return new Topology(version + 1, roster, origin, changed, counters, tokens);
+    }
+
+    public Topology withTokens(List<Token> changed) {
+        return new Topology(version + 1, roster, origin, ledgers, counters, changed);
+    }
+
     public Optional<Token> authenticate(String secret) {
         String hash = Token.hash(secret);
         return tokens.stream().filter(token -> token.sha256().equals(hash)).findFirst();

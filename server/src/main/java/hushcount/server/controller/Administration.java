@@ -110,10 +110,11 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
                 old.roster().version() + 1,
                 plus(old.roster().nodes(), node),
                 old.roster().controller());
-        Topology topology =
-                new Topology(old.version() + 1, roster, old.origin(), old.ledgers(), old.counters(), old.tokens());
+
         return new Decision(
-                state.with(topology), "add-node " + node.id() + " at " + node.host() + ":" + node.port(), answer);
+                state.with(old.with(roster)),
+                "add-node " + node.id() + " at " + node.host() + ":" + node.port(),
+                answer);
     }
 
     private Decision drain(String node) {
@@ -161,9 +162,11 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
         List<LedgerShard> ledgers = old.ledgers().stream()
                 .map(other -> other.id() == id ? rescued : other)
                 .toList();
-        Topology topology =
-                new Topology(old.version() + 1, old.roster(), old.origin(), ledgers, old.counters(), old.tokens());
-        return new Decision(state.with(topology), "declare-lost ledger " + id + ", going on from " + survivor, answer);
+
+        return new Decision(
+                state.with(old.withLedgers(ledgers)),
+                "declare-lost ledger " + id + ", going on from " + survivor,
+                answer);
     }
 
     private Decision abandon(LocalDate named) {
@@ -247,9 +250,7 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
     }
 
     private ControllerState withTokens(List<Token> tokens) {
-        Topology old = state.topology();
-        return state.with(
-                new Topology(old.version() + 1, old.roster(), old.origin(), old.ledgers(), old.counters(), tokens));
+        return state.with(state.topology().withTokens(tokens));
     }
 
     private Decision unchanged(Object answer) {

@@ -95,8 +95,7 @@ final class Calendar {
         Schedule days = state.schedule();
         int lostThrough = Math.max(
                 Math.max(seenMinute, state.accountedMinute()), seenVersion > state.version() ? old.nextMinute() : 0);
-        // Emptied disks make a new cluster that begins after the lost releases, and would spend their day's budget
-        // again.
+        // Emptied disks make a cluster that begins after the lost releases, and would spend their day's budget again.
         boolean recreated = old.nextMinute() == days.firstMinute() && lostThrough < old.nextMinute();
         long clock =
                 old.testClockMillis() == 0 ? 0 : Math.max(old.testClockMillis(), Minutes.startMillis(seenMinute + 1));
@@ -117,8 +116,7 @@ final class Calendar {
     /** Adopts an operator's roster for a lost controller. The lost members may have published more, so the day halts. */
     static ControllerState rescue(ControllerState state, Roster roster) {
         Topology old = state.topology();
-        ControllerState adopted = state.with(
-                new Topology(old.version() + 1, roster, old.origin(), old.ledgers(), old.counters(), old.tokens()));
+        ControllerState adopted = state.with(old.with(roster));
         return noticeRollback(adopted, 0, Math.max(roster.version(), adopted.version() + 1))
                 .orElseThrow();
     }

@@ -15,7 +15,7 @@ import java.util.Arrays;
  * Off-heap pages, which are freed as a whole. An address is a native one, with its slab's number in the top 16 bits so
  * that it can be shortened to a reference of four bytes. Reference 0 leads to a page of zeros.
  *
- * <p>Accesses are not checked, as that cost a third of the ledger's time. Addresses come from {@link #takePage} alone,
+ * <p>Accesses are not checked, which would take a third of the ledger's time. Addresses come from {@link #takePage} alone,
  * never from input, and none may be used after {@link #close}.
  */
 final class Memory implements AutoCloseable {
