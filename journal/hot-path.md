@@ -1,7 +1,8 @@
 # Tuning the hot path
 
-Two aims: hold 1.5 million events a second on one 32-core machine, and reach 400,000 events per CPU-second. The first held
-in the one default run, but not in most shorter ones. **The second is missed by half.** Current figures are in [the manual](../docs/performance.md).
+Two aims: hold 1.5 million events a second on one 32-core machine, and reach twice Flink's events per CPU-second, which
+was thought to mean 400,000. The first holds in most runs, not all. **The second is missed:** we are level with Flink, at
+about 300,000. Current figures are in [the manual](../docs/performance.md).
 
 Profiles came from a machine that other work kept at a load of 50 to 200, so shares mean more than times. "Quiet" runs
 had a virtual machine to themselves, on a host with other tenants. They are single runs of `bench/run main`.
@@ -13,15 +14,22 @@ had a virtual machine to themselves, on a host with other tenants. They are sing
 | 1db73ee | Larger batches, huge pages for tables, a second hash for keys, later compiling | 2 | 1,471,000 | 160,500 | 4.4 s |
 | 4ffada2 | No double faults, smoother snapshots; with look-ups running | 2 | 1,462,000 | 168,500 | 3.4 s |
 | 83fef39 | Purges and the outbox's writes spread out | 3 | 1,500,000 | 174,100 | 3.0 s |
+| f6f6ea7 | The same, three runs | 1 | 1,280,000 to 1,490,000 | 195,400 to 201,800 | 1.0 to 9.7 s |
+| 67e0e3e | Our own log, direct I/O, the counters' new tables; profiled, first run | 1 | 1,506,000 | 196,400 | 0.5 s |
+| 67e0e3e | With the limits on compiling; profiled, second run | 1 | 1,380,000 | 234,100 | 5.1 s |
+| a7911d9 | Outbox in memory, local pulls, the new listener table; profiled, first run | 1 | 1,456,000 | 247,900 | 1.7 s |
+| a7911d9 | Second run; Flink then made 289,700 | 1 | 1,501,000 | 284,400 | 0.4 s |
+| ccb8b32 | With waits recorded, first run | 2 | 1,500,000 | 273,800 | 0.8 s |
+| bf2fd6b | Batches of 3 MiB, more limits on compiling; second run | 1 | 1,495,000 | 312,800 | 0.2 s |
 
-Most of the gain in efficiency is in the second row. Longer runs have larger tables and cost more, so compare only equal
-lengths: the final commit gives 195,000 to 202,000 over one minute. Two of its three runs fell behind although their
-median acknowledgement was under 200 ms, so the stalls described below are not cured. Only the runs' totals were kept.
+Longer runs have larger tables and cost more, so compare only equal lengths. Hosts differ too: Flink's unchanged job made
+208,600 on one and 279,000 and 289,700 on others. And a machine's first run is slower than its second, since the host
+supplies each page at its first use.
 
 ## Why the baseline fell behind with cores to spare
 
 A producer keeps one batch in flight for each shard, to keep a listener's events in order. With six shards and 512 KiB a
-batch, the round trip had to stay under 35 ms, a sync and applying included. Batches are now 1.5 MiB, and a shard with a
+batch, the round trip had to stay under 35 ms, a sync and applying included. Batches grew to 1.5 MiB, and a shard with a
 backlog does not share a request. One producer then catches up at 1.7 to 2.0 million a second. Two batches in one request
 would overlap replicating with applying, but on paper gain only a quarter, so that was not built.
 
@@ -31,8 +39,42 @@ leader's pacing took it for a caller who waits. A lane that has more waiting now
 
 What then stopped the rate for seconds was the disk, which three nodes share. They write 300 bytes for each event, 430 MB
 a second, and much came in bursts: a snapshot, then its sync of the outbox, then the deletion of hundreds of log files on
-the thread that writes the log. All three are now spread out. Stalls of 1 to 3 s remain, and the three changes were not
+the thread that writes the log. All three are now spread out. Stalls of 1 to 3 s remained, and the three changes were not
 measured apart.
+
+The next guess was that applying waited for snapshots. A recording of every wait over 15 ms showed otherwise: appliers
+waited 0.2 s in two minutes, but from the 50th to the 80th second the six logs of each node spent 15 to 28 s of every 10 s
+in writes and syncs, and almost none outside that spell. A bare test on another machine held 514 MB a second for 90 s with
+a median of 1 ms and a worst of 106 ms, so the spells are not simply our rate; their cause in the host is unknown. A round
+trip of 120 ms is just what six batches of 1.5 MiB allow, so batches may now be 3 MiB. That did not end the trouble: the
+final runs still had one bad minute. The client's 64 MiB of memory is the next limit on what can be in flight.
+
+The same recording showed young pauses of 0.3 to 0.4 s at each minute's end, when the counters' runs were on the heap.
+
+## Bytes
+
+| CPU for a write and its sync, in µs | 1 MiB | 128 KiB |
+|---|---|---|
+| Through the page cache, with its later freeing | 557 | 170 |
+| **Direct, appending** | 118 | 103 |
+| Direct, into allocated space | 125 | 94 |
+| Direct, over a reused file | 76 | 60 |
+
+Reusing files would save 2 ns an event, and would keep listeners' old events on the disk, so it was not built.
+
+Ratis opens its log's files itself, so direct I/O meant a log of our own behind its interface, put in by reflection. That
+also brought the hardware checksum, and removed a deadlock's workaround, the padding entries and the purges on the writing
+thread. Writing the log fell from 111 ns an event at 600,000 a second to under 47 at a million, on shared cores.
+
+| Other change | Result, in ns for each event on a node |
+|---|---|
+| The outbox's latest two segments stay off-heap, and are written directly | Its writes took 84 on a machine's first run and 13 on its second. Its saver now takes 8. It must still reach the disk, since snapshots replace the log that could remake it. |
+| Counters pull from the node's own copy until 5 s before the seal | Two thirds of the rows had crossed the network. TLS and sockets fell from 105-116 to 85, on different machines. At first it did nothing: a full answer looked like a lagging copy. |
+| Snapshots are written directly, and their checksums are not read back; the least log is up to 256 MiB | Not measured apart |
+| A dictionary of values in each batch | Not built. A logged byte costs about 10 ns over the cluster, and few keys repeat within a batch, so the client's hashing would eat the gain. Events stay at 47 bytes. |
+| The client tracks events by runs, and copies each in one step | Its dispatcher went from 148 to 132, which may be noise. |
+| Another cipher | Not tried. The JDK decrypts in two passes, which is half of TLS's cost. |
+| Loading a slice ahead of its rows | No gain. The profile had blamed the wrong method: without `-XX:+DebugNonSafepoints` at start, inlined code is charged to a neighbour. |
 
 ## The JVM
 
@@ -44,6 +86,8 @@ measured apart.
 | **Serial collector, 384 MB young** | Collecting is under 2% of a node. Pauses are about 10 ms, but 100 to 250 ms when the old generation takes fresh pages. |
 | Thresholds for the optimizing compiler 5 to 20 times as high | Two thirds of its time went to code that runs once a message. Its share fell from 12-17% to 3%. But the code ran unoptimized for longer: side by side at 700,000 a second, 102,000 events per CPU-second against 99,500, and 9.5 cores against 7.7 while warming up. Taken out again after 83fef39. |
 | Scaling our own classes back to the usual thresholds | The ledger took 909 ns an event against 709 and 730, in one run. |
+| **A limit of 3,000 nodes for the optimizing compiler, in code that runs once a message** | Such code falls back to the quick compiler's version without profiling, which the higher thresholds never reached. Compiling fell from 96 to 54 ns an event, and no other thread's share rose much. A later first run showed 71. |
+| An AOT cache with method profiles | **Not measured.** One try at a training run left an empty recording. It would need a loaded cluster at every build. |
 | More inlining, no unrolling, no range-check elimination, AVX2 only | 640 to 800 ns against 710 to 780: noise. |
 
 ## Counters
@@ -64,27 +108,42 @@ Huge pages for the tables gave no gain that stood out from the noise. The host m
 
 ## Where the time is now
 
-An event costs 1.5 to 1.8 µs on each of three nodes and 0.35 µs in the client; the aim allows 0.7 on a node.
+By thread, on a quiet machine's first run of a7911d9, in ns for each event:
 
-| Part of a node | Share |
+| Part of a node | |
 |---|---|
-| Applying: a third is waiting for the listener's five or six cache lines, and the rest is flat | 37% |
-| Counters | about 20% |
-| TLS and sockets | 10% |
-| Writing the log, a quarter of it Ratis's checksum in plain Java | 7% |
-| Snapshots, compiler, collector | 3%, 3%, 2%. This profile had the higher thresholds; with the usual ones the compiler takes 12% or more at first. |
+| Applying, with the outbox's rows | 493 |
+| Counters, with minutes' ends | 182 |
+| TLS, sockets, checking and copying batches | 129 |
+| Compiling, in the first 80 s | about 90 |
+| Snapshots | 46 |
+| Writing the log and the outbox | 45 |
+| The feed, the collector, timers and wake-ups | about 80 |
+| **A node** | **1,065** |
+| The client: a third hashing and checking, a third batching, a sixth TLS and sockets | 350 |
 
-On the quiet machine a quarter to a third of all that was in the kernel, where the profile shows mostly fresh pages.
-Dropping log files from the page cache as soon as they are synced changed nothing in a small trial (0.79 and 0.83 ms a
-megabyte either way), and was left out.
+**The next bottleneck is applying**, which three nodes repeat. Twice Flink would be 1.75 µs in all, and applying and counting
+alone take 2.0. No tuning of the rest can close that gap.
 
-## Not built: followers that do less
+## A copy that only stores
 
-Flink does this work once and we do it three times, so only this can close the gap. These were weighed on paper.
+In [the prototype](../experiments/store-only-copy), one copy of three syncs its log and applies nothing. One run of each,
+on one quiet machine whose host was busy:
 
-| Design | Saves | Why not |
+| | Every copy applies | One only stores |
 |---|---|---|
-| Followers store, and rebuild on failover | About a quarter of all CPU | Loading takes 110 to 150 ns an event and replaying 700. A shard of 20 million events needs over 3 s for its snapshot alone, and up to 10 s more for its log. Followers would have no outbox either, so the release would wait too. |
-| Followers apply the leader's verdicts | A few percent | They must still insert, and finding the listener is the cost. |
-| Followers apply in large sorted batches | Little | A listener's events are minutes apart, so a batch holds one of them. |
-| **One of three copies only stores** | An eighth of the CPU and a third of the ledgers' memory | The best next step. It needs that copy to hand over at once if it is elected, and to fetch snapshots instead of writing them. |
+| Events per CPU-second | 312,800 | 313,400 |
+| Servers' cores away from a minute's end | 3.8 to 4.1 | 3.7 to 3.9 |
+| The nodes' memory | 13.8 GB | 11.1 GB |
+| To take over, after 80 s of load | An election | 9.7 to 10.5 s more, to replay 830 MiB |
+
+The guess was an eighth of the CPU. Some of that goes back into sending rows to the node that no longer makes them, and two
+further copies put off their first 56 MiB by mistake; the rest of the shortfall is unexplained. A real version would also
+have to fetch snapshots. Even the full eighth would not reach the aim, and a takeover would break the 5 s allowed after a
+failure, so it is not shipped.
+
+| Weighed on paper | Why not |
+|---|---|
+| Both followers only store | Every failover would pay that replay, and the release would wait too. |
+| Followers apply the leader's verdicts | They must still insert, and finding the listener is the cost. |
+| Followers apply in large sorted batches | A listener's events are minutes apart, so a batch holds one of them. |

@@ -45,11 +45,12 @@ of that 4.5% was the kernel allocating pages, which moves to the real write, so 
 
 Ratis's CRC is pure Java, about 2% in the same profile. The only ways round it are to shadow its class on the class path, or
 to keep entries in a second log of our own and sync twice. Neither seemed worth 2%. Fresh page-cache pages and the sync
-cost more.
+cost more. In the end all three together did pay for [a log of our own](hot-path.md#bytes), which also ended the padding and
+the closing deadlock described below.
 
 ## What reading Ratis's source changed
 
-Ratis keeps elections, the log, commitment and changes of members. These parts are replaced or guarded:
+Ratis keeps elections, commitment and changes of members. These parts are replaced or guarded:
 
 | In Ratis 3.3.0 | Here |
 |---|---|
@@ -61,7 +62,7 @@ Ratis keeps elections, the log, commitment and changes of members. These parts a
 | The log's directory is never synced, and entries found at start are taken for synced. | `LogFiles` syncs both. |
 | A torn entry or an empty vote file prevents the start. | Files are mended first. |
 | A leader commits nothing that it has not synced, and keeps sending heartbeats. | It falls silent after 2.1 s. |
-| Only closed segments are purged, so an idle group keeps listener data. | On request, the leader logs 4 MiB of padding. |
+| Only closed segments are purged, so an idle group keeps listener data. | Our log closes its segment on request. Before it, the leader logged 4 MiB of padding. |
 
 The earlier trials saw Ratis's Netty transport wedge a group. That transport uses the default appender, whose treatment
 of a follower after an exception would explain it, but this was not confirmed.
@@ -73,7 +74,7 @@ captures quickly and the rest is written in the background. A follower fetches w
 replica, so installing, seeding a split, mending damage and an ordinary start are one path, tested by every test. The
 restart costs up to a second, which a follower that far behind does not notice.
 
-Both the list above and the gate lean on the insides of one version, and in two places on private fields. An upgrade of
+Both the list above and the gate lean on the insides of one version, and `LogSocket` on its private fields. An upgrade of
 Ratis needs the source read again, and the soak test.
 
 ## A second way into the closing deadlock
