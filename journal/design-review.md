@@ -21,7 +21,7 @@ that all of them use.
 ## The second review
 
 It came after several models had rewritten the log, both tables, the feed and the reads side by side (from commit c4a80fe).
-Those parts, the controller, the client's sending and the new benchmarks were read, about a third of the main code. The rest
+Those parts, the controller, the client's sending and the new benchmarks were read, about a quarter of the main code. The rest
 was searched as before, and every test that had changed was [judged](fault-checker.md#tests-that-were-changed-after-they-failed).
 
 The guess was again that parallel authors had each built the same thing: allocators, write paths, hedging. They had shared
@@ -37,18 +37,20 @@ decision spread over several files.
 | An array's checksum stood four times, and loops for a whole read or write five times. | `Crc`, `FileChannels` |
 | Four places copied a `Topology` to change one field. | It has methods for that. |
 | Benchmarks parsed metrics twice, judged the latest release twice, and read a process's CPU time in five places. | `Gauges`, `Latest`, `Processes` |
-| The server had two classes named `Segment`, and two named `Standing`. | `LogSegment`, `ChunkSegment`, `ReplicaStanding` |
+| The server used two classes each named `Segment`, `Standing`, `Release`, `Releases` and `Stamp`. | `LogSegment`, `ChunkSegment`, `ReplicaStanding`, `ShardRelease`, `ShardReleases`, `MinuteStamp` |
+| The stand-in that hides an absent key was computed in two places. | `KeyId.standIn` |
 | One method was dead, and the formatter had broken four comments. | Mended |
 | The sizing rules predated both new tables: 75 bytes of disk an event, against 37 to 45 measured. | [A table](../docs/operations.md#sizing), which says what is extrapolated |
 | `experiments/` had no index. | It has one. |
 
-No stored byte or message changed. The moved code is a constant or runs once a batch, so nothing was timed again.
+No stored byte or message changed. None of the moved code runs for each event, so nothing was timed again.
 
 ## Left as it is
 
 | Finding | Why it stays |
 |---|---|
 | Two allocators of 32 KiB pages, `Memory` and `Pages` | A ledger's pages belong to one thread, are reused one by one, and need references of four bytes. The counters' are shared by shards, freed by the day, and may lie in a file. One class would be both with switches. |
+| A third way to hold memory, `RunBuffers` | Its buffers are of any size and have readers on other threads, so it uses the JDK's checked arenas. |
 | Two extendible hash tables, `SheetIndex` and `Slots` | They share only the doubling of the directory, six lines. One has readers on other threads, and each layout was measured in its own loop. |
 | Three ways to write: `ChecksummedOutput`, `DirectOutput` and `SectionWriter` | The first is built on the second. The third writes files that look-ups read through the page cache, and goes back to fill in headers. [The manual](../docs/architecture.md#the-code) says which to use. |
 | Four loops that try another node: `ClusterRead`, `Pull`, `LeaderCaller` and the client's `Dispatcher` | A read races copies after 3 ms, a pull hedges only an overdue seal, a call to the controller goes round in turn, and the client must never have two tries of a batch open. They have no policy in common. |
@@ -60,7 +62,7 @@ No stored byte or message changed. The moved code is a constant or runs once a b
 | Failed futures are unwrapped in several ways: `RpcException.unwrap`, `Waiting`, `SealedBackups`, `Proposer`. | Each maps failures to its own layer's answer. `SealedBackups.await` has no time limit of its own, and relies on the RPC's. |
 | `plan.EventSample` and `replay.Intake` each keep a count of the records read and refused. | It is a dozen lines. A third such reader should bring a shared one. |
 | A day's 1,440 minutes are defined in `privacy`, `server` and the fault checker, and are a literal in `generator`. | `privacy` has no dependencies, and the checker should not share the server's arithmetic. |
-| About 30 class names are used in more than one package. In the server they are `Release`, `Releases`, `Listings` and `Reply`. | Each is clear in its package, but a search by name finds both. |
+| About 30 class names are used in more than one package. In the server they are `Listings` and `Reply`. | Each is clear in its package, but a search by name finds both. |
 | Many names are figures of speech: `Stamina`, `Steward`, `Tenure`, `Inquest`, `Caretaker`, `Keeper`. | Each class's first line says its job, and the journal uses the names. A newcomer must still open the file. |
 | `bin/node.options` limits the optimizing compiler by package and class name. | It was measured, but nothing notices when a rename takes a class out of a pattern or puts a hot one in. |
 | `--format` takes different values from command to command, and `--dir` is a node's folder for `node` and a cluster's elsewhere. | Each is explained in its command's help. |

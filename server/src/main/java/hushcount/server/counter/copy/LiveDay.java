@@ -6,7 +6,7 @@ import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Identity;
-import hushcount.server.counter.file.Stamp;
+import hushcount.server.counter.file.MinuteStamp;
 import hushcount.server.counter.tally.DayTally;
 import hushcount.server.counter.tally.History;
 import java.io.IOException;
@@ -59,7 +59,7 @@ final class LiveDay implements AutoCloseable {
     }
 
     Match compare(int minute, long digest) {
-        List<Stamp> stamps = tally.stamps(minute, 1);
+        List<MinuteStamp> stamps = tally.stamps(minute, 1);
         return Match.of(stamps.stream().findFirst(), digest);
     }
 

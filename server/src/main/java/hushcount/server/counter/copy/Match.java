@@ -3,7 +3,7 @@ package hushcount.server.counter.copy;
 import hushcount.server.cluster.Publication;
 import hushcount.server.config.Minutes;
 import hushcount.server.counter.file.Commit;
-import hushcount.server.counter.file.Stamp;
+import hushcount.server.counter.file.MinuteStamp;
 import java.util.Optional;
 
 /** How a copy's digest at a minute compares with the published one. */
@@ -13,7 +13,7 @@ enum Match {
     /** The copy has not reached the minute, or nothing of its day is published. */
     UNKNOWN;
 
-    static Match of(Optional<Stamp> stamp, long digest) {
+    static Match of(Optional<MinuteStamp> stamp, long digest) {
         return stamp.map(own -> own.digest() == digest ? SAME : DIFFERENT).orElse(UNKNOWN);
     }
 

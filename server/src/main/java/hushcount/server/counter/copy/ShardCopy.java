@@ -5,7 +5,7 @@ import hushcount.server.cluster.Publication;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
 import hushcount.server.counter.copy.Recovery.Start;
-import hushcount.server.counter.file.Stamp;
+import hushcount.server.counter.file.MinuteStamp;
 import hushcount.server.counter.tally.DayTally;
 import hushcount.server.counter.tally.Plan;
 import hushcount.server.counter.tally.Position;
@@ -127,7 +127,7 @@ public final class ShardCopy {
 
     public synchronized CounterCopy report(View view) {
         int next = view.progress().nextMinute();
-        List<Stamp> stamps = ordered != null
+        List<MinuteStamp> stamps = ordered != null
                         || counting == null
                         || !followsLedgersOf(view)
                         || counting.compare(view) == Match.DIFFERENT
@@ -140,8 +140,8 @@ public final class ShardCopy {
                 store.shard(),
                 origin,
                 next,
-                stamps.stream().map(Stamp::digest).toList(),
-                stamps.stream().map(Stamp::history).toList(),
+                stamps.stream().map(MinuteStamp::digest).toList(),
+                stamps.stream().map(MinuteStamp::history).toList(),
                 durableMinute(),
                 current,
                 store.missingDays(view).stream().mapToLong(day -> day).reduce(0, (hash, day) -> hash * 1_000_003 + day),

@@ -14,7 +14,7 @@ import java.util.List;
  * @param position where the ledgers' streams stand at the end of {@code last}
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record Commit(Identity identity, int last, int keyCount, List<Stamp> stamps, byte[] position) {
+public record Commit(Identity identity, int last, int keyCount, List<MinuteStamp> stamps, byte[] position) {
     public int first() {
         return last + 1 - stamps.size();
     }
@@ -36,9 +36,9 @@ public record Commit(Identity identity, int last, int keyCount, List<Stamp> stam
         Identity identity = new Identity(in.readInt(), in.readInt(), in.readInt(), in.readLong());
         int keyCount = in.readInt();
         byte[] position = in.readBytes();
-        List<Stamp> stamps = new ArrayList<>();
+        List<MinuteStamp> stamps = new ArrayList<>();
         while (in.hasRemaining()) {
-            stamps.add(new Stamp(in.readLong(), in.readLong()));
+            stamps.add(new MinuteStamp(in.readLong(), in.readLong()));
         }
         return new Commit(identity, section.last(), keyCount, stamps, position);
     }

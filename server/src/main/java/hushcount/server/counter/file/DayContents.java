@@ -30,7 +30,7 @@ public record DayContents(MemorySegment file, List<Section> sections, Commit com
     /** Adds sections that end with a commit. */
     static DayContents extend(@Nullable DayContents before, MemorySegment file, List<Section> added) {
         List<Section> sections = new ArrayList<>();
-        List<Stamp> stamps = new ArrayList<>();
+        List<MinuteStamp> stamps = new ArrayList<>();
         if (before != null) {
             sections.addAll(before.sections);
             stamps.addAll(before.commit.stamps());

@@ -21,4 +21,9 @@ public record KeyId(int tag, long fingerprint) {
     static int rank(int tag) {
         return tag >>> 1;
     }
+
+    /** The ordinal, among so many, that is read in place of an absent key of this rank. */
+    public static int standIn(int rank, long ordinals) {
+        return (int) ((rank * ordinals) >>> (Integer.SIZE - 1));
+    }
 }

@@ -144,7 +144,7 @@ public final class LookUp implements Run.Points {
     }
 
     private static int standIn(long rankAndIndex, long known) {
-        return (int) (((rankAndIndex >>> Integer.SIZE) * known) >>> (Integer.SIZE - 1));
+        return KeyId.standIn((int) (rankAndIndex >>> Integer.SIZE), known);
     }
 
     private byte[] publish() {

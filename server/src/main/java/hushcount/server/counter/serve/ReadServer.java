@@ -36,7 +36,7 @@ public final class ReadServer implements AutoCloseable {
     private final KeyHasher hasher;
     private final IntFunction<Optional<ShardStore>> stores;
     private final ReadLinks links;
-    private final Releases releases = new Releases();
+    private final ShardReleases releases = new ShardReleases();
     private final Queue small = new Queue("counter-read-", Thread.MAX_PRIORITY);
     private final Queue bulk = new Queue("counter-bulk-read-", Thread.NORM_PRIORITY);
 

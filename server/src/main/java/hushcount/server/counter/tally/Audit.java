@@ -5,10 +5,10 @@ import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.MinuteStamp;
 import hushcount.server.counter.file.Run;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
-import hushcount.server.counter.file.Stamp;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -56,7 +56,7 @@ public final class Audit implements Run.Points {
         }
         long digest = 0;
         int minute = commit.first();
-        for (Stamp stamp : commit.stamps()) {
+        for (MinuteStamp stamp : commit.stamps()) {
             digest = Digests.chain(hasher, commit.identity(), digest, minute, stamp.history(), audit.contents[minute]);
             if (digest != stamp.digest()) {
                 throw new DamageException("the counts of minute " + minute + " do not match their digest");

@@ -7,10 +7,10 @@ import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.KeyIndex;
+import hushcount.server.counter.file.MinuteStamp;
 import hushcount.server.counter.file.Pages;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
-import hushcount.server.counter.file.Stamp;
 import hushcount.server.ledger.feed.DeltaFeed.Deltas;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Slice;
@@ -41,7 +41,7 @@ public final class DayTally implements AutoCloseable {
     private final KeyTable keys;
     private final OpenMinute open;
     private final Streams streams;
-    private final Stamp[] stamps = new Stamp[Minutes.PER_DAY];
+    private final MinuteStamp[] stamps = new MinuteStamp[Minutes.PER_DAY];
     private final List<Unsaved> unsaved = new ArrayList<>();
     private final RunBuffers buffers = new RunBuffers();
     private volatile History history;
@@ -158,7 +158,8 @@ public final class DayTally implements AutoCloseable {
         long heads = hasher.hash(position);
         int count = stampCount;
         long previous = count == 0 ? 0 : stamps[count - 1].digest();
-        stamps[count] = new Stamp(heads, Digests.chain(hasher, identity, previous, minute, heads, changes.content()));
+        stamps[count] =
+                new MinuteStamp(heads, Digests.chain(hasher, identity, previous, minute, heads, changes.content()));
         // Last, so that whoever sees the stamp sees the minute's history.
         stampCount = count + 1;
         unsaved.add(new Unsaved(added, keyCount(), position));
@@ -168,7 +169,7 @@ public final class DayTally implements AutoCloseable {
     }
 
     /** The stamps of up to {@code most} closed minutes from one on. */
-    public List<Stamp> stamps(int from, int most) {
+    public List<MinuteStamp> stamps(int from, int most) {
         int index = from - firstMinute;
         int count = stampCount;
         return index < 0 || index >= count

@@ -144,7 +144,7 @@ final class KeyTable implements AutoCloseable {
 
     /** A played key's entry may have to come from the disk, so an absent key reads one too. */
     private void readStandIn(KeyId key, int known) {
-        int standIn = (int) (((long) key.rank() * known) >>> (Integer.SIZE - 1));
+        int standIn = KeyId.standIn(key.rank(), known);
         if (known > 0
                 && Entries.fingerprint(entries.at(standIn)) == key.fingerprint()
                 && Entries.tag(entries.at(standIn)) == key.tag()) {

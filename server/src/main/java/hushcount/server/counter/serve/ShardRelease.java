@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 
 /** One shard's listed keys of one key index at one minute, in order, with their published counts. It never changes. */
-final class Release {
+final class ShardRelease {
     /** Keeps a shard's answer small when keys are long. The caller asks again. */
     private static final int ROW_BYTES = 64;
 
@@ -40,7 +40,7 @@ final class Release {
     @SuppressWarnings("ArrayRecordComponent") // Never compared for equality.
     private record Listed(int ordinal, int minute, byte[] key) {}
 
-    Release(History history, Scan scan) {
+    ShardRelease(History history, Scan scan) {
         plan = history.plan();
         List<Listed> listed = listed(history, scan);
         ByteWriter bytes = new ByteWriter();

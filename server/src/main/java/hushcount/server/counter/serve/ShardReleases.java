@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The most recently scanned releases. Published counts never change, so none is ever stale. */
-final class Releases {
+final class ShardReleases {
     private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 8;
     private static final long ENTRY_BYTES = 1024;
 
@@ -17,12 +17,12 @@ final class Releases {
 
     private static final class Slot {
         @Nullable
-        Release release;
+        ShardRelease release;
 
         long bytes;
     }
 
-    Release get(int shard, History history, Scan scan) {
+    ShardRelease get(int shard, History history, Scan scan) {
         Name name =
                 new Name(shard, history.plan().fingerprint(), scan.filter().keyIndex(), scan.minute(), scan.since());
         Slot slot;
@@ -32,7 +32,7 @@ final class Releases {
         // Many nodes ask for a new release at once, and only the first works it out.
         synchronized (slot) {
             if (slot.release == null) {
-                slot.release = new Release(history, scan);
+                slot.release = new ShardRelease(history, scan);
                 admit(name, slot, ENTRY_BYTES + slot.release.heapBytes());
             }
             return slot.release;

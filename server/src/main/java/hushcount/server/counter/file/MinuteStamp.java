@@ -6,4 +6,4 @@ package hushcount.server.counter.file;
  * @param history a hash of the ledgers' chain heads
  * @param digest covers the shard's day up to this minute
  */
-public record Stamp(long history, long digest) {}
+public record MinuteStamp(long history, long digest) {}
