@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -37,6 +38,7 @@ final class Router extends Handler.Abstract {
     private final Map<Lane, Admission> admissions = new EnumMap<>(Lane.class);
     private final Semaphore turns =
             new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
+    private final ReadPace readPace = new ReadPace(Runtime.getRuntime().availableProcessors(), System.nanoTime());
     private final Histogram seconds;
 
     Router(List<Route> routes, Tokens tokens, boolean testCluster, PrometheusRegistry registry) {
@@ -122,6 +124,9 @@ final class Router extends Handler.Abstract {
         Token token = tokens.check(authorization, lane);
         try (Admission.Ticket ticket =
                 Objects.requireNonNull(admissions.get(lane)).enter()) {
+            if (lane == Lane.READ) {
+                TimeUnit.NANOSECONDS.sleep(readPace.reserve(System.nanoTime()).toNanos());
+            }
             route.endpoint().answer(new Exchange(request, segment, reply, new Exchange.Caller(token, ticket)));
         }
     }

@@ -1,0 +1,22 @@
+package hushcount.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ReadPaceTest {
+    @Test
+    void aBurstPassesAndAFloodIsSpacedHoweverLongTheQuietWas() {
+        ReadPace pace = new ReadPace(2, 0);
+        for (long now : List.of(0L, Duration.ofHours(1).toNanos())) {
+            List<Duration> waits =
+                    Stream.generate(() -> pace.reserve(now)).limit(301).toList();
+            assertThat(waits.subList(0, 201)).containsOnly(Duration.ZERO);
+            assertThat(waits.get(201)).isEqualTo(Duration.ofMillis(2));
+            assertThat(waits.getLast()).isEqualTo(Duration.ofMillis(200));
+        }
+    }
+}
