@@ -24,8 +24,8 @@ final class NodeJvm {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + Path.of(root, "bin", "node.options").toAbsolutePath());
         command.add("-Xmx" + heapMib(nodesOnMachine) + "m");
-        // Nodes that share a machine take memory only as they need it.
-        command.addAll(List.of("-Xms64m", "-XX:-AlwaysPreTouch"));
+        // Nodes that share a machine take memory only as they need it. A small -Xms would shrink the young generation.
+        command.addAll(List.of("-Xms0", "-XX:InitialRAMPercentage=0", "-XX:-AlwaysPreTouch"));
         Arrays.stream(System.getenv().getOrDefault("HUSHCOUNT_JAVA_OPTS", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())
                 .forEach(command::add);
