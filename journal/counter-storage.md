@@ -18,8 +18,8 @@ sections, and a checkpoint is its new sections, a commit, and one sync. Any pref
 copy the file while it grows. One sync lets the commit reach the disk before its data, so recovery verifies the last
 checkpoint and drops it if it is torn.
 
-Only published minutes are written. Closed minutes wait on the heap, at about 3 bytes a changed key, and are read from
-there. So a minute's end touches no disk, a full or slow disk delays no release until a sixth of the heap is waiting, and
+Only published minutes are written. Closed minutes wait in memory, at about 3 bytes a changed key, and are read from
+there. So a minute's end touches no disk, a full or slow disk delays no release until a sixth of the heap's size is waiting, and
 nothing on disk is ever rolled back.
 
 The file is written with ordinary writes, where a full disk is an exception, and read through a mapping. The JDK maps only
@@ -119,12 +119,32 @@ before. Since then only candidates that rose or are over their bar are read, and
 The first took the day's median from 5.2 to 3.2 ms. The second showed no gain above the noise: with dense changes the time goes
 to reading all entries. With a program that kept the core 80% busy, the spike's minutes closed in 222 ms at the median and 715 at worst.
 
-Encoding after the digest is reported would not help on one core, since the release cannot be read without the run.
+On [one core at 280,000 events a second](one-core-nodes.md#three-pinned-nodes) a close still took 0.36 s, and 1 s the first
+time. In a profile, 25 of the counting thread's 29 samples in that second were the run. With three nodes at 1.5 million a second,
+the unsaved runs also brought collector pauses of 0.3 to 0.4 s.
 
-**The next bottleneck.** With three nodes at 1.5 million events a second on a quiet machine, a minute's close and its checkpoint
-took about 11 CPU-seconds on a node, 120 ns an event, far more than the benchmark above shows. The minute's runs wait on the heap
-until they are saved, so the collector copies them, in pauses of 0.3 to 0.4 s. They belong off the heap. That needs a count of
-their readers: memory that the collector frees would be held, once promoted, until a full collection that may never come.
+**The run is written after the release.** A digest is a sum that grows with the rows, and needs no run. I first thought that
+deferring it could not help on one core, since a release cannot be read without the run. But until the next row comes, the table
+holds exactly the closed minute's counts, so readers take them from there (`NewestMinute`). The run is written before the next
+row, close or checkpoint, and a reader that is under way switches to it under a lock. An absent key reads a stand-in there too.
+
+Deferring alone would only move the work into the time when the release is agreed and charts are asked for. So a copy that is up
+to date takes no rows and saves nothing in a minute's first second (`Lull`). From the last seal, a close now takes 0.05 to 0.3 s,
+which is left for listing. The lag went from 0.37-1.24 s to 0.20-0.34 s.
+
+Writing the run is also what checks the counts that were paged out. A shard with entries in the scratch file therefore still
+writes it before the digest, and gains nothing. On a 4 GiB node that starts at about 21 million keys; the pinned nodes never spilled.
+
+| Weighed on paper | Why not |
+|---|---|
+| Log each row's new count through the minute | The log is not in the order of ordinals, so it needs a sort at the end, or an index. |
+| Go on counting, and copy a count before its first change | A branch and a map in the row's path, all minute, to save a second's rest. |
+| Let the first reader write the run | A chart reads every shard, so it would wait for them all. |
+
+**Unsaved runs lie off the heap** (`RunBuffers`), in one buffer for each shard that is used again every minute. Memory that the
+collector frees would be held, once promoted, until a full collection that may never come. Each shard counts its readers
+instead, and a saved run's buffer is reused or freed only when there are none. The buffers are in shared arenas, so a reader of
+a day that is dropped gets an exception. The pauses at 1.5 million a second were not measured again.
 
 ## Listing without a pass over the noise
 

@@ -21,7 +21,7 @@ had a virtual machine to themselves, on a host with other tenants. They are sing
 | a7911d9 | Second run; Flink then made 289,700 | 1 | 1,501,000 | 284,400 | 0.4 s |
 | ccb8b32 | With waits recorded, first run | 2 | 1,500,000 | 273,800 | 0.8 s |
 | bf2fd6b | Batches of 3 MiB, more limits on compiling; second run | 1 | 1,495,000 | 312,800 | 0.2 s |
-| 90f9f06 | Runs off the heap, fenced tries; after Flink's 282,600. Memory rose from 13.8 to 22.8 GB, for a reason not yet known. | 1 | 1,500,000 | 281,000 | 0.3 s |
+| 90f9f06 | Runs off the heap, fenced tries; after Flink's 282,600. Memory rose from 13.8 to 22.8 GB, probably from [a young generation of 63 MiB](one-core-nodes.md#three-pinned-nodes), since restored. | 1 | 1,500,000 | 281,000 | 0.3 s |
 
 Longer runs have larger tables and cost more, so compare only equal lengths. Hosts differ too: Flink's unchanged job made
 208,600 on one and 279,000 and 289,700 on others. And a machine's first run is slower than its second, since the host
