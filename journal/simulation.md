@@ -35,3 +35,16 @@ Each bug was planted by hand and run on seeds 0 to 29.
 | The open minute follows an older entry's time | P2, counted in the wrong minute |
 | Counters ignore a split's child | P1 and P2, a wrong value |
 | Ledgers drop rows once published, before counters have saved them | P3, releases never resume |
+
+## What it found
+
+The first 60,000 seeds found nothing. After the planner and the counters had been rewritten, seed 11942 lost a closed day.
+One copy had fallen behind and was drained, one lost its disk, and the operator drained the third while it ran. It then crashed
+before anyone had fetched the day from it. The planner took "draining and silent" for the operator's consent to give the node
+up, ended the move, and the node deleted the last copy when it returned.
+
+| Fix | Verdict |
+|---|---|
+| Give up only a node that was already down when its drain was ordered | It may be restarting, and the operator has not been told what it holds. |
+| Give up after a longer silence | The same loss, more rarely. |
+| **The drain waits, and `admin give-up` ends it** | Chosen. Nothing is lost without an order that says so. |

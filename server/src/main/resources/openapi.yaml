@@ -218,7 +218,7 @@ paths:
           in: path
           required: true
           schema:
-            enum: [clock, add-node, drain, list-removed-nodes, declare-lost, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+            enum: [clock, add-node, drain, give-up, list-removed-nodes, declare-lost, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
       requestBody:
         content:
@@ -227,7 +227,7 @@ paths:
               type: object
               properties:
                 now: {description: clock, $ref: "#/components/schemas/Time"}
-                node: {description: "add-node: its id, host, port and zone. drain: its id.", type: [object, string]}
+                node: {description: "add-node: its id, host, port and zone. drain and give-up: its id.", type: [object, string]}
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}
                 day: {description: abandon-day, type: string, format: date}

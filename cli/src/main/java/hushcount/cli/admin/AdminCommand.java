@@ -158,6 +158,16 @@ public final class AdminCommand {
     }
 
     @Command(
+            name = "give-up",
+            header = "End the drain of a dead node that may hold the last copy of a closed day.",
+            description = "A last resort: what no other node and no backup holds can never be read again.")
+    void giveUp(@Parameters(paramLabel = "NODE", description = "The node, such as n2.") String node)
+            throws IOException {
+        connection.api(Role.OPERATOR).admin(new AdminRequest.GiveUp(node));
+        System.out.printf("%s is given up.%n", node);
+    }
+
+    @Command(
             name = "abandon-day",
             header = "End a day whose releases are withheld, so that the next can start.",
             description = "A last resort: the day gets no more releases and takes no more events. What it has"

@@ -14,6 +14,7 @@ import java.time.LocalDate;
     @JsonSubTypes.Type(name = "clock", value = AdminRequest.SetClock.class),
     @JsonSubTypes.Type(name = "add-node", value = AdminRequest.AddNode.class),
     @JsonSubTypes.Type(name = "drain", value = AdminRequest.Drain.class),
+    @JsonSubTypes.Type(name = "give-up", value = AdminRequest.GiveUp.class),
     @JsonSubTypes.Type(name = "list-removed-nodes", value = AdminRequest.ListRemovedNodes.class),
     @JsonSubTypes.Type(name = "declare-lost", value = AdminRequest.DeclareLost.class),
     @JsonSubTypes.Type(name = "abandon-day", value = AdminRequest.AbandonDay.class),
@@ -31,6 +32,9 @@ public sealed interface AdminRequest {
 
     /** Moves everything off a node, which may be dead, then removes it. */
     record Drain(String node) implements AdminRequest {}
+
+    /** Lets a dead node's drain end, although it may hold the last copy of a closed day. */
+    record GiveUp(String node) implements AdminRequest {}
 
     /** The ids that can never be used again. */
     record ListRemovedNodes() implements AdminRequest {}

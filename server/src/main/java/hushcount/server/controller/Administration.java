@@ -47,6 +47,7 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
             case AdminRequest.SetClock(Instant now) -> setClock(now);
             case AdminRequest.AddNode(NodeAddress node) -> addNode(node);
             case AdminRequest.Drain(String node) -> drain(node);
+            case AdminRequest.GiveUp(String node) -> giveUp(node);
             case AdminRequest.DeclareLost(int shard, String survivor) -> declareLost(shard, survivor);
             case AdminRequest.AbandonDay(LocalDate day) -> abandon(day);
             case AdminRequest.CreateToken(Token token) -> createToken(token);
@@ -131,6 +132,18 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
         }
         return new Decision(
                 state.with(old.withDraining(plus(old.draining(), node))), "drain " + node, Map.of("draining", node));
+    }
+
+    private Decision giveUp(String node) {
+        Policy old = state.policy();
+        Map<String, String> answer = Map.of("given_up", node);
+        if (old.removed().contains(node)) {
+            return unchanged(answer);
+        }
+        if (!old.draining().contains(node) || census.up(node)) {
+            throw new Refusal(409, "Only a node that is down and being drained can be given up.");
+        }
+        return new Decision(state.with(old.withRemoved(plus(old.removed(), node))), "give-up " + node, answer);
     }
 
     private Decision declareLost(int id, String survivor) {

@@ -22,7 +22,7 @@ record ControllerState(View view, Policy policy, List<AuditEntry> audit) {
      *
      * @param settings for the days that are not frozen yet
      * @param draining nodes that are to be emptied and then forgotten
-     * @param removed nodes that have left. Their certificates are refused by name, so no new node may have one of these.
+     * @param removed nodes that have left or been given up. Their certificates are refused by name, so no new node may have one of these.
      */
     record Policy(Settings settings, int nextLedgerId, List<String> draining, List<String> removed) {
         Policy with(Settings changed) {
@@ -37,6 +37,10 @@ record ControllerState(View view, Policy policy, List<AuditEntry> audit) {
             return new Policy(settings, nextLedgerId, nodes, removed);
         }
 
+        Policy withRemoved(List<String> nodes) {
+            return new Policy(settings, nextLedgerId, draining, nodes);
+        }
+
         /** Removes the draining nodes that hold nothing any more. */
         Policy withoutDrained(Set<String> holders) {
             return new Policy(
@@ -44,6 +48,7 @@ record ControllerState(View view, Policy policy, List<AuditEntry> audit) {
                     nextLedgerId,
                     draining.stream().filter(holders::contains).toList(),
                     Stream.concat(removed.stream(), draining.stream().filter(node -> !holders.contains(node)))
+                            .distinct()
                             .toList());
         }
     }

@@ -129,7 +129,7 @@ record Diagnosis(ControllerState state, Census census) {
                 .limit(1)
                 .map(
                         first -> first + andMore(shards.size())
-                                + ": no node that is up holds every closed day, so some cannot be read; bring the others back, or run `hushcount admin restore`");
+                                + ": no node that is up holds every closed day, so some cannot be read; bring the others back, or run `hushcount admin restore`; failing both, a dead node's drain ends only with `hushcount admin give-up`");
     }
 
     /** Names the survivors, which {@code declare-lost} asks for. */

@@ -249,7 +249,7 @@ final class Planner {
         return List.copyOf(placements);
     }
 
-    /** A silent node may hold the last copy of a closed day, so only the operator's drain gives that up. */
+    /** A silent node may hold the last copy of a closed day, and may be back soon, so even its drain waits. */
     private boolean mayFinish(int counterShard, Placement placement) {
         return complete(counterShard, placement.arriving())
                 || (hasArrived(counterShard, placement)
@@ -266,7 +266,7 @@ final class Planner {
     }
 
     private boolean isGivenUp(String node) {
-        return state.policy().draining().contains(node)
+        return state.policy().removed().contains(node)
                 || state.topology().roster().node(node).isEmpty();
     }
 

@@ -238,8 +238,17 @@ class PlannerTest {
         assertThat(new Diagnosis(cluster.state, cluster.census).problems().getFirst())
                 .contains("admin restore");
 
+        assertThatThrownBy(() -> cluster.order(new AdminRequest.GiveUp(lost.getFirst())))
+                .hasMessageContaining("being drained");
         lost.forEach(node -> cluster.order(new AdminRequest.Drain(node)));
         cluster.settle();
+        assertThat(shards)
+                .map(cluster.state.topology().counters()::get)
+                .allSatisfy(placement -> assertThat(placement.members()).containsExactlyInAnyOrderElementsOf(lost));
+
+        lost.forEach(node -> cluster.order(new AdminRequest.GiveUp(node)));
+        cluster.settle();
+        assertThat(cluster.state.policy().removed()).containsExactlyInAnyOrderElementsOf(lost);
         assertThat(cluster.state.topology().counters())
                 .allSatisfy(
                         placement -> assertThat(placement.holders()).hasSize(3).doesNotContainAnyElementsOf(lost));

@@ -51,6 +51,12 @@ class SimulationTest {
         assertThat(splits).isGreaterThanOrEqualTo(seeds / 10);
     }
 
+    /** The drained node crashes while it holds a closed day's last copy. */
+    @Test
+    void theSeedThatOnceLostADayKeepsIt() {
+        assertThat(run(11_942).reads()).isPositive();
+    }
+
     @Test
     void aSeedReplays() {
         for (long seed = 0; seed < 5; seed++) {
