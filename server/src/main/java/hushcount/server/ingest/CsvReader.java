@@ -69,17 +69,25 @@ final class CsvReader implements EventReader {
         row.learnPadding();
         for (int source = 0; source < sources.size(); source++) {
             String wanted = sources.get(source);
-            Predicate<String> fits = names.contains(wanted) ? wanted::equals : wanted::equalsIgnoreCase;
+            Predicate<String> fits = names.contains(wanted)
+                    ? wanted::equals
+                    : name -> spaced(name).equalsIgnoreCase(spaced(wanted));
             int[] columns = IntStream.range(0, names.size())
                     .filter(i -> fits.test(names.get(i)))
                     .toArray();
             if (columns.length != 1) {
                 String fault = columns.length == 0 ? "no column" : "more than one column";
-                throw new BadInputException("line %d: the CSV header has %s \"%s\"; it needs %s"
-                        .formatted(line, fault, wanted, String.join(", ", sources)));
+                throw new BadInputException(
+                        "line %d: the CSV header has %s \"%s\"; it needs %s, with no title or comment above them"
+                                .formatted(line, fault, wanted, String.join(", ", sources)));
             }
             columnOfSource[source] = columns[0];
         }
+    }
+
+    /** A spreadsheet's "Event ID" is {@code event_id}. */
+    private static String spaced(String name) {
+        return name.replace('_', ' ');
     }
 
     @Override

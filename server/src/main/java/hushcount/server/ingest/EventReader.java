@@ -45,7 +45,7 @@ public interface EventReader {
             return Format.JSON;
         }
         // Pasted NDJSON may start with comments or a code fence.
-        while (input.at(offset) == '#' || input.at(offset) == '`') {
+        while ("#/`".indexOf(input.at(offset)) >= 0) {
             offset = input.find(offset, '\n', '\n') + 1;
         }
         return input.at(offset) == '{' ? Format.NDJSON : Format.CSV;

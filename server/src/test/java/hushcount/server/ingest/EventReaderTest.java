@@ -168,12 +168,21 @@ class EventReaderTest {
 
     @Test
     void aCommentDoesNotMakeNdjsonPassForCsv() throws IOException {
-        assertThat(read("# plays\n```json\n" + GOOD, null)).hasSize(3).endsWith(READ);
+        assertThat(read("# plays\n// of March\n```json\n" + GOOD, null))
+                .hasSize(4)
+                .endsWith(READ);
+    }
+
+    @Test
+    void aHeaderMayHaveSpacesForUnderscores() throws IOException {
+        assertThat(read("Event ID,User,Track,Time\n" + ROW, Format.CSV)).containsExactly(READ);
     }
 
     @Test
     void aHeaderMustNameEachColumnOnce() {
         assertThatThrownBy(() -> read(ROW, Format.CSV)).hasMessageContaining("no column \"event_id\"");
+        assertThatThrownBy(() -> read("Plays in March,,\n" + HEADER + ROW, Format.CSV))
+                .hasMessageContaining("no title");
         assertThatThrownBy(() -> read("user," + HEADER, Format.CSV))
                 .hasMessageContaining("more than one column \"user\"");
     }
