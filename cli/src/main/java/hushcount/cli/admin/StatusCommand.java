@@ -15,6 +15,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,8 +33,9 @@ public final class StatusCommand implements Callable<Integer> {
     @Option(
             names = "--wait",
             paramLabel = "TIME",
-            description = "First wait until every node is up and caught up, no shard is moving and every ended"
-                    + " minute is published. Fails if that takes longer than TIME, such as 5m.")
+            description =
+                    "First wait until every node is up and caught up, no shard is moving or lacks a leader, and every ended"
+                            + " minute is published. Fails if that takes longer than TIME, such as 5m.")
     @Nullable
     Duration patience;
 
@@ -46,10 +48,10 @@ public final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Api api = connection.api(Role.OPERATOR);
-        boolean inTime = patience == null || Deadline.after(patience).await(() -> settlesSoon(api));
-        Status status = ask(api);
+        Optional<Status> settled = patience == null ? Optional.empty() : awaitSettled(api, Deadline.after(patience));
+        Status status = settled.orElseGet(() -> ask(api));
         System.out.println(json ? Json.MAPPER.writeValueAsString(status) : describe(status));
-        if (patience != null && !inTime) {
+        if (patience != null && settled.isEmpty()) {
             throw new Failure("the cluster did not settle within " + Durations.format(patience));
         }
         return 0;
@@ -68,19 +70,26 @@ public final class StatusCommand implements Callable<Integer> {
         }
     }
 
-    private static boolean settlesSoon(Api api) {
+    private static Optional<Status> awaitSettled(Api api, Deadline deadline) {
+        while (true) {
+            Optional<Status> settled = askIfServing(api).filter(Status::settled);
+            if (settled.isPresent() || deadline.passed()) {
+                return settled;
+            }
+            Deadline.sleep(POLL_PAUSE);
+        }
+    }
+
+    private static Optional<Status> askIfServing(Api api) {
         Api.Response answer;
         try {
             answer = api.get("/v1/status");
         } catch (Failure unreachable) {
-            return false;
+            return Optional.empty();
         }
-        if (answer.status() != 503
-                && Json.MAPPER.treeToValue(answer.require(), Status.class).settled()) {
-            return true;
-        }
-        Deadline.sleep(POLL_PAUSE);
-        return false;
+        return answer.status() == 503
+                ? Optional.empty()
+                : Optional.of(Json.MAPPER.treeToValue(answer.require(), Status.class));
     }
 
     static String describe(Status status) {

@@ -25,12 +25,14 @@ public record Status(
         @Nullable Withheld withheld,
         List<NodeStatus> nodes,
         int movingShards,
+        int leaderlessShards,
         List<String> problems) {
     /** Whether all is in place, so that any one node may be stopped next. */
     public boolean settled() {
         return withheld == null
                 && lagSeconds == 0
                 && movingShards == 0
+                && leaderlessShards == 0
                 && nodes.stream().allMatch(node -> node.state().equals("up"));
     }
 

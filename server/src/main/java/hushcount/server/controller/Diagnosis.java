@@ -112,11 +112,18 @@ record Diagnosis(ControllerState state, Census census) {
                 + (topology.roster().controller().moving() ? 1 : 0));
     }
 
+    int leaderlessShards() {
+        return (int) state.topology().ledgers().stream()
+                .filter(shard -> !census.isLed(shard))
+                .count();
+    }
+
     List<String> problems() {
         return Stream.of(
                         lostDays(),
                         leaderless(),
                         homeless(),
+                        splitsThatWaitForTheTestClock(),
                         state.topology().roster().nodes().stream().flatMap(node -> problemsOf(node.id())))
                 .flatMap(problems -> problems)
                 .limit(MOST_PROBLEMS)
@@ -159,6 +166,18 @@ record Diagnosis(ControllerState state, Census census) {
                         .isPresent())
                 .map(shard ->
                         "ledger " + shard.id() + " needs another node, but none has the memory and disk; add nodes");
+    }
+
+    /** On the real clock they wait for a minute at most. */
+    private Stream<String> splitsThatWaitForTheTestClock() {
+        List<LedgerShard> splitting = state.topology().ledgers().stream()
+                .filter(shard -> shard.splitChild() != 0)
+                .toList();
+        return state.progress().testClockMillis() == 0 || splitting.isEmpty()
+                ? Stream.of()
+                : Stream.of(
+                        "ledger " + splitting.getFirst().id() + andMore(splitting.size())
+                                + ": a split waits for the minute to end, and no copy can move until then; run `hushcount admin clock`");
     }
 
     private static String andMore(int count) {

@@ -142,6 +142,7 @@ final class Tenure {
                 overdue() ? diagnosis.withheld() : null,
                 diagnosis.nodes(),
                 diagnosis.movingShards(),
+                diagnosis.leaderlessShards(),
                 diagnosis.problems());
     }
 

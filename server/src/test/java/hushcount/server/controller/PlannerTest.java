@@ -71,6 +71,32 @@ class PlannerTest {
     }
 
     @Test
+    void statusSaysThatSplitsWaitForATestClock() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(4, 0)));
+        while (cluster.state.topology().ledgers().stream().allMatch(shard -> shard.splitChild() == 0)) {
+            assertThat(cluster.plan()).isTrue();
+        }
+        assertThat(new Diagnosis(cluster.state, cluster.census).problems())
+                .anyMatch(problem -> problem.contains("a split waits") && problem.contains("admin clock"));
+        cluster.settle();
+        assertThat(new Diagnosis(cluster.state, cluster.census).problems()).isEmpty();
+    }
+
+    @Test
+    void shardsWithoutALeaderAreCounted() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        cluster.settle();
+        assertThat(new Diagnosis(cluster.state, cluster.census).leaderlessShards())
+                .isZero();
+        cluster.down.addAll(List.of("n1", "n2"));
+        cluster.waitUntilGone();
+        assertThat(new Diagnosis(cluster.state, cluster.census).leaderlessShards())
+                .isEqualTo(6);
+    }
+
+    @Test
     void aRepairWaitsForANodeWithRoom() {
         PaperCluster cluster = new PaperCluster(4, 0);
         cluster.crowded.addAll(List.of("n2", "n3", "n4"));

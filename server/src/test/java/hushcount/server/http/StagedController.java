@@ -121,6 +121,7 @@ final class StagedController extends StagedViews implements ControllerClient {
                         null,
                         List.of(),
                         0,
+                        0,
                         List.of()));
     }
 
