@@ -1,0 +1,66 @@
+package hushcount.cli.e2e;
+
+import hushcount.cli.api.Access;
+import hushcount.cli.local.FreePorts;
+import hushcount.cli.local.LocalCluster;
+import hushcount.cli.setup.ClusterDirectory;
+import hushcount.cli.setup.Hosts;
+import hushcount.cli.setup.PrivateFiles;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.config.NodeConfig;
+import hushcount.server.config.NodeDirectory;
+import hushcount.server.tls.Certificates;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The folder of a one-node test cluster, kept as a zip file. Certificates expire, so it has none. */
+final class StoredCluster {
+    private static final Set<String> LEFT_OUT =
+            Set.of("ca.key", "ca.pem", "node.key", "node.pem", "node.log", "lock", "cluster.json");
+
+    private StoredCluster() {}
+
+    static void save(Path folder, Path zip) throws IOException {
+        try (FileSystem stored = FileSystems.newFileSystem(zip, Map.of("create", true))) {
+            copy(folder, stored.getPath("/"));
+        }
+    }
+
+    /** Unpacks the folder, and gives its node a certificate and free ports. */
+    static LocalCluster.Builder unpack(Path zip, Path folder) throws IOException {
+        try (FileSystem stored = FileSystems.newFileSystem(zip)) {
+            copy(stored.getPath("/"), folder);
+        }
+        ClusterDirectory cluster = new ClusterDirectory(folder);
+        NodeDirectory node = cluster.nodes().getFirst();
+        NodeConfig config = ClusterDirectory.readConfig(node.config());
+        NodeAddress self = new NodeAddress(config.self().id(), Hosts.LOOPBACK, FreePorts.find(1), "");
+        PrivateFiles.writeJson(node.config(), new NodeConfig(self, List.of(self), true, config.genesis()));
+        Certificates.create(config.genesis().clusterId()).save(cluster.admin());
+        cluster.renewCertificate(self);
+        PrivateFiles.writeJson(
+                Access.file(folder),
+                new Access(List.of(Hosts.url(self, true)), Access.read(folder).tokens()));
+        return LocalCluster.builder(folder).javaOptions(LocalCluster.QUICK_START);
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> paths = Files.walk(from)) {
+            for (Path path : paths.toList()) {
+                Path target = to.resolve(from.relativize(path).toString());
+                if (Files.isDirectory(path)) {
+                    Files.createDirectories(target);
+                } else if (!LEFT_OUT.contains(path.getFileName().toString())) {
+                    Files.copy(path, target);
+                }
+            }
+        }
+    }
+}

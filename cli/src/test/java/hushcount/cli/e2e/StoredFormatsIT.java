@@ -1,0 +1,223 @@
+package hushcount.cli.e2e;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.local.LocalCluster;
+import hushcount.cli.local.LocalNode;
+import hushcount.cli.setup.PrivateFiles;
+import hushcount.server.config.Json;
+import hushcount.server.config.Role;
+import hushcount.server.config.SettingsToml;
+import hushcount.server.store.Directories;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What each released format stored must open and read the same. Never change or delete a zip file: when a format changes,
+ * add one with {@code -Dformats.add=v2}.
+ */
+class StoredFormatsIT {
+    private static final Path FORMATS = Cli.ROOT.resolve("cli/src/test/formats");
+    private static final String RECORD = "record.json";
+    private static final String BACKUP = "backup";
+    private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
+    /** Past the first day's lateness, so the ledgers have forgotten that day and written snapshots. */
+    private static final Instant OPEN_MINUTE = MIDNIGHT.plus(ofMinutes(70));
+
+    private static final String SETTINGS = """
+            privacy.epsilon = 20
+            caps = {points = 12, per_key = 3, repeats = "spaced"}
+            estimate.share = 0.2
+            rollups = [{key = ["track"], share = 0.3}]
+            """;
+
+    /**
+     * What the writing release answered. Reads are by path.
+     *
+     * @param nextRelease reads of the minute that was open when the folder was saved
+     * @param resent the statuses of {@code plays} when they were sent again
+     */
+    record Answers(
+            Map<String, JsonNode> closedDay,
+            Map<String, JsonNode> openDay,
+            Map<String, JsonNode> nextRelease,
+            List<Play> plays,
+            List<String> resent) {}
+
+    @TempDir
+    Path work;
+
+    static List<Path> releases() throws IOException {
+        return Directories.list(FORMATS);
+    }
+
+    @ParameterizedTest
+    @MethodSource("releases")
+    void aDataDirectoryGoesOnWhereItStopped(Path zip) throws IOException {
+        try (LocalCluster cluster = StoredCluster.unpack(zip, folder()).start()) {
+            Answers answers = answers();
+            assertReads(cluster, answers.closedDay());
+            assertReads(cluster, answers.openDay());
+            assertThat(send(cluster, answers.plays()))
+                    .containsOnly("duplicate", "capped")
+                    .isEqualTo(answers.resent());
+            publishUntil(cluster, OPEN_MINUTE.plus(ofMinutes(1)));
+            assertReads(cluster, answers.nextRelease());
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("releases")
+    void aBackupRestoresItsDayOntoAnEmptyDisk(Path zip) throws IOException {
+        try (LocalCluster cluster = StoredCluster.unpack(zip, folder()).start()) {
+            LocalNode node = cluster.nodes().getFirst();
+            node.kill();
+            node.wipe();
+            node.start();
+            Api operator = cluster.api(Role.OPERATOR);
+            cluster.awaitReady();
+            assertThat(Deadline.after(Cli.PATIENCE)
+                            .await(() -> operator.status().withheld() != null))
+                    .isTrue();
+            admin("abandon-day", "2026-03-06");
+            publishUntil(cluster, MIDNIGHT.plus(ofDays(1)).plus(ofMinutes(1)));
+            admin("restore", folder().resolve(BACKUP));
+            assertReads(cluster, answers().closedDay());
+        }
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "formats.add", matches = "v\\d+")
+    void addTodaysFormat() throws IOException {
+        Path zip = Files.createDirectories(FORMATS).resolve(System.getProperty("formats.add") + ".zip");
+        assertThat(zip).doesNotExist();
+        Instant start = MIDNIGHT.minus(ofMinutes(2));
+        try (LocalCluster cluster = LocalCluster.builder(folder())
+                .nodes(1)
+                .settings(SettingsToml.parse(SETTINGS))
+                .testClock(start)
+                .start()) {
+            Instant late = OPEN_MINUTE.minus(ofMinutes(15));
+            for (Instant minute : List.of(start, start.plus(ofMinutes(1)), MIDNIGHT, late)) {
+                cluster.setClock(minute);
+                send(cluster, plays(minute));
+            }
+            publishUntil(cluster, OPEN_MINUTE);
+            admin("backup", folder().resolve(BACKUP));
+            Api operator = cluster.api(Role.OPERATOR);
+            assertThat(Deadline.after(Cli.PATIENCE)
+                            .await(() -> operator.get("/metrics").text().contains("counter_unsaved_bytes 0")))
+                    .isTrue();
+            send(cluster, plays(OPEN_MINUTE));
+            Map<String, JsonNode> closedDay = read(cluster, MIDNIGHT.minus(ofMinutes(1)));
+            Map<String, JsonNode> openDay = read(cluster, OPEN_MINUTE.minus(ofMinutes(1)));
+
+            LocalNode node = cluster.nodes().getFirst();
+            node.stop();
+            StoredCluster.save(folder(), zip);
+            node.start();
+            cluster.awaitReady();
+
+            List<Play> plays =
+                    Stream.of(late, OPEN_MINUTE).flatMap(m -> plays(m).stream()).toList();
+            List<String> resent = send(cluster, plays);
+            publishUntil(cluster, OPEN_MINUTE.plus(ofMinutes(1)));
+            Answers answers = new Answers(closedDay, openDay, read(cluster, OPEN_MINUTE), plays, resent);
+            PrivateFiles.writeJson(work.resolve(RECORD), answers);
+            try (FileSystem stored = FileSystems.newFileSystem(zip)) {
+                Files.copy(work.resolve(RECORD), stored.getPath(RECORD));
+            }
+        }
+    }
+
+    /** A few keys are listed, most are tiny, and a few listeners reach their caps. */
+    private static List<Play> plays(Instant time) {
+        Random random = new Random(time.getEpochSecond());
+        return Stream.generate(() -> new Play(
+                        Long.toHexString(random.nextLong()),
+                        "u" + (random.nextInt(10) == 0 ? random.nextInt(5) : random.nextInt(2000)),
+                        "t" + (int) Math.pow(30, Math.pow(random.nextDouble(), 2)),
+                        random.nextInt(4) == 0 ? "ÅX" : "US",
+                        time))
+                .limit(1000)
+                .toList();
+    }
+
+    private static Map<String, JsonNode> read(LocalCluster cluster, Instant minute) {
+        String day = minute.toString().substring(0, 10);
+        Map<String, JsonNode> answers = new TreeMap<>();
+        Stream.of(
+                        "/v1/top?n=1000&minute=" + minute,
+                        "/v1/counts?track=t1&minute=" + minute,
+                        "/v1/counts?track=t29&region=US&minute=" + minute,
+                        "/v1/counts?track=unplayed&region=US&minute=" + minute,
+                        "/v1/series?track=t2&region=%C3%85X&day=" + day + "&to=" + minute,
+                        "/v1/privacy?day=" + day)
+                .forEach(path ->
+                        answers.put(path, cluster.api(Role.ANALYST).read(path).require()));
+        assertThat(answers.get("/v1/top?n=1000&minute=" + minute).required("rows"))
+                .isNotEmpty();
+        return answers;
+    }
+
+    private static void assertReads(LocalCluster cluster, Map<String, JsonNode> answers) {
+        assertThat(answers)
+                .isNotEmpty()
+                .allSatisfy((path, stored) ->
+                        assertHolds(cluster.api(Role.ANALYST).read(path).require(), stored, path));
+    }
+
+    /** A later release may add fields to an answer, and change nothing else. */
+    private static void assertHolds(JsonNode now, JsonNode stored, String where) {
+        if (stored.isObject()) {
+            stored.forEachEntry((name, value) -> assertHolds(now.path(name), value, where + " " + name));
+        } else if (stored.isArray()) {
+            assertThat(now.size()).as(where).isEqualTo(stored.size());
+            for (int i = 0; i < stored.size(); i++) {
+                assertHolds(now.get(i), stored.get(i), where + " " + i);
+            }
+        } else {
+            assertThat(now.toString()).as(where).isEqualTo(stored.toString());
+        }
+    }
+
+    private static List<String> send(LocalCluster cluster, List<Play> plays) {
+        return new Tally().post(cluster.api(Role.INGEST), plays);
+    }
+
+    private static void publishUntil(LocalCluster cluster, Instant time) {
+        cluster.setClock(time);
+        cluster.awaitPublished(time.minus(ofMinutes(1)));
+    }
+
+    private void admin(String action, Object argument) {
+        Cli.in(work).run("admin", action, argument, "--dir", folder()).ok();
+    }
+
+    private Answers answers() throws IOException {
+        return Json.read(Files.readAllBytes(folder().resolve(RECORD)), Answers.class);
+    }
+
+    private Path folder() {
+        return work.resolve("cluster");
+    }
+}
