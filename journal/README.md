@@ -40,4 +40,5 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | Reviews | [privacy-review.md](privacy-review.md) | An attempt to break the proof and its code |
 | | [safety-review.md](safety-review.md) | A search for lost events, changed answers and stalls |
 | | [library-assumptions.md](library-assumptions.md) | The HTTP server and the Kafka connectors against their libraries' source |
+| | [fresh-start.md](fresh-start.md) | Following the manual as a new user |
 | | [design-review.md](design-review.md) | Repeated logic, dead code, and the manual against the program |

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -34,6 +35,7 @@ public final class NodeCommand implements Callable<Integer> {
             throw new Failure(dir + " is not a node's folder: it has no node.json. 'hushcount init' writes one for each"
                     + " machine, such as DIR/nodes/n1.");
         }
+        adoptJdkLogs();
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, error) -> log.error("Thread {} died", thread.getName(), error));
@@ -43,6 +45,12 @@ public final class NodeCommand implements Callable<Integer> {
             Thread.currentThread().join();
         }
         return 0;
+    }
+
+    /** The wire layer logs through the JDK, whose own format has local time and lets a message forge a line. */
+    static void adoptJdkLogs() {
+        SLF4JBridgeHandler.removeHandlersForRootLogger();
+        SLF4JBridgeHandler.install();
     }
 
     private static void stop(AutoCloseable node, Logger log) {

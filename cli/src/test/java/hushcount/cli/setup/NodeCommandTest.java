@@ -1,0 +1,26 @@
+package hushcount.cli.setup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
+import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
+
+class NodeCommandTest {
+    @Test
+    void whatIsLoggedThroughTheJdkReachesTheNodesLog() {
+        String name = NodeCommandTest.class.getName();
+        ListAppender<ILoggingEvent> lines = new ListAppender<>();
+        lines.start();
+        Logger log = (Logger) LoggerFactory.getLogger(name);
+        log.setAdditive(false);
+        log.addAppender(lines);
+
+        NodeCommand.adoptJdkLogs();
+        System.getLogger(name).log(System.Logger.Level.WARNING, "held up");
+
+        assertThat(lines.list).map(ILoggingEvent::getFormattedMessage).containsExactly("held up");
+    }
+}

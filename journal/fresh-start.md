@@ -1,0 +1,49 @@
+# A fresh start
+
+A model that had written none of the code followed the README and the manual, after the log, the listener table and the
+counter files had been rewritten. It used a new clone with an empty Maven cache, and the release archive as the user
+`nobody`. All nodes were on one shared 32-core machine at a load average of 30 to 350, so the times below are single
+runs, and on the slow side.
+
+## What was wrong
+
+| Found | Cause | Now |
+|---|---|---|
+| After `add-node` on a test clock, `status --wait` never succeeded, and a drain stood still. It said only "Moving 6 shards". | A split waits for the minute's end, and its shard cannot move until then. Nothing moved the clock. | `status` names the wait and the remedy. Splitting in mid-minute was not worth a second path for test clusters alone. |
+| On two of three new clusters, `status --wait` succeeded while printing "ledger 2 has no leader". | Being settled did not ask for leaders, and the command printed a later answer than the one that it had judged. | It needs a leader for every ledger shard, and prints the answer that it judged. |
+| Some warnings in a node's log had two lines and local time. | The wire layer has no dependencies and logs through the JDK. That went past the log's format, and so past its replacing of control characters. | A node routes the JDK's log into its own. Only nodes do, so that short commands do not pay for starting it. |
+| A CSV column `Event ID` was not found. A title row, or NDJSON under a `//` comment, gave only "no column". | | The column and the NDJSON are read. The error says that nothing may stand above the header. |
+| The manual had three dead links in the archive. | They led to `experiments/` and to a source file. | The archive has `experiments/`. |
+| The Java example failed with syntax errors. | The launcher finds a JDK 25 by itself, but `java` on the path was 17. | The page says which `java`. |
+| Replaying the generator's "yesterday" published two days. | Its late events have times before midnight. | The page says so. |
+
+## What held
+
+- The demo, every question in the analysts' guide, the four programs in `examples/`, both Kafka connectors, `plan`,
+  `replay` and `export` ran as written, and the eight browser tests passed.
+- On the real clock, over TLS, on an overlay file system and at 500 events a second: three nodes were added at once (settled
+  in 70 s), one drained (17 s) and one replaced (20 s). Then certificates were renewed, all five nodes restarted in turn,
+  and one's disk emptied. No acknowledgement took over 4.7 s.
+- After every disk was emptied, `abandon-day` and `restore` brought a backed-up day back, and its top key read the same.
+- A script that ignored the failing `status --wait` above stopped two draining nodes too early, and restarted a third. The
+  release was withheld with the right reason, and the drains finished by themselves once the two were back.
+- 168 variants of a CSV, JSON, NDJSON and settings file gave no crash and no silent misreading. Lines that end in a bare
+  carriage return are refused in NDJSON and TOML, whose rules forbid them.
+
+## What a small user pays
+
+| | |
+|---|---|
+| From a new clone to the dashboard's address | 28 s, of which 21 s to fetch 243 MB and build |
+| The demo's race to 15:00 today | 20 s on 18 cores; over a minute on 2 busy ones |
+| The demo's memory and disk | 1.9 GB and 175 MB |
+| `up` with three nodes on 2 cores and tmpfs, until it serves | 12 s |
+| A node of `up` | 0.3 to 0.4 GB at the start, and 0.55 GB after 375,000 events and a quarter of an hour. Idle, it takes 5% of a core. |
+| The disk of those three | 2 MB at the start, then 66 MB |
+| A node started with `node`, which touches its first 512 MiB of heap | 0.8 to 0.9 GB |
+| The archive | 65 MB |
+
+## Not tried
+
+The systemd unit, and so whether its `LimitNICE` gives a node its thread priorities; Kafka with TLS or SASL; Grafana;
+the two `declare` commands, which have their own tests; and separate machines.
