@@ -170,3 +170,10 @@ test or fixture from commit c4a80fe on, failed or not, and wrote the rows from `
 | The shared polling loop | Every limit is as it was, at 40 or 60 s. Polls come every 5 ms, where they came every 2 to 20. | |
 | `NoisyClusterIT`, `EstimatesIT`, `SettingsTomlTest`, `ParametersTest`, `ReadTest` | They follow two intended changes: what `caps.points` implies, and risers across midnight. The clusters run with the same settings as before. | |
 | `FaultsIT`, `JudgeTest`, `PlannerTest`, `PaperCluster` | Every old case remains, beside new ones. | |
+| `PlannerTest` and `SimulationTest`, a drain and a closed day's last copy | Stricter, by a fourth model's reading. Every old assertion remains, now after `give-up`, and the drain alone must change nothing. With the planner's old rule put back, both tests fail. The pinned seed guards this only until the simulation's draws change, and the simulation never gives a node up. | The test's name follows it. A new one refuses to give up a node that is up. |
+
+`admin give-up` was also tried from the command line, on six local nodes. The three that held half of the shards were killed after a day had
+closed. It was refused before the drain, and the drain then waited and said why. Lost keys gave 503, never a value. The drain
+ended only after `abandon-day`, as the open day's ledgers were gone too; the docs now say so. A restore brought the closed day back,
+a given-up node that returned was not served, and the next day was published. One blemish remains: while a day is lost,
+`status` goes on suggesting `give-up`, even with no node left to give up.

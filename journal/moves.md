@@ -37,8 +37,16 @@ to do between the seals.
 The first planner limited only what a node fetches. With 97 idle newcomers, all 128 counter shards would have been read
 from three nodes at once. Senders now have a limit too.
 
-Four runs took 3 nodes to 21, on one shared machine and under the checker's load. [The docs](../docs/faults.md#growth) have
-the figures. In the quietest, the first 15 ledger moves and about 330 counter moves took some 20 s, with 4 to 6 and about 20
+Four runs took 3 nodes to 21, on one shared machine and under the checker's load. Each ended with 48 ledger shards and no violation.
+
+| Load average, on 18 cores | From the first new node to settled | Worst release lag | Longest wait for acknowledgements | Reads that no retry mended |
+|---|---|---|---|---|
+| About 100, later 235 | 3.1 min | 3.3 s | 2.9 s while growing, 8 s later | 0 |
+| 100 to 150 | 3.5 min | 2.9 s | 11 s | 100 |
+| Up to 200 | 4.0 min | 1.3 s | 12 s | 103 |
+| About 220 | 4.0 min | 2.4 s | 12 s | 103 |
+
+In the quietest, the first 15 ledger moves and about 330 counter moves took some 20 s, with 4 to 6 and about 20
 under way at once. After each later split, the moves were over within 10 s. The rest was waiting for the next seal. From
 that, 100 nodes should all hold counters after one minute and ledgers after four, and be settled after six or seven.
 
@@ -53,6 +61,34 @@ A child's producers wait until it has a leader. Two steps were cut from that wai
 - Its members all waited out an election time-out, and the winner then usually handed over to the preferred one. That one
   now stands early. In one process, over ten starts each, the first leader came after 255 to 430 ms and was always the
   preferred one, against 770 to 904 ms and four times in ten.
+
+## Three nodes to 100
+
+It was run once, on one machine; [the docs](../docs/faults.md#growth) have the figures. The plan held: once the nodes had
+processor time, the shards split at every seal, and the cluster settled 5.5 minutes after the last node had started.
+
+**The first phase measured the scheduler.** Linux's autogroups share the processor equally between process sessions, and `nice`
+counts only within one. One script had started all 100 nodes, beside 32 jobs at nice 19 that each had a session. Those took 45% of
+the machine, and the nodes got 3.2 cores. Collections of 256 MiB heaps took up to 11.9 s, only 4 nodes counted as up, and after
+4.5 minutes 10 had not yet opened their ports. The nodes were then all killed and started under `setsid`, with the same checker
+running. So this is not a clean run, and its first phase stands as a miss. The 21-node runs were probably starved in the same way.
+
+**"12 s" was never a measurement.** It is the deadline of the checker's Java client, so here and in the table above it means "at
+least". The spells in which some batch waited over 1 s are the better measure:
+
+| Split to | Load average | Spell | Longest wait |
+|---|---|---|---|
+| 32 shards | 200 to 220 | 2.5 s, then 4.9 s | 4.5 s |
+| 64 | 190 to 280 | 13 s | Over 12 s |
+| 128 | 310 to 710 | 26 s, and shorter ones for 28 s more | Over 12 s |
+| 176 | Up to 1,150, with a second checker starting | 42 s | Over 12 s |
+| 192, after the background jobs had yielded | 930, falling | 3.6 s | 3.6 s |
+
+At the splits the client's complaint was `it is not the leader`. No core was idle, 33 collections in five minutes outlasted the election
+timeout of 0.7 s, and the longest spell ended within seconds of the background jobs yielding. That fits starved followers that
+call elections, which cost yet more processor time. It is not proved: nodes log no ledger election, and terms say little, since
+moves raise them too. A run with a core for each node would settle it. Releases hardly suffered, because a split follows a seal
+and had a minute to recover before the next.
 
 ## The planner's cost
 

@@ -244,7 +244,7 @@ class PlannerTest {
     }
 
     @Test
-    void aShardThatLostADayGetsThreeNewCopiesAndKeepsItsSilentNodesUntilTheyAreDrained() {
+    void aShardThatLostADayGetsThreeNewCopiesAndKeepsItsSilentNodesUntilTheyAreGivenUp() {
         PaperCluster cluster = new PaperCluster(9, 0);
         cluster.settle();
         List<String> lost = cluster.state.topology().counters().getFirst().members();
@@ -278,5 +278,15 @@ class PlannerTest {
         assertThat(cluster.state.topology().counters())
                 .allSatisfy(
                         placement -> assertThat(placement.holders()).hasSize(3).doesNotContainAnyElementsOf(lost));
+    }
+
+    @Test
+    void aNodeThatIsUpCannotBeGivenUp() {
+        PaperCluster cluster = new PaperCluster(9, 0);
+        cluster.settle();
+        String node = cluster.state.topology().counters().getFirst().members().getFirst();
+        cluster.order(new AdminRequest.Drain(node));
+        assertThatThrownBy(() -> cluster.order(new AdminRequest.GiveUp(node))).hasMessageContaining("is down");
+        assertThat(cluster.state.policy().removed()).isEmpty();
     }
 }
