@@ -148,3 +148,27 @@ failure, so it is not shipped.
 | Both followers only store | Every failover would pay that replay, and the release would wait too. |
 | Followers apply the leader's verdicts | They must still insert, and finding the listener is the cost. |
 | Followers apply in large sorted batches | A listener's events are minutes apart, so a batch holds one of them. |
+
+## Runs along the way
+
+Rows with the same letter ran in this order on one quiet machine. Commit 90f9f06 gave local nodes a young generation of 63 MiB by
+mistake, and they ended at 22.8 GB; with that mended they end at 13.2 to 13.6 GB.
+
+| | Case | Commit | Minutes | Events per CPU-second | Verdicts, millions a second | Ack p99 | Worst lag |
+|---|---|---|---|---|---|---|---|
+| A | `peer`: `hushcount` | 506a67a | 1 | 236,200 | **1.37** | 5.1 s | 1.6 s |
+| A | `peer`: `flink` | | 1 | 279,000 | 1.50 | 0.5 s | 0.4 s |
+| A | `peer`: `capped` | 506a67a | 1 | 435,200 | 1.50 | 0.2 s | 0.7 s |
+| A | `peer`: `http` | 506a67a | 1 | 178,200 | 1.50 | 0.3 s | 0.6 s |
+| A | `main --probe --quick` | 506a67a | 3 | 281,900 | 1.49 | 1.9 s | 1.2 s |
+| A | `main --quick`, the baseline | 680604e | 1 | 122,800 | 1.42 | 3.9 s | 1.0 s |
+| A | `main --hot 0.33 --quick` | 506a67a | 1 | 307,500 | 1.50 | 0.2 s | 0.8 s |
+| B | `peer`: `http` | bf2fd6b | 1 | 141,800 | **1.41** | 3.6 s | 1.9 s |
+| B | `peer`: `hushcount` | bf2fd6b | 1 | 312,800 | 1.50 | 0.2 s | 0.6 s |
+| B | `peer`: `flink_capped` | | 1 | 671,700 | 1.50 | 0.1 s | 0.2 s |
+| B | `peer`: `flink_kafka`, while the host was busy | | 1 | 130,900 | **1.16** | 15 s | 1.1 s |
+| C | `peer`: `flink` | | 1 | 282,600 | 1.50 | 0.6 s | 0.4 s |
+| C | `peer`: `hushcount` | 90f9f06 | 1 | 281,000 | 1.50 | 0.3 s | 0.5 s |
+
+Flink's own figure moved from 209,000 to 338,000 between machines and hours, more than any one change of ours. So "level with
+Flink", from run C, was too kind: three runs in turn gave 0.98, 0.85 and 0.89.

@@ -126,6 +126,11 @@ On 48 nodes the best minute had its last seal at 0.23 s on the slowest node, clo
 nodes at 4.5 million events a second the prediction is 0.6 to 1.1 s: 0.2 to 0.4 for the slowest seal, 0.3 to 0.6 for closing
 (0.24 and 0.42 s in `bench/run shuffle --nodes 48 --rows 280k`, before closing was tuned), and 0.1 for the controller.
 
+On a machine of their own, 48 nodes at 96,000 events a second had lags of 0.18 to 0.31 s in six minutes. The slowest seal came at
+0.12 to 0.15 s, closing added about 0.01 s, and publishing 0.04 s. So the long lags before were the other work's.
+
+No separate machines could be had for these runs, so the predictions for 48 and 800 servers are untested.
+
 ## Ten times the largest size
 
 At 8,000 servers:
