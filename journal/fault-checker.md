@@ -123,6 +123,26 @@ The checker's own weaknesses, found by reading its logs:
 - A test clock moves only once every ledger has a leader, so after a kill at a random time the next minute ends after
   the failover, and its lag flatters. The faults timed at a minute's end are the honest measure.
 
+## Earlier runs
+
+All were on one shared 32-core machine, and none of the judged ones had a violation. [The docs](../docs/faults.md#results) have the latest.
+
+| Build and settings | Runs | Faults | Acknowledged events | After one node's kill or pause |
+|---|---|---|---|---|
+| Squared caps; the first log, listener table and counter files; slower elections | 17 | 261 | 6.1 million | 22 kills: acknowledgements within 2.5 s, releases within 3.3 s |
+| The same, with today's election timing | 2 | 72 pauses | Not noted | 2.6 s and 2.3 s |
+| An early `bench/network-faults` | 1 | 27 | 209,000 | |
+| Default caps, two rollups | 2 | 45 | 668,000 | 11 faults: 2.1 s and 2.4 s |
+| Commit f372604, default caps, two rollups; two runs across the faulty network | 7 | 183 | 2.0 million | 36 faults: 2.0 s and 1.6 s |
+
+**Six more runs at f372604 died unjudged**, after 48 faults, each as it copied a volume whose power had been cut. `bench/network-faults`
+ran beside them, and `ip netns exec` copies the mounts that exist when a node starts. The shut-down file system thus stayed alive, and
+mounting its image again gave the same dead one. The fault was the harness's. Under `unshare -m` it did not recur: three of the six
+ran again with their seeds, and are among the seven.
+
+**`bench/network-faults` does not wait for a killed node.** On a busy machine a JVM needs up to 20 s to start, so the next cuts fall
+while that node is away or behind its gate. That is a harder test of safety, but its waits are not those of one fault.
+
 ## What it cannot see
 
 - Local faults include no full disk or wrong clock, and links fail only under `bench/network-faults`. The rest needs
