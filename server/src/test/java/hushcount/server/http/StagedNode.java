@@ -22,7 +22,6 @@ import hushcount.wire.Verdicts;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -83,7 +82,7 @@ final class StagedNode implements AutoCloseable {
     final StagedCounters counters = new StagedCounters();
     final Set<Long> countedIds = ConcurrentHashMap.newKeySet();
     final List<Long> awaitedTimes = new CopyOnWriteArrayList<>();
-    final NodeAddress address = new NodeAddress("n1", "127.0.0.1", freePorts(), "");
+    final NodeAddress address;
     final String url;
     final HttpClient client;
     final HttpApi api;
@@ -91,7 +90,13 @@ final class StagedNode implements AutoCloseable {
     private final PeerNetwork peers;
     private final IngestService ingest;
 
-    StagedNode(Path directory, Parameters parameters, boolean plain) throws Exception {
+    /** A port that was probed as free can be taken before it is used, so the whole start is what is tried again. */
+    static StagedNode start(Path directory, Parameters parameters, boolean plain) throws Exception {
+        return Loopback.bind(free -> new StagedNode(free.getPort(), directory, parameters, plain));
+    }
+
+    private StagedNode(int port, Path directory, Parameters parameters, boolean plain) throws Exception {
+        address = new NodeAddress("n1", "127.0.0.1", port, "");
         controller = new StagedController(address, parameters);
         for (Role role : Role.values()) {
             String name = role.name().toLowerCase(Locale.ROOT);
@@ -127,16 +132,6 @@ final class StagedNode implements AutoCloseable {
     static Parameters parameters(List<String> key, List<KeySpec> rollups) {
         Parameters usual = Parameters.DEFAULT;
         return Parameters.of(usual.epsilon(), usual.delta(), usual.lookups(), usual.caps(), key, rollups);
-    }
-
-    private static int freePorts() throws IOException {
-        return Loopback.bind(free -> {
-            try (var first = new ServerSocket(free.getPort(), 1, free.getAddress());
-                    var _ = new ServerSocket(free.getPort() + 1, 1, free.getAddress());
-                    var _ = new ServerSocket(free.getPort() + 2, 1, free.getAddress())) {
-                return first.getLocalPort();
-            }
-        });
     }
 
     /** Counts each id once, in its own minute, unless it is older than the cluster. */

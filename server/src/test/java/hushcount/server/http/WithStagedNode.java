@@ -17,7 +17,7 @@ abstract class WithStagedNode {
 
     @BeforeEach
     void start() throws Exception {
-        node = new StagedNode(directory, StagedNode.WITH_ROLLUP, true);
+        node = StagedNode.start(directory, StagedNode.WITH_ROLLUP, true);
         node.counters.play(1000, 0, "hit", "US");
         node.counters.play(500, 0, "hit", "DE");
         node.counters.play(100, 0, "b-side", "US");
@@ -26,7 +26,7 @@ abstract class WithStagedNode {
 
     void restart(Parameters parameters, boolean plain) throws Exception {
         node.close();
-        node = new StagedNode(directory, parameters, plain);
+        node = StagedNode.start(directory, parameters, plain);
     }
 
     @AfterEach
