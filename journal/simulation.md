@@ -48,3 +48,6 @@ up, ended the move, and the node deleted the last copy when it returned.
 | Give up only a node that was already down when its drain was ordered | It may be restarting, and the operator has not been told what it holds. |
 | Give up after a longer silence | The same loss, more rarely. |
 | **The drain waits, and `admin give-up` ends it** | Chosen. Nothing is lost without an order that says so. |
+
+With the fix, seeds 0 to 99,999 passed. The fault had shown in one seed of the 26,000 that ran before it, so the 200 seeds of
+`bin/test` would hardly ever meet such a thing. The long run is worth repeating after any change to the planner.
