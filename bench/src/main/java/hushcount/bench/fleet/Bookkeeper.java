@@ -72,7 +72,8 @@ final class Bookkeeper {
             Verdict verdict = verdicts.verdict(event);
             byVerdict[verdict.code()]++;
             if (verdict.acknowledged() && sentKeys[event] != COPY) {
-                long minute = verdicts.minute(event) - firstMinute;
+                // A producer whose clock is a little ahead has its first events counted just before the run.
+                long minute = Math.max(0, verdicts.minute(event) - firstMinute);
                 if (minute <= mainMinute) {
                     counted++;
                     listeners.add(sentListeners[event]);
