@@ -1,10 +1,12 @@
 package hushcount.bench.fleet;
 
 import hushcount.cli.api.Connection;
+import hushcount.cli.api.Deadline;
 import hushcount.client.HushcountClient;
 import hushcount.generator.load.Share;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,12 +16,24 @@ final class Clients {
     /** Several seconds of the fastest producer's events. */
     private static final int MEMORY_BYTES = 256 << 20;
 
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
     private Clients() {}
 
-    /** Each producer asks another node for its routes. */
+    /** Each producer asks another node for its routes, and waits for a cluster that is still starting. */
     static HushcountClient connect(Connection connection, Share share) throws IOException, InterruptedException {
         List<URI> urls = new ArrayList<>(connection.urls());
         Collections.rotate(urls, -share.part());
-        return connection.client().urls(urls).memoryBytes(MEMORY_BYTES).connect();
+        Deadline deadline = Deadline.after(PATIENCE);
+        while (true) {
+            try {
+                return connection.client().urls(urls).memoryBytes(MEMORY_BYTES).connect();
+            } catch (IOException e) {
+                if (deadline.passed()) {
+                    throw e;
+                }
+                Thread.sleep(Duration.ofSeconds(5));
+            }
+        }
     }
 }
