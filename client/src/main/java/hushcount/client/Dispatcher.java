@@ -261,6 +261,7 @@ final class Dispatcher {
                 String problem = outcome instanceof Ingest.NotLeader ? "it is not the leader" : "the route is stale";
                 retry(attempt, leader == null ? lane.nextReplica() : leader, problem);
                 if (outcome instanceof Ingest.StaleRoute) {
+                    routes.outdated();
                     lane.awaitRoute(clockMillis.getAsLong());
                 }
             }

@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the newest route: fetches one soon after it is doubted, and each minute in case a field was dropped. */
 final class RouteKeeper {
-    private static final long SHORTEST_GAP_MILLIS = 400;
+    /** A split is listed within moments, and its shard takes nothing until the new route is here. */
+    private static final long STALE_GAP_MILLIS = 100;
+
+    private static final long DOUBTED_GAP_MILLIS = 400;
     private static final long LONGEST_GAP_MILLIS = 60_000;
     /** One node alone may not have heard of a new token yet. */
     private static final int REFUSALS_TO_BELIEVE = 3;
@@ -17,7 +20,7 @@ final class RouteKeeper {
     private volatile RouteTable route;
     private long askedMillis;
     private boolean fetching;
-    private boolean doubted;
+    private long gapMillis = LONGEST_GAP_MILLIS;
     private int refusals;
     private @Nullable String fatalProblem;
 
@@ -25,7 +28,7 @@ final class RouteKeeper {
         this.transport = transport;
         this.inbox = inbox;
         this.route = route;
-        askedMillis = -SHORTEST_GAP_MILLIS;
+        askedMillis = -DOUBTED_GAP_MILLIS;
     }
 
     /** Any thread may ask. */
@@ -40,13 +43,18 @@ final class RouteKeeper {
     }
 
     void doubt() {
-        doubted = true;
+        gapMillis = Math.min(gapMillis, DOUBTED_GAP_MILLIS);
+    }
+
+    /** A node has said that the route is out of date. */
+    void outdated() {
+        gapMillis = STALE_GAP_MILLIS;
     }
 
     void refreshIfDue(long now) {
-        if (!fetching && now - askedMillis >= (doubted ? SHORTEST_GAP_MILLIS : LONGEST_GAP_MILLIS)) {
+        if (!fetching && now - askedMillis >= gapMillis) {
             fetching = true;
-            doubted = false;
+            gapMillis = LONGEST_GAP_MILLIS;
             askedMillis = now;
             var _ = transport.fetchRoute().whenCompleteAsync(this::receive, inbox);
         }
@@ -55,7 +63,7 @@ final class RouteKeeper {
     private void receive(RouteTable fetched, @Nullable Throwable failure) {
         fetching = false;
         if (failure != null) {
-            doubted = true;
+            doubt();
             if (RpcException.isUnauthorized(failure) && ++refusals >= REFUSALS_TO_BELIEVE) {
                 fatalProblem = "the cluster no longer accepts the token: " + RpcException.describe(failure);
             }

@@ -10,6 +10,7 @@ import hushcount.server.config.NodeAddress;
 import hushcount.server.controller.ControllerState.Policy;
 import hushcount.server.controller.Mover.Cargo;
 import hushcount.server.controller.Mover.Throttle;
+import hushcount.wire.HashRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -47,6 +48,19 @@ final class Planner {
     /** @param controllerMembers the controller group's committed members; empty while they are changing */
     static Optional<ControllerState> next(ControllerState state, Census census, List<String> controllerMembers) {
         return state.progress().halted() ? Optional.empty() : new Planner(state, census).plan(controllerMembers);
+    }
+
+    /** The one part of a round that cannot wait for the next: a split shard takes no events until its child is listed. */
+    static Optional<ControllerState> listChildren(ControllerState state, Census census) {
+        Topology old = state.topology();
+        if (state.progress().halted() || old.ledgers().stream().noneMatch(shard -> hasSplit(shard, census))) {
+            return Optional.empty();
+        }
+        List<LedgerShard> ledgers = old.ledgers().stream()
+                .flatMap(shard -> hasSplit(shard, census) ? halves(shard).stream() : Stream.of(shard))
+                .toList();
+        return Optional.of(state.with(
+                new Topology(old.version() + 1, old.roster(), old.origin(), ledgers, old.counters(), old.tokens())));
     }
 
     /** The nodes that may be given copies. */
@@ -125,21 +139,10 @@ final class Planner {
     }
 
     private List<LedgerShard> settle(LedgerShard shard, Mover mover) {
-        List<LedgerCopy> copies = census.copiesOf(shard);
-        if (shard.splitChild() != 0
-                && copies.stream().anyMatch(copy -> copy.children().contains(shard.splitChild()))) {
-            return List.of(
-                    new LedgerShard(
-                            shard.id(), shard.range().split(2).getFirst(), shard.placement(), shard.parent(), 0, null),
-                    new LedgerShard(
-                            shard.splitChild(),
-                            shard.range().split(2).getLast(),
-                            shard.placement(),
-                            shard.id(),
-                            0,
-                            null));
+        if (hasSplit(shard, census)) {
+            return halves(shard);
         }
-        List<String> committed = copies.stream()
+        List<String> committed = census.copiesOf(shard).stream()
                 .filter(LedgerCopy::leader)
                 .findFirst()
                 .map(LedgerCopy::members)
@@ -153,6 +156,18 @@ final class Planner {
                 shard.parent(),
                 shard.splitChild(),
                 whole ? null : shard.rescue()));
+    }
+
+    private static boolean hasSplit(LedgerShard shard, Census census) {
+        return shard.splitChild() != 0
+                && census.copiesOf(shard).stream().anyMatch(copy -> copy.children().contains(shard.splitChild()));
+    }
+
+    private static List<LedgerShard> halves(LedgerShard shard) {
+        List<HashRange> ranges = shard.range().split(2);
+        return List.of(
+                new LedgerShard(shard.id(), ranges.getFirst(), shard.placement(), shard.parent(), 0, null),
+                new LedgerShard(shard.splitChild(), ranges.getLast(), shard.placement(), shard.id(), 0, null));
     }
 
     /** Ends a Raft group's move if the group has committed it, or calls it off if it cannot be and was not. */
@@ -174,8 +189,9 @@ final class Planner {
             return shard.with(evener.get());
         }
         List<String> members = shard.placement().members();
+        // Each child's half takes new memory, and for a moment so does the half that stays, of one shard at a time.
         if (cargo.weight() * usable.size() <= WIDEST_SHARE + Loads.TOLERANCE
-                || !members.stream().allMatch(node -> mover.fits(node, cargo.bytes() / 2))) {
+                || !members.stream().allMatch(node -> mover.fits(node, cargo.bytes()))) {
             return shard;
         }
         mover.promise(members, cargo.bytes() / 2);

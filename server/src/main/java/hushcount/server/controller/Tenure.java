@@ -116,6 +116,7 @@ final class Tenure {
         if (now.isPresent()) {
             commit(Calendar.freeze(state, now.getAsLong(), () -> DaySecret.generate(new SecureRandom())));
         }
+        commit(Planner.listChildren(state, census));
         boolean releasing =
                 !office.genesis().onTestClock() && lagMillis(now) >= 0 && lagMillis(now) < RELEASE_FIRST_MILLIS;
         if (steadyMillis() >= planAtMillis && !releasing) {

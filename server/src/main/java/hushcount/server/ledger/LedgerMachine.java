@@ -7,6 +7,7 @@ import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;
+import hushcount.server.ledger.state.Rebuild;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.store.ChecksummedInput;
@@ -17,25 +18,29 @@ import hushcount.server.store.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Joins a {@link Ledger} to Raft and the disk. A snapshot is its image in one file, and links to the outbox's files. */
 final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private static final String IMAGE_FILE = "ledger";
-    private static final FileFormat IMAGE_FORMAT = new FileFormat("HCLI", 3);
+    static final FileFormat IMAGE_FORMAT = new FileFormat("HCLI", 3);
 
-    /** What the machine needs of its node. It calls these while it applies an entry. */
+    /** What the machine needs of its node. It holds its lock while it calls these. */
     interface Surroundings {
         void chunkAdded();
 
         /** The log and the last snapshot hold listeners whose day is over, or who went to a child. */
         void listenersDropped(int shard);
 
-        /** Takes over a directory with the first snapshot of a new shard, durably. */
-        void childBorn(int child, Path snapshot) throws IOException;
+        /** Takes over a directory with the first snapshot of a new shard, durably, and the same state in memory. */
+        void childBorn(int child, Path snapshot, Ledger state) throws IOException;
+
+        /** Gives that state away, if it is still there. */
+        Optional<Ledger> claimFirstState(int child);
     }
 
     private final Genesis genesis;
@@ -49,14 +54,16 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
 
     private final Condition imageMoved = lock.newCondition();
     private final long mostUndoBytes;
+    private final Halves halves;
 
     private @Nullable Ledger ledger;
     private @Nullable Image unfinished;
     private volatile @Nullable Standing standing;
     private volatile long listenerBytes;
     private volatile long fenceFloor;
+    private volatile Halves.Phase splitPhase = Halves.Phase.IDLE;
 
-    /** @param mostUndoBytes the heap that events may take while a snapshot is being written */
+    /** @param mostUndoBytes the heap that events may take while a snapshot is being written, or a half copied */
     LedgerMachine(
             Genesis genesis, Origin origin, int shard, Path directory, Surroundings surroundings, long mostUndoBytes) {
         this.mostUndoBytes = mostUndoBytes;
@@ -66,6 +73,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         this.directory = directory;
         this.surroundings = surroundings;
         this.outbox = new Outbox(directory.resolve("outbox"));
+        this.halves = new Halves(genesis, directory.resolve("child"), surroundings, mostUndoBytes);
     }
 
     Outbox outbox() {
@@ -86,24 +94,54 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         return listenerBytes;
     }
 
+    Halves.Phase splitPhase() {
+        return splitPhase;
+    }
+
+    /** Begins to copy out the listeners of the next child, unless that is under way. */
+    void prepareSplit() {
+        withLedger(halves::beginLeaving);
+    }
+
+    void callOffSplit() throws IOException {
+        try (var _ = takeTurn()) {
+            halves.dropLeaving();
+            splitPhase = halves.phase();
+        }
+    }
+
+    /** Begins to free the memory of the last child's listeners, if that is still to do. */
+    void tidyAfterSplit() {
+        withLedger(halves::beginStaying);
+    }
+
+    /** Takes one short step of what those began. Returns whether there may be more. */
+    boolean copySome() {
+        try (var _ = takeTurn()) {
+            halves.stepStaying().ifPresent(this::replaceLedger);
+            boolean stepped = halves.stepLeaving();
+            splitPhase = halves.phase();
+            return stepped || splitPhase == Halves.Phase.COPYING;
+        }
+    }
+
     @Override
     public byte[] apply(long index, byte[] entry) throws IOException {
         try (var _ = takeTurn()) {
-            while (unfinished != null && unfinished.isOvertaken(mostUndoBytes)) {
+            while (unfinished != null && unfinished.isOvertaken(mostUndoBytes, 0)) {
                 imageMoved.awaitUninterruptibly();
             }
             Ledger.Effects effects = current().apply(Entry.decode(entry));
-            try (Ledger.Split split = effects.split()) {
+            try (var _ = effects.split()) {
                 for (Chunk chunk : effects.chunks()) {
                     outbox.append(chunk);
                     surroundings.chunkAdded();
                 }
                 publish(current());
-                if (split != null) {
-                    seed(split);
-                }
+                halves.follow(entry, effects);
+                splitPhase = halves.phase();
             }
-            if (effects.forgotDay() || effects.split() != null) {
+            if (effects.forgotDay()) {
                 surroundings.listenersDropped(shard);
             }
             return Entry.encodeAnswer(effects.verdicts());
@@ -123,14 +161,14 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
 
     @Override
     public void restore(Path snapshot) throws IOException {
-        try (var _ = takeTurn();
-                var in = new ChecksummedInput(snapshot.resolve(IMAGE_FILE), IMAGE_FORMAT)) {
+        try (var _ = takeTurn()) {
             close();
-            Ledger restored = Ledger.restore(genesis, in.readSized());
+            Path seed = snapshot.resolve(Seed.FILE);
+            Optional<Ledger> inMemory = Files.exists(seed) ? surroundings.claimFirstState(shard) : Optional.empty();
+            Ledger restored = inMemory.isPresent()
+                    ? inMemory.get()
+                    : read(Files.exists(seed) ? seed : snapshot.resolve(IMAGE_FILE));
             ledger = restored;
-            while (in.hasMore()) {
-                restored.load(in.readSized());
-            }
             outbox.restart(restored.end(), snapshot);
             publish(restored);
         }
@@ -157,7 +195,9 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         try (var _ = takeTurn()) {
             standing = null;
             listenerBytes = 0;
+            splitPhase = Halves.Phase.IDLE;
             dropUnfinished();
+            halves.clear();
             if (ledger != null) {
                 ledger.close();
                 ledger = null;
@@ -188,25 +228,30 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         }
     }
 
-    /** Entries wait for this, or a snapshot of the parent could pass the split while the child's state is not safe. */
-    private void seed(Ledger.Split split) throws IOException {
-        Path snapshot = Files.createDirectories(directory.resolve("child-" + split.child()));
-        write(split.image(), snapshot);
-        // Before the child takes its own memory.
-        dropChildsListeners();
-        surroundings.childBorn(split.child(), snapshot);
+    private void withLedger(Consumer<Ledger> action) {
+        try (var _ = takeTurn()) {
+            if (ledger != null) {
+                action.accept(ledger);
+splitPhase = halves.phase();
+            }
+        }
     }
 
-    /** The tables cannot delete, so the listeners that stay are copied to new ones. */
-    private void dropChildsListeners() throws IOException {
-        try (Ledger whole = current();
-                Image image = whole.image()) {
-            Ledger half = Ledger.restore(genesis, Objects.requireNonNull(image.next()));
-            ledger = half;
-            for (byte[] piece = image.next(); piece != null; piece = image.next()) {
-                half.load(piece);
+    private void replaceLedger(Ledger slimmer) {
+        try (Ledger _ = ledger) {
+            ledger = slimmer;
+        }
+        publish(slimmer);
+        surroundings.listenersDropped(shard);
+    }
+
+    private Ledger read(Path file) throws IOException {
+        try (var in = new ChecksummedInput(file, IMAGE_FORMAT);
+                var rebuild = new Rebuild(genesis)) {
+            while (in.hasMore()) {
+                rebuild.add(in.readSized());
             }
-            publish(half);
+            return rebuild.take();
         }
     }
 

@@ -14,6 +14,7 @@ import hushcount.server.ledger.leader.Stamina;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's ledgers. Two threads run them: one keeps the right copies and does all that may wait for the disk, and one
- * writes the logs of the shards that this node leads, and never waits.
+ * writes the logs of the shards that this node leads, and never waits. {@link Splits} has a third.
  */
 public final class LedgerService implements AutoCloseable {
     private static final Duration UPKEEP_GAP = Duration.ofMillis(500);
@@ -53,6 +54,7 @@ public final class LedgerService implements AutoCloseable {
     private final Worker upkeep = new Worker("ledger-upkeep", this::keepUp);
     private final Worker leader = new Worker("ledger-leader", this::lead);
     private final Keeper keeper;
+    private final Splits splits;
     private final Room room;
     private final FeedServer feedServer;
     private final PeerFeed feed;
@@ -86,6 +88,7 @@ public final class LedgerService implements AutoCloseable {
                 shard -> Optional.ofNullable(copies.get(shard))
                         .filter(_ -> capacity.hasDisk() && !stopping)
                         .map(copy -> copy.replica));
+        splits = new Splits(peers.self(), copies, cluster, clock, genesis.onTestClock());
         keeper = new Keeper(
                 genesis, peers.self(), stamina, directory, raft, copies, new Surroundings(raft), leader::wake);
         peers.register(PeerMethod.INGEST, this::ingest);
@@ -165,6 +168,7 @@ public final class LedgerService implements AutoCloseable {
             copy.proposer.close();
             copy.machine.close();
         }
+        splits.close();
     }
 
     private CompletableFuture<Ingest.Outcome> ingest(Ingest.Part part) {
@@ -239,7 +243,7 @@ public final class LedgerService implements AutoCloseable {
         // Followers ask too, so that the clocks are sampled already when one of them takes over.
         OptionalLong time = clock.agreedMillis(copy.shard.placement().members());
         return time.isPresent() && copy.replica.isLeader()
-                ? new Proposer.Orders(time.getAsLong(), genesis.onTestClock(), openDays, copy.shard.splitChild())
+                ? new Proposer.Orders(time.getAsLong(), genesis.onTestClock(), openDays, splits.childToSplitOff(copy))
                 : null;
     }
 
@@ -264,9 +268,15 @@ public final class LedgerService implements AutoCloseable {
         }
 
         @Override
-        public void childBorn(int child, Path snapshot) throws IOException {
+        public void childBorn(int child, Path snapshot, Ledger state) throws IOException {
+            splits.keepFirstState(child, state);
             raft.seed(child, snapshot);
             cluster.reportSoon();
+        }
+
+        @Override
+        public Optional<Ledger> claimFirstState(int child) {
+            return splits.claimFirstState(child);
         }
     }
 }

@@ -114,6 +114,11 @@ final class ReplicaFiles {
         Directories.deleteTree(incoming());
         label = newestSoundSnapshot();
         deleteOtherSnapshots();
+        return recoverLog();
+    }
+
+    /** The part of {@link #recover} that fits the log to the present snapshot. */
+    TermIndex recoverLog() throws IOException {
         return log.recover(label, this::setAside);
     }
 

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Supervisor {
     private static final Logger LOGGER = LoggerFactory.getLogger(Supervisor.class);
+    private static final long SEED_POLL_MILLIS = 10;
 
     private final ReplicaParts parts;
     private final ReplicaFiles files;
@@ -97,6 +98,7 @@ final class Supervisor {
     private void supervise() {
         Tuning tuning = parts.link().tuning();
         try {
+            awaitSeed(tuning.patience());
             Duration pause = Duration.ZERO;
             Duration backOff = tuning.heartbeat();
             while (!closing.await(pause.toNanos(), TimeUnit.NANOSECONDS)) {
@@ -116,6 +118,16 @@ final class Supervisor {
             Thread.currentThread().interrupt();
         }
         finishOverride(done -> done.completeExceptionally(new IOException("the replica was closed")));
+    }
+
+    /** A child is listed once one copy of its parent has split. Starting here without the seed would cost a restart. */
+    private void awaitSeed(Duration patience) throws InterruptedException {
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (parts.gate().awaitsOnlySeed() && !Files.exists(files.seed()) && System.nanoTime() < deadline) {
+            if (closing.await(SEED_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+                return;
+            }
+        }
     }
 
     private void step() throws IOException, InterruptedException {
@@ -152,7 +164,8 @@ final class Supervisor {
         // A split's child takes no events until it runs, so it saves the restart that a later seed needs.
         if (checkedIndex(files.seed()) > lastIndex) {
             install(files.seed());
-            files.recover();
+            // Reading it through would take long. The machine checks what it reads, and may not need to.
+            files.recoverLog();
         }
         if (beginsAlone) {
             files.markIntact();

@@ -45,6 +45,7 @@ public final class SimulatedController {
         census.advance(steadyMillis, state.topology().roster());
         return Calendar.publish(state, census)
                 .or(() -> Calendar.freeze(state, nowMillis, this::secret))
+                .or(() -> Planner.listChildren(state, census).filter(_ -> random.nextBoolean()))
                 .or(() -> Planner.next(
                         state, census, state.topology().roster().controller().target()))
                 .map(next -> Change.between(state, next, null))

@@ -11,24 +11,36 @@ import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
+import hushcount.server.ledger.state.Ledger;
 import hushcount.server.raft.ReplicatedMachine.Remainder;
+import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LedgerMachineTest implements LedgerMachine.Surroundings {
     private static final long T0 = Minutes.startMillis(NOON);
     private static final int LISTENERS = 5000;
+    private static final HashRange UPPER = HashRange.ALL.split(2).getLast();
     private static final DayRules RULES = Fixtures.rules(DAY, new Caps(100, 2, 0));
 
     @TempDir
     Path root;
+
+    private @Nullable Ledger firstState;
 
     @Test
     void entriesWaitForASnapshotThatTheyHaveLeftTooFarBehind() throws Exception {
@@ -54,35 +66,122 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
 
     @Test
     void aParentFreesItsChildsHalfAndRemembersItsOwn() throws Exception {
-        try (var machine = new LedgerMachine(GENESIS, Fixtures.origin(NOON, 0), 1, root.resolve("1"), this, 100_000)) {
+        try (var machine = machine(1)) {
             machine.reset();
             for (int id = 1; id <= 60; id++) {
                 play(machine, id);
             }
             long whole = machine.listenerBytes();
-            machine.apply(61, new Entry(List.of(), T0 + Minutes.MILLIS, 2, List.of()).encode());
-            assertThat(machine.listenerBytes()).isLessThan(whole * 3 / 4);
+            split(machine);
+            machine.tidyAfterSplit();
+            int id = 60;
+            do {
+                play(machine, ++id);
+            } while (machine.copySome() && id < 63);
+            while (machine.copySome()) {}
 
-            List<Event> staying = IntStream.range(0, LISTENERS)
-                    .mapToObj(user -> new Event(user, 1, T0, "t1"))
-                    .filter(event -> machine.standing().range().contains(event.listenerHash()))
-                    .toList();
-            Entry again = new Entry(List.of(), T0, 0, List.of(Fixtures.batch(FIELDS, staying)));
-            assertThat(Entry.decodeAnswer(machine.apply(62, again.encode()))
-                            .getFirst()
-                            .count(Verdict.DUPLICATE))
-                    .isEqualTo(staying.size())
-                    .isPositive();
+            assertThat(machine.listenerBytes()).isLessThan(whole * 3 / 4);
+            assertRemembers(machine, id);
         }
+    }
+
+    @ParameterizedTest(name = "{0} steps before the split, in memory: {1}")
+    @CsvSource({"0,true", "0,false", "2,true", "2,false", "20,true", "20,false"})
+    void aChildRemembersAllThatItsListenersSentUntilTheSplit(int steps, boolean inMemory) throws Exception {
+        try (var parent = machine(1);
+                var child = machine(2)) {
+            parent.reset();
+            int id = 0;
+            while (id < 10) {
+                play(parent, ++id);
+            }
+            for (int step = 0; step < steps; step++) {
+                parent.prepareSplit();
+                parent.copySome();
+                play(parent, ++id);
+            }
+            split(parent);
+            if (!inMemory) {
+                claimFirstState(2).orElseThrow().close();
+            }
+            child.restore(root.resolve("seed"));
+
+            assertThat(firstState).isNull();
+            assertThat(child.standing().range()).isEqualTo(UPPER);
+            assertThat(child.standing().openMinute()).isEqualTo(NOON + 1);
+            assertRemembers(child, id);
+        }
+    }
+
+    @Test
+    void anEventThatTheParentHadNoRoomForIsNewToTheChild() throws Exception {
+        try (var parent = machine(1);
+                var child = machine(2)) {
+            parent.reset();
+            parent.prepareSplit();
+            long future = T0 + 2 * Minutes.MILLIS;
+            Verdicts last;
+            int id = 0;
+            do {
+                int round = ++id;
+                last = judge(parent, users().filter(user -> !isUpper(user))
+                        .mapToObj(user -> new Event(user, round, future, round + "-".repeat(200) + user)));
+            } while (last.count(Verdict.RETRY) == 0);
+            Event putOff = new Event(users().filter(LedgerMachineTest::isUpper).findFirst().orElseThrow(), 1, future, "t");
+            assertThat(judge(parent, Stream.of(putOff)).verdict(0)).isEqualTo(Verdict.RETRY);
+
+            split(parent);
+            child.restore(root.resolve("seed"));
+            assertThat(judge(child, Stream.of(putOff)).verdict(0)).isEqualTo(Verdict.COUNTED);
+        }
+    }
+
+    @AfterEach
+    void freeFirstState() {
+        claimFirstState(2).ifPresent(Ledger::close);
+    }
+
+    private LedgerMachine machine(int shard) {
+        return new LedgerMachine(GENESIS, Fixtures.origin(NOON, 0), shard, root.resolve("shard-" + shard), this, 1 << 20);
+    }
+
+    private static void split(LedgerMachine parent) throws IOException {
+        parent.apply(0, new Entry(List.of(), T0 + Minutes.MILLIS, 2, List.of()).encode());
+    }
+
+    private static void assertRemembers(LedgerMachine machine, int lastId) throws IOException {
+        long own = users().filter(user -> machine.standing().range().contains(hashOf(user))).count();
+        assertThat(own).isPositive();
+        for (int id = 1; id <= lastId; id++) {
+            assertThat(judge(machine, events(id)).count(Verdict.DUPLICATE)).isEqualTo(own);
+        }
+        assertThat(play(machine, lastId + 1)).isEqualTo(own);
+    }
+
+    private static IntStream users() {
+        return IntStream.range(0, LISTENERS);
+    }
+
+    private static long hashOf(int user) {
+        return new Event(user, 0, T0, "t").listenerHash();
+    }
+
+    private static boolean isUpper(int user) {
+        return UPPER.contains(hashOf(user));
     }
 
     /** Sends one event for each listener, and returns how many were counted. */
     private static int play(LedgerMachine machine, int id) throws IOException {
-        List<Event> events = IntStream.range(0, LISTENERS)
-                .mapToObj(user -> new Event(user, id, T0, "t" + id))
-                .toList();
-        Entry entry = new Entry(List.of(RULES), T0, 0, List.of(Fixtures.batch(FIELDS, events)));
-        return Entry.decodeAnswer(machine.apply(id, entry.encode())).getFirst().count(Verdict.COUNTED);
+        return judge(machine, events(id)).count(Verdict.COUNTED);
+    }
+
+    private static Stream<Event> events(int id) {
+        return users().mapToObj(user -> new Event(user, id, T0, "t" + id));
+    }
+
+    private static Verdicts judge(LedgerMachine machine, Stream<Event> events) throws IOException {
+        Entry entry = new Entry(List.of(RULES), T0, 0, List.of(Fixtures.batch(FIELDS, events.toList())));
+        return Entry.decodeAnswer(machine.apply(0, entry.encode())).getFirst();
     }
 
     @Override
@@ -92,5 +191,15 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     public void listenersDropped(int shard) {}
 
     @Override
-    public void childBorn(int child, Path snapshot) {}
+    public void childBorn(int child, Path snapshot, Ledger state) throws IOException {
+        Files.move(snapshot, root.resolve("seed"));
+        firstState = state;
+    }
+
+    @Override
+    public Optional<Ledger> claimFirstState(int child) {
+        Optional<Ledger> claimed = Optional.ofNullable(firstState);
+        firstState = null;
+        return claimed;
+    }
 }

@@ -59,6 +59,10 @@ final class LedgerLog {
         return entries.size();
     }
 
+    byte[] encoded(int index) {
+        return entries.get(index).entry().encode();
+    }
+
     long timeMillis() {
         return timeMillis;
     }

@@ -8,6 +8,8 @@ import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.ledger.outbox.Slice;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;
+import hushcount.server.ledger.state.Rebuild;
+import hushcount.server.ledger.state.Twin;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
@@ -19,18 +21,21 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** One node's copy of a ledger shard: the real state machine and outbox, with snapshots taken while entries apply. */
+/** One node's copy of a ledger shard: the real state machine and outbox, with snapshots and twins made while entries apply. */
 final class LedgerReplica implements AutoCloseable {
     record Snapshot(int applied, List<byte[]> pieces, Path chunks) {}
 
     final LedgerLog log;
-    final Ledger ledger;
     final Outbox outbox;
+    Ledger ledger;
 
     private final World world;
     private int applied;
     private Snapshot partial;
     private Image image;
+    private Twin leaving;
+    private final List<byte[]> seed = new ArrayList<>();
+    private Twin staying;
 
     /** Starts from a snapshot, or from the log's beginning if that is null. */
     LedgerReplica(World world, LedgerLog log, Snapshot from) throws IOException {
@@ -47,8 +52,9 @@ final class LedgerReplica implements AutoCloseable {
                             .findFirst()
                             .orElseThrow());
         } else {
-            ledger = Ledger.restore(world.genesis, pieces.getFirst());
-            pieces.stream().skip(1).forEach(ledger::load);
+            Rebuild rebuild = new Rebuild(world.genesis);
+            pieces.forEach(rebuild::add);
+            ledger = rebuild.take();
         }
         applied = from == null ? 0 : from.applied();
         outbox = new Outbox(world.newPath());
@@ -57,6 +63,7 @@ final class LedgerReplica implements AutoCloseable {
 
     void apply(int most) throws IOException {
         for (int left = most; left > 0 && applied < log.size(); left--) {
+            byte[] entry = log.encoded(applied);
             Ledger.Effects effects = log.apply(
                     applied++,
                     ledger,
@@ -66,14 +73,59 @@ final class LedgerReplica implements AutoCloseable {
                 outbox.append(chunk);
             }
             try (Ledger.Split split = effects.split()) {
-                if (split != null && !world.logs.containsKey(split.child())) {
-                    List<byte[]> seed = Stream.generate(split.image()::next)
-                            .takeWhile(Objects::nonNull)
-                            .toList();
-                    world.logs.put(split.child(), new LedgerLog(split.child(), log.members, seed, log.timeMillis()));
+                if (split == null) {
+                    twins().forEach(twin -> twin.follow(entry, effects));
+                } else {
+                    seedChild(effects, split);
                 }
             }
         }
+    }
+
+    /** A step of the copying before and after a split. */
+    void copySome() {
+        boolean splitIsOrdered = world.controller.view().topology().ledger(log.shard).filter(shard -> shard.splitChild() != 0).isPresent();
+        if (leaving == null && splitIsOrdered) {
+            leaving = new Twin(world.genesis, ledger.upperHalf());
+        }
+        Optional.ofNullable(leaving).map(Twin::step).ifPresent(seed::add);
+        if (staying != null && staying.step() == null) {
+            ledger.close();
+            ledger = staying.take();
+            staying.close();
+            staying = null;
+        }
+    }
+
+    private void seedChild(Ledger.Effects effects, Ledger.Split split) {
+        if (leaving != null) {
+            finishLeaving();
+        }
+        if (leaving == null || !leaving.canBecome(effects)) {
+            dropTwins();
+            leaving = new Twin(world.genesis, split.image());
+        }
+        leaving.become(split);
+        finishLeaving();
+        world.logs.putIfAbsent(
+                split.child(), new LedgerLog(split.child(), log.members, List.copyOf(seed), log.timeMillis()));
+        dropTwins();
+        staying = new Twin(world.genesis, ledger.image());
+    }
+
+    private void finishLeaving() {
+        Stream.generate(leaving::step).takeWhile(Objects::nonNull).forEach(seed::add);
+    }
+
+    private Stream<Twin> twins() {
+        return Stream.of(leaving, staying).filter(Objects::nonNull);
+    }
+
+    private void dropTwins() {
+        twins().forEach(Twin::close);
+        leaving = null;
+        staying = null;
+        seed.clear();
     }
 
     /** Writes one more piece of a snapshot, and returns the snapshot once it is whole. */
@@ -121,6 +173,7 @@ final class LedgerReplica implements AutoCloseable {
         if (image != null) {
             image.close();
         }
+        dropTwins();
         ledger.close();
         outbox.close();
     }

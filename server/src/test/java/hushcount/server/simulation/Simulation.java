@@ -147,6 +147,9 @@ final class Simulation {
     private void work(SimulatedNode node) throws IOException {
         for (LedgerReplica replica : node.ledgers.values()) {
             replica.apply(calm ? Integer.MAX_VALUE : world.random.nextInt(4));
+            if (world.random.nextInt(3) == 0) {
+ replica.copySome();
+}
             if (world.oneIn(6)) {
                 node.snapshotSome(replica);
             }

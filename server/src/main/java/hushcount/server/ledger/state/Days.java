@@ -1,6 +1,8 @@
 package hushcount.server.ledger.state;
 
 import hushcount.server.ledger.table.ListenerDay;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -40,6 +42,18 @@ final class Days {
         }
         days.add(new Day(number, new ListenerDay(salt)));
         return days.getLast().table();
+    }
+
+    /** All replicas of a child must agree on when a table is full, however each came by its listeners. */
+    void writeWeights(ByteWriter out) {
+        out.writeVarint(days.size());
+        days.forEach(day -> out.writeInt(day.number()).writeLong(day.table().weight()));
+    }
+
+    void readWeights(ByteReader in) {
+        for (int left = in.readCount(); left > 0; left--) {
+            open(in.readInt()).setWeight(in.readLong());
+        }
     }
 
     /** Returns whether there was anything to forget. */

@@ -40,6 +40,7 @@ final class Judge {
     private final int[] keyStarts = new int[EventBlock.CAPACITY * MOST_KEYS];
     private final int[] keyLengths = new int[EventBlock.CAPACITY * MOST_KEYS];
     private final long[] keyHashes = new long[EventBlock.CAPACITY * MOST_KEYS];
+    private boolean lackedRoom;
 
     @SuppressWarnings("UnusedVariable") // Keeps the JIT from dropping the loads that warm the cache.
     private long touched;
@@ -201,7 +202,18 @@ final class Judge {
 
     /** Listeners share this room, so a lack of it may put an event off but never changes what the event adds. */
     private boolean hasRoom(ListenerDay table, int event) {
-        return !table.isFull() && outflow.hasRoomFor(minutes[event]);
+        if (table.isFull() || !outflow.hasRoomFor(minutes[event])) {
+            lackedRoom = true;
+            return false;
+        }
+        return true;
+    }
+
+    /** Whether an event was put off for lack of room since the last call. */
+    boolean takeLackedRoom() {
+        boolean lacked = lackedRoom;
+        lackedRoom = false;
+        return lacked;
     }
 
     private void tally(int event, Book book, int ofAll, int ofGroup) {

@@ -6,6 +6,7 @@ import hushcount.server.config.Minutes;
 import hushcount.server.ledger.outbox.Chunk;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
 import hushcount.wire.Verdicts;
@@ -25,15 +26,22 @@ public final class Ledger implements AutoCloseable {
      * @param verdicts for each of its batches
      * @param split the shard that it split off
      * @param forgotDay whether a day has passed the horizon, whose listeners older images and entries still show
+     * @param lackedRoom whether an event was put off for lack of the room that listeners share
      */
     public record Effects(
             List<Verdicts> verdicts,
             List<Chunk> chunks,
             @Nullable Split split,
-            boolean forgotDay) {}
+            boolean forgotDay,
+ boolean lackedRoom) {}
 
-    /** A new shard and its first state. The caller closes it. */
-    public record Split(int child, Image image) implements AutoCloseable {
+    /**
+     * A new shard and its first state. The caller closes it.
+     *
+     * @param handover all of that state but the listeners, for a {@link Twin} that has them already
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    public record Split(int child, Image image, byte[] handover) implements AutoCloseable {
         @Override
         public void close() {
             image.close();
@@ -48,11 +56,15 @@ public final class Ledger implements AutoCloseable {
     private Standing standing;
 
     private Ledger(Genesis genesis, Standing standing, Outflow outflow, Fence fence) {
+        this(genesis, standing, outflow, fence, new Days(genesis.countKey().k0()));
+    }
+
+    private Ledger(Genesis genesis, Standing standing, Outflow outflow, Fence fence, Days days) {
         this.genesis = genesis;
         this.standing = standing;
         this.outflow = outflow;
         this.fence = fence;
-        this.days = new Days(genesis.countKey().k0());
+        this.days = days;
         this.judge = new Judge(genesis.countKey(), days, outflow);
     }
 
@@ -73,6 +85,14 @@ public final class Ledger implements AutoCloseable {
     public void load(byte[] piece) {
         ByteReader in = new ByteReader(piece);
         days.open(in.readInt()).load(in);
+    }
+
+    /** Passes the listeners on to a new ledger. This one must not be used or closed afterwards. */
+    Ledger becomeChild(byte[] handover) {
+        ByteReader in = new ByteReader(handover);
+        Ledger child = new Ledger(genesis, Standing.readFrom(in), Outflow.readFrom(in, genesis), new Fence(), days);
+        days.readWeights(in);
+        return child;
     }
 
     public Standing standing() {
@@ -98,6 +118,11 @@ public final class Ledger implements AutoCloseable {
         return new Image(standing, outflow, fence, days);
     }
 
+    /** The image of a ledger that is like this one, but has only the listeners that a split would take. */
+    public Image upperHalf() {
+        return new Image(standing.with(standing.range().split(2).getLast(), standing.children()), outflow, fence, days);
+    }
+
     public Effects apply(Entry entry) {
         Standing before = standing;
         standing = before.after(entry);
@@ -118,22 +143,24 @@ public final class Ledger implements AutoCloseable {
         for (EventBatch batch : entry.batches()) {
             verdicts.add(fence.admit(batch.stamp()) ? judge.judge(standing, batch) : new Verdicts(batch.count()));
         }
-        return new Effects(verdicts, outflow.drain(), split, forgotDay);
+        return new Effects(verdicts, outflow.drain(), split, forgotDay, judge.takeLackedRoom());
     }
 
     /** The child takes the upper half's listeners. Rows name no listener, so those that wait for a later minute stay. */
     private Split splitOff(int child) {
         List<HashRange> halves = standing.range().split(2);
-        Image image = new Image(
-                standing.with(halves.getLast(), List.of()),
-                new Outflow(genesis, outflow.end().child(child)),
-                // A try names its shard, so none that was sent to this one can reach the child.
-                new Fence(),
-                days);
+        Standing upper = standing.with(halves.getLast(), List.of());
+        Outflow empty = new Outflow(genesis, outflow.end().child(child));
+        ByteWriter handover = new ByteWriter();
+        upper.writeTo(handover);
+        empty.writeTo(handover);
+        days.writeWeights(handover);
+        // A try names its shard, so none that was sent to this one can reach the child.
+        Image image = new Image(upper, empty, new Fence(), days);
         standing = standing.with(
                 halves.getFirst(),
                 Stream.concat(standing.children().stream(), Stream.of(child)).toList());
-        return new Split(child, image);
+        return new Split(child, image, handover.toByteArray());
     }
 
     @Override

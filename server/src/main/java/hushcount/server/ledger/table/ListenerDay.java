@@ -43,6 +43,15 @@ public final class ListenerDay implements AutoCloseable {
         return weight >= MOST_WEIGHT;
     }
 
+    /** What {@link #isFull} goes by. */
+    public long weight() {
+        return weight;
+    }
+
+    public void setWeight(long weight) {
+        this.weight = weight;
+    }
+
     /** Brings what the block's events will need into the cache. */
     public void prefetch(EventBlock block, int keyCount) {
         prefetcher.fetch(block, keyCount);

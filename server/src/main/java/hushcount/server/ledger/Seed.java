@@ -1,0 +1,60 @@
+package hushcount.server.ledger;
+
+import hushcount.server.ledger.state.Ledger;
+import hushcount.server.ledger.state.Twin;
+import hushcount.server.store.ChecksummedOutput;
+import hushcount.server.store.Directories;
+import hushcount.server.store.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A child's first state in the making: a twin of the parent's upper half, and a snapshot with the twin's records. */
+final class Seed implements AutoCloseable {
+    static final String FILE = "seed";
+
+    private final Twin twin;
+    private final Path snapshot;
+    private final ChecksummedOutput out;
+
+    /** Takes over the twin. */
+    Seed(Twin twin, Path snapshot) throws IOException {
+        this.twin = twin;
+        this.snapshot = snapshot;
+        try {
+            out = new ChecksummedOutput(Files.createDirectories(snapshot).resolve(FILE), LedgerMachine.IMAGE_FORMAT);
+        } catch (IOException | RuntimeException e) {
+            twin.close();
+            throw e;
+        }
+    }
+
+    Twin twin() {
+        return twin;
+    }
+
+    /** Returns whether there was a record to take. */
+    boolean step() throws IOException {
+        byte[] record = twin.step();
+        if (record != null) {
+            out.writeSized(record);
+        }
+        return record != null;
+    }
+
+    /** Completes the snapshot, and returns the ledger that restoring it would give. */
+    Ledger finish(Ledger.Split split) throws IOException {
+        twin.become(split);
+        while (step()) {}
+        out.commitUnsynced();
+        Manifest.vouch(snapshot.resolve(FILE), out.checksum());
+        return twin.take();
+    }
+
+    @Override
+    public void close() throws IOException {
+        twin.close();
+        out.close();
+        Directories.deleteTree(snapshot);
+    }
+}

@@ -1,0 +1,126 @@
+package hushcount.server.ledger;
+
+import hushcount.server.cluster.ClusterClock;
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.View;
+import hushcount.server.cluster.Worker;
+import hushcount.server.config.Minutes;
+import hushcount.server.ledger.Halves.Phase;
+import hushcount.server.ledger.state.Ledger;
+import hushcount.server.ledger.state.Standing;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A node's work before and after splits, on a thread of its own and for one shard at a time. On a test clock nobody knows
+ * when the minute will end, so nothing is prepared, and a shard pauses for its split.
+ */
+final class Splits implements AutoCloseable {
+    /** From here until the seal, the events of the child's listeners are judged and written twice. */
+    private static final long PREPARE_FROM_MILLIS = 40_000;
+    /** Until here the release and the children's start need the processor. */
+    private static final long TIDY_FROM_MILLIS = 3_000;
+
+    private static final Duration FOLLOWING_GAP = Duration.ofMillis(50);
+    private static final Duration IDLE_GAP = Duration.ofMillis(500);
+
+    private final String self;
+    private final Map<Integer, Copy> copies;
+    private final ClusterView cluster;
+    private final ClusterClock clock;
+    private final boolean onTestClock;
+    private final Map<Integer, Ledger> firstStates = new ConcurrentHashMap<>();
+    private final Worker worker = new Worker("ledger-splits", this::step);
+
+    /** Starts at once. */
+    Splits(String self, Map<Integer, Copy> copies, ClusterView cluster, ClusterClock clock, boolean onTestClock) {
+        this.self = self;
+        this.copies = copies;
+        this.cluster = cluster;
+        this.clock = clock;
+        this.onTestClock = onTestClock;
+        worker.start();
+    }
+
+    /** For a leader's next seal; 0 if none. The followers began to prepare at about the same time. */
+    int childToSplitOff(Copy copy) {
+        return onTestClock || copy.machine.splitPhase() == Phase.READY ? copy.shard.splitChild() : 0;
+    }
+
+    /** Holds a child's state until its replica starts, which then need not read the seed. */
+    void keepFirstState(int child, Ledger state) {
+        Optional.ofNullable(firstStates.put(child, state)).ifPresent(Ledger::close);
+    }
+
+    Optional<Ledger> claimFirstState(int child) {
+        return Optional.ofNullable(firstStates.remove(child));
+    }
+
+    @Override
+    public void close() {
+        worker.close();
+        firstStates.keySet().forEach(this::dropFirstState);
+    }
+
+    private Duration step() throws IOException {
+        dropUnwantedStates();
+        boolean busy = false;
+        for (Copy copy : copies.values()) {
+            busy |= copy.machine.splitPhase() != Phase.IDLE && copy.machine.copySome();
+        }
+        for (Copy copy : copies.values()) {
+            if (!anyIs(Phase.COPYING)) {
+                beginWhatIsDue(copy);
+            }
+        }
+        if (busy || anyIs(Phase.COPYING)) {
+            return Duration.ZERO;
+        }
+        return anyIs(Phase.READY) ? FOLLOWING_GAP : IDLE_GAP;
+    }
+
+    private boolean anyIs(Phase phase) {
+        return copies.values().stream().anyMatch(copy -> copy.machine.splitPhase() == phase);
+    }
+
+    private void beginWhatIsDue(Copy copy) throws IOException {
+        LedgerShard shard = copy.shard;
+        Standing standing = copy.machine.standing();
+        long intoMinute = clock.agreedMillis(shard.placement().members()).orElse(0) % Minutes.MILLIS;
+        if (onTestClock || intoMinute >= TIDY_FROM_MILLIS) {
+            copy.machine.tidyAfterSplit();
+        }
+        // Otherwise the view or the copy has passed a split that the other has yet to reach.
+        if (standing != null && standing.range().equals(shard.range())) {
+            if (shard.splitChild() == 0) {
+                copy.machine.callOffSplit();
+            } else if (!onTestClock && intoMinute >= PREPARE_FROM_MILLIS) {
+                copy.machine.prepareSplit();
+            }
+        }
+    }
+
+    /** A copy that replays its log splits again, although the child runs already or has moved on. */
+    private void dropUnwantedStates() {
+        View view = cluster.current();
+        for (int child : firstStates.keySet()) {
+            Copy copy = copies.get(child);
+            boolean elsewhere = view != null
+                    && view.topology()
+                            .ledger(child)
+                            .filter(listed -> !listed.placement().heldBy(self))
+                            .isPresent();
+            if (elsewhere || (copy != null && copy.machine.standing() != null)) {
+                dropFirstState(child);
+            }
+        }
+    }
+
+    private void dropFirstState(int child) {
+        claimFirstState(child).ifPresent(Ledger::close);
+    }
+}

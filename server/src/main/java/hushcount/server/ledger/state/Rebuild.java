@@ -1,0 +1,67 @@
+package hushcount.server.ledger.state;
+
+import hushcount.server.config.Genesis;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a ledger from records. A snapshot's are the pieces of an {@link Image}. A child's seed goes on after them:
+ *
+ * <pre>
+ * seed: an image of the parent's upper half, end, the parent's entries until the split, end, the handover
+ * </pre>
+ */
+public final class Rebuild implements AutoCloseable {
+    static final byte[] END_OF_PART = {};
+
+    private enum Part {
+        IMAGE,
+        ENTRIES,
+        HANDOVER
+    }
+
+    private final Genesis genesis;
+    private Part part = Part.IMAGE;
+    private @Nullable Ledger ledger;
+    private boolean lackedRoom;
+
+    public Rebuild(Genesis genesis) {
+        this.genesis = genesis;
+    }
+
+    public void add(byte[] record) {
+        if (ledger == null) {
+            ledger = Ledger.restore(genesis, record);
+        } else if (record.length == 0) {
+            part = part == Part.IMAGE ? Part.ENTRIES : Part.HANDOVER;
+        } else {
+            switch (part) {
+                case IMAGE -> ledger.load(record);
+                case ENTRIES -> lackedRoom |= ledger.apply(Entry.decode(record)).lackedRoom();
+                case HANDOVER -> ledger = ledger.becomeChild(record);
+            }
+        }
+    }
+
+    /** The caller closes it. */
+    public Ledger take() {
+        Ledger built = Objects.requireNonNull(ledger);
+        ledger = null;
+        return built;
+    }
+
+    boolean hasImage() {
+        return part != Part.IMAGE;
+    }
+
+    boolean lackedRoom() {
+        return lackedRoom;
+    }
+
+    @Override
+    public void close() {
+        if (ledger != null) {
+            take().close();
+        }
+    }
+}
