@@ -263,6 +263,8 @@ final class Dispatcher {
                 if (outcome instanceof Ingest.StaleRoute) {
                     routes.outdated();
                     lane.awaitRoute(clockMillis.getAsLong());
+                } else if (leader != null && !leader.equals(attempt.node)) {
+                    lane.hurry(clockMillis.getAsLong());
                 }
             }
         }

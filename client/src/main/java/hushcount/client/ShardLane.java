@@ -54,6 +54,7 @@ final class ShardLane {
     private int lastBatchEvents;
     private @Nullable Attempt attempt;
     private int failures;
+    private boolean skippedPause;
     private long notBeforeMillis;
     private long gatherUntilMillis;
 
@@ -138,6 +139,7 @@ final class ShardLane {
         }
         if (finished.batch.judge(verdicts, this::add)) {
             failures = 0;
+            skippedPause = false;
         } else {
             pause(now);
         }
@@ -148,6 +150,14 @@ final class ShardLane {
         takeBackAttempt();
         leader = node;
         pause(now);
+    }
+
+    /** For a try that goes to a named leader. Only every other such try is hurried: stale hints can form a circle. */
+    void hurry(long now) {
+        skippedPause = !skippedPause;
+        if (skippedPause) {
+            notBeforeMillis = now;
+        }
     }
 
     /** A try that is in flight when a new route comes must be given up, so the route gets a head start. */

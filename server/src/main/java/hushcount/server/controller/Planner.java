@@ -160,7 +160,8 @@ final class Planner {
 
     private static boolean hasSplit(LedgerShard shard, Census census) {
         return shard.splitChild() != 0
-                && census.copiesOf(shard).stream().anyMatch(copy -> copy.children().contains(shard.splitChild()));
+                && census.copiesOf(shard).stream()
+                        .anyMatch(copy -> copy.children().contains(shard.splitChild()));
     }
 
     private static List<LedgerShard> halves(LedgerShard shard) {

@@ -232,7 +232,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         try (var _ = takeTurn()) {
             if (ledger != null) {
                 action.accept(ledger);
-splitPhase = halves.phase();
+                splitPhase = halves.phase();
             }
         }
     }

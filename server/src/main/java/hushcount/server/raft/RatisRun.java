@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /** One run of a replica in Ratis, from a start on recovered files until a stop. Each group has a server to itself. */
 final class RatisRun {
     private static final Logger LOGGER = LoggerFactory.getLogger(RatisRun.class);
-    /** Writes wait while a successor catches up, so it must be close already. */
+    /** Writes wait until a successor has applied the whole log, which a newcomer does long after it has received it. */
     private static final int HANDOVER_LAG_ENTRIES = 16;
 
     private final ReplicaParts parts;
@@ -154,7 +154,8 @@ final class RatisRun {
                 members(),
                 leader,
                 parts.gate().state(),
-                parts.files().isIntact());
+                parts.files().isIntact(),
+                driver.appliedIndex());
     }
 
     Optional<ReplicaStanding> readableStanding() {
@@ -262,7 +263,7 @@ final class RatisRun {
         long nearEnough = standing().last().getIndex() - HANDOVER_LAG_ENTRIES;
         if (link.standing(node, 0)
                 .join()
-                .filter(to -> to.gate() == Gate.State.OPEN && to.last().getIndex() >= nearEnough)
+                .filter(to -> to.gate() == Gate.State.OPEN && to.appliedIndex() >= nearEnough)
                 .isPresent()) {
             long millis = link.tuning().electionTimeout().toMillis();
             server.transferLeadership(new TransferLeadershipRequest(

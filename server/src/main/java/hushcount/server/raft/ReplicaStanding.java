@@ -12,7 +12,14 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param last the last entry of its log or snapshot, or {@link #NOTHING}
  * @param intact it has caught up once, and has noticed no loss since; an old copy of such a disk says the same
  */
-record ReplicaStanding(long term, TermIndex last, Membership members, boolean leader, Gate.State gate, boolean intact) {
+record ReplicaStanding(
+        long term,
+        TermIndex last,
+        Membership members,
+        boolean leader,
+        Gate.State gate,
+        boolean intact,
+        long appliedIndex) {
     static final TermIndex NOTHING = TermIndex.valueOf(0, -1);
 
     byte[] encode() {
@@ -24,6 +31,7 @@ record ReplicaStanding(long term, TermIndex last, Membership members, boolean le
         return out.writeBoolean(leader)
                 .writeByte(gate.code)
                 .writeBoolean(intact)
+                .writeSignedVarint(appliedIndex)
                 .toByteArray();
     }
 
@@ -35,7 +43,8 @@ record ReplicaStanding(long term, TermIndex last, Membership members, boolean le
                 new Membership(readIds(in), readIds(in)),
                 in.readBoolean(),
                 Gate.State.of(in.readByte()),
-                in.readBoolean());
+                in.readBoolean(),
+                in.readSignedVarint());
     }
 
     private static List<String> readIds(ByteReader in) {

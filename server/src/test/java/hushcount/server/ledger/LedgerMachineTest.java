@@ -124,10 +124,13 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
             int id = 0;
             do {
                 int round = ++id;
-                last = judge(parent, users().filter(user -> !isUpper(user))
-                        .mapToObj(user -> new Event(user, round, future, round + "-".repeat(200) + user)));
+                last = judge(
+                        parent,
+                        users().filter(user -> !isUpper(user))
+                                .mapToObj(user -> new Event(user, round, future, round + "-".repeat(200) + user)));
             } while (last.count(Verdict.RETRY) == 0);
-            Event putOff = new Event(users().filter(LedgerMachineTest::isUpper).findFirst().orElseThrow(), 1, future, "t");
+            Event putOff = new Event(
+                    users().filter(LedgerMachineTest::isUpper).findFirst().orElseThrow(), 1, future, "t");
             assertThat(judge(parent, Stream.of(putOff)).verdict(0)).isEqualTo(Verdict.RETRY);
 
             split(parent);
@@ -142,7 +145,8 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     }
 
     private LedgerMachine machine(int shard) {
-        return new LedgerMachine(GENESIS, Fixtures.origin(NOON, 0), shard, root.resolve("shard-" + shard), this, 1 << 20);
+        return new LedgerMachine(
+                GENESIS, Fixtures.origin(NOON, 0), shard, root.resolve("shard-" + shard), this, 1 << 20);
     }
 
     private static void split(LedgerMachine parent) throws IOException {
@@ -150,7 +154,8 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     }
 
     private static void assertRemembers(LedgerMachine machine, int lastId) throws IOException {
-        long own = users().filter(user -> machine.standing().range().contains(hashOf(user))).count();
+        long own = users().filter(user -> machine.standing().range().contains(hashOf(user)))
+                .count();
         assertThat(own).isPositive();
         for (int id = 1; id <= lastId; id++) {
             assertThat(judge(machine, events(id)).count(Verdict.DUPLICATE)).isEqualTo(own);

@@ -1,9 +1,11 @@
 package hushcount.server.raft;
 
 import static hushcount.server.raft.TestGroup.SMALL;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -30,6 +32,30 @@ class MembersTest {
             });
             group.changeMembers(leader, staying, "d");
             group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void aLeaderDoesNotResignToAMemberThatHasYetToApplyItsLog() {
+        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            String leader = group.leader();
+            String slow = group.others(leader).getFirst();
+            group.stop(group.others(leader).getLast());
+            var mayApply = new CompletableFuture<Void>();
+            group.node(slow).machine().mayApply = mayApply;
+            try {
+                group.write(40, SMALL);
+                long term = group.status(leader).term();
+                group.node(leader).host().resign();
+                assertThat(group.status(slow).term()).isEqualTo(term);
+            } finally {
+                mayApply.complete(null);
+            }
+            group.await("the hand-over", () -> {
+                group.node(leader).host().resign();
+                return group.node(slow).replica().isLeader();
+            });
         }
     }
 

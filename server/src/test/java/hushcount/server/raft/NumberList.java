@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A machine that lists the number at the start of each entry, and answers with its place in the list. */
@@ -17,6 +18,7 @@ final class NumberList implements ReplicatedMachine {
     private final List<Long> numbers = new ArrayList<>();
     final AtomicBoolean failNextApply = new AtomicBoolean();
     volatile Remainder beforeWriting = Remainder.NONE;
+    volatile CompletableFuture<?> mayApply = CompletableFuture.completedFuture(null);
 
     static byte[] entry(long number, int bytes) {
         return ByteBuffer.allocate(bytes).putLong(number).array();
@@ -37,6 +39,7 @@ final class NumberList implements ReplicatedMachine {
 
     @Override
     public synchronized byte[] apply(long index, byte[] entry) throws IOException {
+        mayApply.join();
         numbers.add(ByteBuffer.wrap(entry).getLong());
         if (failNextApply.getAndSet(false)) {
             throw new IOException("No space left on device");

@@ -84,7 +84,12 @@ final class LedgerReplica implements AutoCloseable {
 
     /** A step of the copying before and after a split. */
     void copySome() {
-        boolean splitIsOrdered = world.controller.view().topology().ledger(log.shard).filter(shard -> shard.splitChild() != 0).isPresent();
+        boolean splitIsOrdered = world.controller
+                .view()
+                .topology()
+                .ledger(log.shard)
+                .filter(shard -> shard.splitChild() != 0)
+                .isPresent();
         if (leaving == null && splitIsOrdered) {
             leaving = new Twin(world.genesis, ledger.upperHalf());
         }

@@ -148,8 +148,8 @@ final class Simulation {
         for (LedgerReplica replica : node.ledgers.values()) {
             replica.apply(calm ? Integer.MAX_VALUE : world.random.nextInt(4));
             if (world.random.nextInt(3) == 0) {
- replica.copySome();
-}
+                replica.copySome();
+            }
             if (world.oneIn(6)) {
                 node.snapshotSome(replica);
             }

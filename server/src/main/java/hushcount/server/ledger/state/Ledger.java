@@ -33,7 +33,7 @@ public final class Ledger implements AutoCloseable {
             List<Chunk> chunks,
             @Nullable Split split,
             boolean forgotDay,
- boolean lackedRoom) {}
+            boolean lackedRoom) {}
 
     /**
      * A new shard and its first state. The caller closes it.
