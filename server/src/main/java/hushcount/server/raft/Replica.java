@@ -39,7 +39,10 @@ public interface Replica {
      */
     void changeMembers(List<String> members);
 
-    /** Asks for a snapshot of what has been applied so far, after which older snapshots and log entries are deleted. */
+    /**
+     * Asks for a snapshot of what has been applied so far, after which older snapshots and log entries are deleted. If the
+     * machine asks while it applies an entry, that happens even after a crash.
+     */
     void snapshotSoon();
 
     /** For a disk that is short of room: asks for a snapshot if the log has reached a quarter of its usual limit. */

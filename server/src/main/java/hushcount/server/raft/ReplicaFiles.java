@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
  * snapshot-N/        the state through entry N
  * UUID/current/      Ratis's log, term and vote
  * intact             the replica has caught up once, and has noticed no loss since
+ * erasing            the snapshot may have passed an entry that asked for an erasure, which is not finished
  * seed/              a first state, not yet adopted
  * draft/, incoming/  a snapshot being written, or being copied
  * damaged/           what failed its checks, kept until the replica has caught up again
@@ -100,6 +101,23 @@ final class ReplicaFiles {
         Directories.deleteTree(damaged());
     }
 
+    /** Must precede the snapshot, after which the entry that asked for the erasure is never applied again. */
+    void markErasing() throws IOException {
+        Files.write(erasingMark(), new byte[0]);
+        Directories.sync(directory);
+    }
+
+    void unmarkErasing() throws IOException {
+        Files.deleteIfExists(erasingMark());
+    }
+
+    /** Whether the recovered log still holds entries that were to be erased. */
+    boolean owesErasure() throws IOException {
+        return Files.exists(erasingMark())
+                && log.segments().stream()
+                        .anyMatch(segment -> segment.first() <= label.position().getIndex());
+    }
+
     /** The mark goes first, so that what a power cut leaves does not vouch for anything. */
     void delete() throws IOException {
         Directories.deleteTree(intactMark());
@@ -176,6 +194,10 @@ final class ReplicaFiles {
 
     private Path intactMark() {
         return directory.resolve("intact");
+    }
+
+    private Path erasingMark() {
+        return directory.resolve("erasing");
     }
 
     private Path damaged() {

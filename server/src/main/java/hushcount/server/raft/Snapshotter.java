@@ -55,6 +55,15 @@ final class Snapshotter {
         request();
     }
 
+    /** Before a run starts, takes up an erasure that a crash or a copied snapshot left unfinished. */
+    void resumeErasure() throws IOException {
+        if (files.owesErasure()) {
+            segmentMustClose = true;
+        } else {
+            files.unmarkErasing();
+        }
+    }
+
     /** Sets how far the log may grow. The limit varies, so that a group's replicas do not all pause at once. */
     void measureSnapshot() throws IOException {
         long bytes = 0;
@@ -85,6 +94,9 @@ final class Snapshotter {
         if (purgeOwed) {
             run.log().purgeToSnapshot();
             purgeOwed = false;
+            if (!isErasing() && !requested) {
+                files.unmarkErasing();
+            }
         }
         MachineDriver driver = run.driver();
         long allowed = limit.after(Duration.ofNanos(System.nanoTime() - measuredNanos));
@@ -97,6 +109,11 @@ final class Snapshotter {
                 nodeTurn.release();
             }
         }
+    }
+
+    /** Whether a snapshot taken now may leave entries that are to be erased, in a segment that goes on beyond it. */
+    private boolean isErasing() {
+        return segmentMustClose || erasureIndex != Long.MAX_VALUE;
     }
 
     /** One that cannot fit would fill the disk under every group, and restart this one. Small files are mostly links. */
@@ -117,6 +134,9 @@ final class Snapshotter {
             var capture = driver.capture(Files.createDirectory(files.draft()));
             capture.remainder().write();
             capture.label().seal(files.draft());
+            if (isErasing()) {
+                files.markErasing();
+            }
             files.adopt(files.draft());
         } catch (IOException | RuntimeException e) {
             // The replica starts again, and on a nearly full disk should serve for a while before the next try.

@@ -176,6 +176,7 @@ final class Supervisor {
             restore(files.snapshot().get());
         }
         parts.snapshotter().measureSnapshot();
+        parts.snapshotter().resumeErasure();
         var started = new RatisRun(parts, machine, view);
         run = started;
         return started;
@@ -206,6 +207,8 @@ final class Supervisor {
         }
         problem = "installing a snapshot";
         stopRun();
+        // The entries that it skips may have asked for one.
+        files.markErasing();
         install(snapshot);
     }
 
