@@ -19,7 +19,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -31,6 +34,7 @@ class EnduranceIT {
     private static final Instant START = Instant.parse("2026-03-06T00:00:00Z");
     private static final Duration PAST_LATENESS = ofMinutes(61);
     private static final int DAYS = 5;
+    private static final Pattern SECRET = Pattern.compile("\"hex\":\"[0-9a-f]{64}\"");
 
     private record Usage(long diskBytes, long files, long openFiles, long mappings, long threads, double offHeapBytes) {
         boolean isLevelWith(Usage earlier) {
@@ -55,6 +59,8 @@ class EnduranceIT {
             Genesis.HashKey key = ClusterDirectory.readConfig(node.directory().config())
                     .genesis()
                     .listenerKey();
+            List<String> firstSecrets = new ArrayList<>();
+            drill.await("a secret on a disk", () -> firstSecrets.addAll(secretsOnDisk(drill)));
             List<Usage> usage = new ArrayList<>();
             for (int day = 0; day < DAYS; day++) {
                 Instant midnight = START.plus(Duration.ofDays(day + 1));
@@ -74,6 +80,7 @@ class EnduranceIT {
             }
 
             assertThat(drill.readStatus(START)).isEqualTo(410);
+            drill.await("the first secrets to go", () -> Collections.disjoint(firstSecrets, secretsOnDisk(drill)));
             // A snapshot may be under way at any one moment.
             drill.await(
                     "usage like the second day's " + usage.get(1),
@@ -89,16 +96,25 @@ class EnduranceIT {
     private static boolean isOnDisk(Drill drill, Genesis.HashKey key, List<Play> plays) {
         List<String> hashes =
                 plays.stream().map(play -> listenerHash(key, play.user())).toList();
+        return !find(drill, text -> hashes.stream().filter(text::contains)).isEmpty();
+    }
+
+    private static List<String> secretsOnDisk(Drill drill) {
+        return find(drill, text -> SECRET.matcher(text).results().map(MatchResult::group));
+    }
+
+    private static List<String> find(Drill drill, Function<String, Stream<String>> inFile) {
         try {
+            List<String> found = new ArrayList<>();
             for (Path file : Directories.filesUnder(drill.cluster.directory().resolve("nodes"))) {
-                if (!file.endsWith("lock")
-                        && hashes.stream().anyMatch(Files.readString(file, StandardCharsets.ISO_8859_1)::contains)) {
-                    return true;
+                if (!file.endsWith("lock")) {
+                    inFile.apply(Files.readString(file, StandardCharsets.ISO_8859_1))
+                            .forEach(found::add);
                 }
             }
-            return false;
+            return found;
         } catch (IOException changedMeanwhile) {
-            return isOnDisk(drill, key, plays);
+            return find(drill, inFile);
         }
     }
 

@@ -16,7 +16,13 @@ final class ControllerMachine implements ReplicatedMachine {
     private static final String FILE = "state";
     private static final byte ENTRY_VERSION = 1;
 
+    private final Runnable scheduleChanged;
     private volatile @Nullable ControllerState state;
+
+    /** {@code scheduleChanged} runs while the entry is applied, on every replica. */
+    ControllerMachine(Runnable scheduleChanged) {
+        this.scheduleChanged = scheduleChanged;
+    }
 
     static byte[] encode(Change change) {
         byte[] json = Json.write(change);
@@ -34,9 +40,14 @@ final class ControllerMachine implements ReplicatedMachine {
         if (entry[0] != ENTRY_VERSION) {
             throw new IOException("the controller's log holds an entry of unknown version " + entry[0]);
         }
+        ControllerState before = state;
         Optional<ControllerState> next =
-                Json.MAPPER.readValue(entry, 1, entry.length - 1, Change.class).applyTo(state);
+                Json.MAPPER.readValue(entry, 1, entry.length - 1, Change.class).applyTo(before);
         next.ifPresent(changed -> state = changed);
+        if (before != null
+                && next.orElse(before).schedule().version() != before.schedule().version()) {
+            scheduleChanged.run();
+        }
         return new byte[] {(byte) (next.isPresent() ? 1 : 0)};
     }
 

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -55,7 +56,7 @@ public final class ControllerService implements AutoCloseable {
     private final RosterKeeper rosters;
     private final ClusterClock clock;
     private final Inquest inquest;
-    private final ControllerMachine machine = new ControllerMachine();
+    private final ControllerMachine machine = new ControllerMachine(this::eraseExpiredSecrets);
     private final ViewBoard board = new ViewBoard();
     private final Map<String, Heartbeat> heartbeats = new ConcurrentHashMap<>();
     private final BlockingQueue<Question> questions = new ArrayBlockingQueue<>(MOST_WAITING_QUESTIONS);
@@ -207,6 +208,10 @@ public final class ControllerService implements AutoCloseable {
             question.answer().completeExceptionally(notLeading());
         }
         return IDLE_STEP;
+    }
+
+    private void eraseExpiredSecrets() {
+        Optional.ofNullable(replica).ifPresent(Replica::snapshotSoon);
     }
 
     /** Without a controller there is no status, so the log has to say why. */

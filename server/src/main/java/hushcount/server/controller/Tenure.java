@@ -216,10 +216,6 @@ final class Tenure {
         if (applied.topology().newestRescue() > state.topology().newestRescue()) {
             census.forgetCounters();
         }
-        // Expired days' secrets must leave the disk too.
-        if (applied.schedule().version() != state.schedule().version()) {
-            office.replica().snapshotSoon();
-        }
         state = applied;
         unplannedNews = true;
     }
