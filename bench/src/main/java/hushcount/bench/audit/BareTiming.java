@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * One large counter shard's own look-up, with no deadline and no network: the difference that the deadline must hide.
@@ -27,20 +28,28 @@ final class BareTiming {
     private static final int WARM_SAMPLES = 200_000;
     private static final int COLD_SAMPLES = 400;
 
+    /** On this machine the first third of the keys fills the memory, and the rest go to the scratch file. */
+    private static final long SMALL_MACHINE_BYTES = 128 << 20;
+
+    private static final int BATCH_KEYS = 100;
+
     private final SplittableRandom random = new SplittableRandom(1);
     private final Pipeline day;
 
     private BareTiming(Pipeline day) {
         this.day = day;
+        for (int step = 0; step < STEPS; step++) {
+            play(step);
+        }
     }
 
     static void measure(Figures figures) throws IOException {
+        try (Pipeline day = new Pipeline(Calibration.of(Parameters.DEFAULT), Bug.NONE, 1, SMALL_MACHINE_BYTES)) {
+            new BareTiming(day).measureScratch(figures);
+        }
         Path closed = Files.createTempFile("hushcount-timing-", ".archive");
         try (Pipeline day = new Pipeline(Calibration.of(Parameters.DEFAULT), Bug.NONE, 1)) {
             BareTiming timing = new BareTiming(day);
-            for (int step = 0; step < STEPS; step++) {
-                timing.play(step);
-            }
             DayContents log = day.save();
             timing.measure("bare_open", day.history(), log, day.file(), figures);
             try (Archive archive = day.archive(closed)) {
@@ -81,6 +90,31 @@ final class BareTiming {
         neighbour.report(name + "_neighbour", figures);
     }
 
+    /** The history stays in memory, so that a read of the scratch file stands out. */
+    private void measureScratch(Figures figures) throws IOException {
+        Contrast cold = new Contrast();
+        Contrast neighbour = new Contrast();
+        Contrast neighbours = new Contrast();
+        for (int sample = 0; sample < COLD_SAMPLES; sample++) {
+            PageCache.evictMapped(day.scratch());
+            time(cold, day.history(), random.nextInt(FIRST_NEW_KEY / 2, FIRST_NEW_KEY));
+            timeAfterNeighbours(neighbour, 1);
+            timeAfterNeighbours(neighbours, BATCH_KEYS);
+        }
+        cold.report("bare_scratch_cold", figures);
+        neighbour.report("bare_scratch_neighbour", figures);
+        neighbours.report("bare_scratch_neighbours", figures);
+    }
+
+    private void timeAfterNeighbours(Contrast contrast, int size) throws IOException {
+        boolean played = random.nextBoolean();
+        int[] halves = random.ints(size, FIRST_NEW_KEY / 4, FIRST_NEW_KEY / 2).toArray();
+        List<byte[]> targets = keys(IntStream.of(halves).map(half -> 2 * half + (played ? 0 : 1)));
+        PageCache.evictMapped(day.scratch());
+        day.lookUp(day.history(), keys(IntStream.of(halves).map(half -> 2 * half + 2)), MINUTE);
+        contrast.time(played, () -> day.lookUp(day.history(), targets, MINUTE));
+    }
+
     private void time(Contrast contrast, History history, int number) {
         List<byte[]> key = key(number);
         contrast.time(number % 2 == 0, () -> day.lookUp(history, key, MINUTE));
@@ -92,7 +126,12 @@ final class BareTiming {
     }
 
     private static List<byte[]> key(int number) {
-        return List.of(KeyCodec.encode(0, List.of(Integer.toString(number), "US")));
+        return keys(IntStream.of(number));
+    }
+
+    private static List<byte[]> keys(IntStream numbers) {
+        return numbers.mapToObj(number -> KeyCodec.encode(0, List.of(Integer.toString(number), "US")))
+                .toList();
     }
 
     private void play(int step) {

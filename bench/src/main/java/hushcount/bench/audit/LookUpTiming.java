@@ -43,11 +43,22 @@ public final class LookUpTiming implements Callable<Void> {
     @Option(names = "--seconds", description = "The length of each warm measurement.")
     private int seconds = 15;
 
+    @Option(names = "--bare", description = "Measures only inside a shard, with no deadline.")
+    private boolean bare;
+
     private final Figures figures = new Figures();
 
     @Override
     public Void call() throws IOException, InterruptedException {
         BareTiming.measure(figures);
+        if (!bare) {
+            measureOverHttp();
+        }
+        figures.print();
+        return null;
+    }
+
+    private void measureOverHttp() throws IOException, InterruptedException {
         try (LocalCluster cluster =
                 LocalCluster.temporary().nodes(1).testClock(MIDNIGHT).start()) {
             try (HushcountClient client = cluster.client().connect()) {
@@ -60,8 +71,6 @@ public final class LookUpTiming implements Callable<Void> {
             }
             measureCold(cluster);
         }
-        figures.print();
-        return null;
     }
 
     private void measureWarm(Api analyst, HushcountClient client) throws InterruptedException {

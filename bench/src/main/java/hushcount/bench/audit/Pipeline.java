@@ -26,6 +26,7 @@ import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;
+import hushcount.server.store.MemoryShares;
 import hushcount.wire.ByteReader;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
@@ -49,7 +50,8 @@ final class Pipeline implements AutoCloseable {
 
     private final KeyHasher hasher = new KeyHasher(KEY);
     private final Path file = Files.createTempFile("hushcount-audit-", ".log");
-    private final Pages pages = new Pages(file.resolveSibling(file.getFileName() + ".pages"));
+    private final Path scratch = file.resolveSibling(file.getFileName() + ".pages");
+    private final Pages pages;
     private final Calibration calibration;
     private final Bug bug;
     private final SplittableRandom secrets;
@@ -61,6 +63,11 @@ final class Pipeline implements AutoCloseable {
 
     /** The seed fixes the day's secret. */
     Pipeline(Calibration calibration, Bug bug, long seed) throws IOException {
+        this(calibration, bug, seed, MemoryShares.THIS_MACHINE.machine());
+    }
+
+    Pipeline(Calibration calibration, Bug bug, long seed, long machineBytes) throws IOException {
+        pages = new Pages(scratch, machineBytes);
         this.calibration = calibration;
         this.bug = bug;
         secrets = new SplittableRandom(seed);
@@ -131,6 +138,10 @@ final class Pipeline implements AutoCloseable {
         return file;
     }
 
+    Path scratch() {
+        return scratch;
+    }
+
     History history() {
         return counter.history();
     }
@@ -149,6 +160,7 @@ final class Pipeline implements AutoCloseable {
         counter.close();
         log.close();
         Files.delete(file);
+        Files.deleteIfExists(scratch);
     }
 
     private Plan newPlan() {

@@ -1,21 +1,10 @@
 package hushcount.server.counter.file;
 
 import static hushcount.server.store.NativeMemory.ALL;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
-import hushcount.server.store.Directories;
 import hushcount.server.store.HugePages;
-import hushcount.server.store.MappedFiles;
 import hushcount.server.store.MemoryShares;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,9 +19,6 @@ public final class Pages {
 
     private static final int MEMORY_REGION_BYTES = HugePages.BYTES;
     private static final int FILE_REGION_BYTES = 8 << 20;
-
-    /** The system caches a file in pieces as large as its writes, and writes back a whole piece for one changed byte. */
-    private static final int FILE_WRITE_BYTES = 4096;
 
     private final Path directory;
     private final MemoryShares shares;
@@ -115,6 +101,11 @@ public final class Pages {
             }
         }
 
+        /** A file apart from the lease's pages, which the caller closes. */
+        public ScratchFile scratchFile(long bytes) {
+            return new ScratchFile(directory, bytes);
+        }
+
         public boolean hasFilePages() {
             return hasFilePages;
         }
@@ -158,23 +149,8 @@ public final class Pages {
         residentBytes += bytes;
     }
 
-    /** Zeros are written first, so that a full disk is an exception here and not a fault at some later store. */
-    @SuppressWarnings("MustBeClosedChecker") // The region owns the arena.
     private Region mapFile() {
-        try {
-            Directories.create(directory);
-            try (FileChannel file =
-                    FileChannel.open(directory.resolve("scratch-pages"), CREATE, READ, WRITE, DELETE_ON_CLOSE)) {
-                ByteBuffer zeros = ByteBuffer.allocate(FILE_WRITE_BYTES);
-                for (long at = 0; at < FILE_REGION_BYTES; ) {
-                    at += file.write(zeros.clear(), at);
-                }
-                Arena arena = Arena.ofShared();
-                MemorySegment memory = file.map(FileChannel.MapMode.READ_WRITE, 0, FILE_REGION_BYTES, arena);
-                return new Region(MappedFiles.readAtRandom(memory), arena::close);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        ScratchFile file = new ScratchFile(directory, FILE_REGION_BYTES);
+        return new Region(file.memory(), file::close);
     }
 }

@@ -74,7 +74,7 @@ public final class DayTally implements AutoCloseable {
         this.hasher = hasher;
         this.midnight = Minutes.firstOf(identity.day());
         this.firstMinute = first;
-        this.keys = new KeyTable(pages);
+        this.keys = new KeyTable(pages, identity.shard());
         Candidates candidates = new Candidates(plan, hasher, keys.entries(), pages, next - midnight);
         this.open = new OpenMinute(plan, hasher, keys, candidates, next - midnight);
         this.streams = new Streams(position, next);

@@ -51,6 +51,11 @@ final class Entries {
         batch.warm();
     }
 
+    /** Before a pass over the entries from this ordinal on. */
+    void readSoon(int from) {
+        records.readSoon(from);
+    }
+
     static long fingerprint(long entry) {
         return ALL.get(JAVA_LONG_UNALIGNED, entry);
     }

@@ -5,21 +5,27 @@ import hushcount.server.counter.file.KeyId;
 import hushcount.server.counter.file.KeyIndex;
 import hushcount.server.counter.file.Pages;
 import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers a day's keys as they come. One thread adds keys, while any may look up those of closed minutes. */
 final class KeyTable implements AutoCloseable {
     private final Pages.Lease pages;
+    private final int shard;
     private final Slots slots;
     private final Entries entries;
 
     /** Keeps readers from a page that is being split, for some microseconds, and from memory that is given back. */
     private final StampedLock moving = new StampedLock();
 
+    /** Null while all entries are in memory. */
+    private volatile @Nullable SpilledIds spilled;
+
     private boolean closed;
 
     /** It closes the lease. */
-    KeyTable(Pages.Lease pages) {
+    KeyTable(Pages.Lease pages, int shard) {
         this.pages = pages;
+        this.shard = shard;
         this.slots = new Slots(pages);
         this.entries = new Entries(pages);
     }
@@ -30,6 +36,7 @@ final class KeyTable implements AutoCloseable {
 
     /** Sets the batch's ordinals and the addresses of its entries. New keys get the next ordinals, and a count of 0. */
     void intern(KeyBatch batch) {
+        int firstNew = entries.size();
         findHomes(batch, 0);
         batch.warm();
         for (int next = 0; next < batch.size; ) {
@@ -43,10 +50,12 @@ final class KeyTable implements AutoCloseable {
                 batch.addresses[i] = entries.at(batch.ordinals[i]);
             }
         }
+        noteSpilled(firstNew, 0);
     }
 
-    /** Takes in a log's next keys, with their counts. */
-    void restore(KeyBatch batch, long[] counts) {
+    /** Takes in a log's next keys, with their counts. Nobody may look up until all {@code keyCount} have come. */
+    void restore(KeyBatch batch, long[] counts, int keyCount) {
+        int firstNew = entries.size();
         findHomes(batch, 0);
         batch.warm();
         for (int i = 0; i < batch.size; i++) {
@@ -56,6 +65,7 @@ final class KeyTable implements AutoCloseable {
             }
             entries.setCount(entries.at(ordinal), batch.tags[i], batch.fingerprints[i], counts[i]);
         }
+        noteSpilled(firstNew, keyCount);
     }
 
     /** The keys that the table has now, for any thread. */
@@ -69,7 +79,8 @@ final class KeyTable implements AutoCloseable {
     }
 
     long bytes() {
-        return pages.bytes();
+        SpilledIds ids = spilled;
+        return pages.bytes() + (ids == null ? 0 : ids.fileBytes());
     }
 
     @Override
@@ -77,7 +88,23 @@ final class KeyTable implements AutoCloseable {
         long stamp = moving.writeLock();
         closed = true;
         moving.unlockWrite(stamp);
+        SpilledIds ids = spilled;
+        if (ids != null) {
+            ids.close();
+        }
         pages.close();
+    }
+
+    private void noteSpilled(int firstNew, int keysBeforeReaders) {
+        if (pages.hasFilePages()) {
+            SpilledIds ids = spilled;
+            if (ids == null) {
+                ids = new SpilledIds(pages, entries, moving.asWriteLock(), firstNew, shard);
+                ids.skipTo(keysBeforeReaders);
+                spilled = ids;
+            }
+            ids.catchUp();
+        }
     }
 
     /** Goes on until a page splits, and returns how far it came. */
@@ -133,7 +160,7 @@ final class KeyTable implements AutoCloseable {
                     return KeyIndex.ABSENT;
                 }
                 // A slot that was empty during the search may be filled by now, but only with a newer key.
-                if (ordinal < known && Entries.holds(entries.at(ordinal), key.tag(), key.fingerprint())) {
+                if (ordinal < known && holds(ordinal, key)) {
                     return ordinal;
                 }
             }
@@ -142,12 +169,27 @@ final class KeyTable implements AutoCloseable {
         }
     }
 
-    /** A played key's entry may have to come from the disk, so an absent key reads one too. */
+    /** Never reads an entry that may be paged out. */
+    private boolean holds(int ordinal, KeyId key) {
+        SpilledIds ids = spilled;
+        if (ids != null) {
+            boolean isSpilled = ids.holds(ordinal, key);
+            if (ordinal >= ids.first()) {
+                return isSpilled;
+            }
+        }
+        return Entries.holds(entries.at(ordinal), key.tag(), key.fingerprint());
+    }
+
+    /** An absent key reads what a played one does: the same page of the disk, and as much of the memory. */
     private void readStandIn(KeyId key, int known) {
+        SpilledIds ids = spilled;
         int standIn = KeyId.standIn(key.rank(), known);
-        if (known > 0
-                && Entries.fingerprint(entries.at(standIn)) == key.fingerprint()
-                && Entries.tag(entries.at(standIn)) == key.tag()) {
+        boolean matches = ids != null && known > 0 && ids.holds(standIn, key);
+        if (standIn < known && (ids == null || standIn < ids.first())) {
+            matches = Entries.fingerprint(entries.at(standIn)) == key.fingerprint();
+        }
+        if (matches && Entries.tag(entries.at(standIn)) == key.tag()) {
             throw new IllegalStateException("a key has an entry and no slot");
         }
     }

@@ -95,7 +95,8 @@ final class OpenMinute {
 
     /** Takes the keys and counts that a log had reached, and audits it. */
     void restore(DayContents log) {
-        BitSet listed = Audit.run(log, hasher, keys::restore);
+        int keyCount = log.commit().keyCount();
+        BitSet listed = Audit.run(log, hasher, (batch, counts) -> keys.restore(batch, counts, keyCount));
         for (Section section : log.sections(Kind.CANDIDATES)) {
             Listings.read(section, (_, ordinal, bytes, offset, length) -> {
                 if (!listed.get(ordinal) && minute < Minutes.PER_DAY) {

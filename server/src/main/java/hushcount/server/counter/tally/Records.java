@@ -1,6 +1,8 @@
 package hushcount.server.counter.tally;
 
 import hushcount.server.counter.file.Pages;
+import hushcount.server.store.MappedFiles;
+import hushcount.server.store.NativeMemory;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -51,6 +53,13 @@ final class Records {
         long[] known = pages;
         for (int i = 0; i < count; i++) {
             out[i] = address(known, indexes[i]);
+        }
+    }
+
+    /** Has the system start to read the records from this one on, if they are paged out. */
+    void readSoon(int from) {
+        for (int page = from / PER_PAGE; page < Math.ceilDiv(size, PER_PAGE); page++) {
+            MappedFiles.readSoon(NativeMemory.ALL.asSlice(pages[page], Pages.BYTES));
         }
     }
 

@@ -7,24 +7,33 @@ import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyId;
 import hushcount.server.counter.file.KeyIndex;
 import hushcount.server.counter.file.Pages;
+import hushcount.server.store.Mappings;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class KeyTableTest {
     private static final int KEYS = 300_000;
+
+    /** It spills from about 70,000 keys on. */
+    private static final long SMALL_MACHINE = 24 << 20;
 
     @TempDir
     Path root;
 
     @Test
     void keysThatShareATagStayApartAsTheTableGrowsAndSpills() {
-        Pages pages = new Pages(root, 24 << 20);
-        try (KeyTable table = new KeyTable(pages.lease())) {
+        Pages pages = new Pages(root, SMALL_MACHINE);
+        try (KeyTable table = new KeyTable(pages.lease(), 0)) {
             int[] ordinals = intern(table, 0, KEYS);
             assertThat(intern(table, 0, KEYS)).isEqualTo(ordinals);
             assertThat(table.entries().size()).isEqualTo(KEYS);
@@ -42,16 +51,37 @@ class KeyTableTest {
     }
 
     @Test
-    void aReaderFindsEveryKnownKeyAndNoNewerOneWhilePagesSplit() {
-        try (KeyTable table = new KeyTable(new Pages(root).lease())) {
-            int[] ordinals = intern(table, 0, 1000);
+    void aRestoredTableThatSpillsFindsItsKeysAndLaterOnes() {
+        int restored = 200_000;
+        try (KeyTable table = new KeyTable(new Pages(root, SMALL_MACHINE).lease(), 5)) {
+            KeyBatch batch = new KeyBatch();
+            for (int number = 0; number < restored; number++) {
+                batch.size = 0;
+                batch.add(id(number).tag(), id(number).fingerprint());
+                table.restore(batch, new long[] {1}, restored);
+            }
             KeyIndex index = table.index();
-            CompletableFuture<int[]> growth = CompletableFuture.supplyAsync(() -> intern(table, 1000, KEYS));
+            assertThat(IntStream.range(0, restored)).allMatch(number -> index.ordinalOf(id(number)) == number);
+            int[] later = intern(table, restored, KEYS);
+            KeyIndex grown = table.index();
+            assertThat(IntStream.range(0, KEYS))
+                    .allMatch(number ->
+                            grown.ordinalOf(id(number)) == (number < restored ? number : later[number - restored]));
+        }
+    }
+
+    @Test
+    void aReaderFindsEveryKnownKeyAndNoNewerOneWhileTheTableGrows() {
+        try (KeyTable table = new KeyTable(new Pages(root, SMALL_MACHINE).lease(), 0)) {
+            int known = 100_000;
+            int[] ordinals = intern(table, 0, known);
+            KeyIndex index = table.index();
+            CompletableFuture<int[]> growth = CompletableFuture.supplyAsync(() -> intern(table, known, KEYS));
             try {
                 for (int i = 0; i < 2000 || !growth.isDone(); i++) {
-                    int number = i % 2000;
+                    int number = i % 2000 * 100;
                     assertThat(index.ordinalOf(id(number)))
-                            .isEqualTo(number < 1000 ? ordinals[number] : KeyIndex.ABSENT);
+                            .isEqualTo(number < known ? ordinals[number] : KeyIndex.ABSENT);
                 }
             } finally {
                 growth.join();
@@ -60,9 +90,57 @@ class KeyTableTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
+    void aLookUpTouchesTheSameScratchPageWhetherAndWheneverItsKeyWasPlayed() throws IOException {
+        try (KeyTable table = new KeyTable(new Pages(root, SMALL_MACHINE).lease(), 0)) {
+            int[] ordinals = intern(table, 0, KEYS);
+            KeyIndex index = table.index();
+            Mappings scratch = new Mappings(root);
+            Set<Set<Long>> seen = new HashSet<>();
+            // The first keys are in memory, most are in the scratch file, and the last have only just been added.
+            for (int number = 0; number < KEYS; number += 1000) {
+                KeyId played = id(number);
+                Set<Long> touched = scratch.touchedBy(() -> index.ordinalOf(played));
+                assertThat(index.ordinalOf(played)).isEqualTo(ordinals[number]);
+                assertThat(touched).hasSize(1);
+                for (KeyId unplayed : List.of(new KeyId(played.tag() ^ 1, 1), new KeyId(played.tag(), 1))) {
+                    assertThat(scratch.touchedBy(() -> index.ordinalOf(unplayed)))
+                            .isEqualTo(touched);
+                }
+                seen.add(touched);
+            }
+            assertThat(seen).hasSizeGreaterThan(20);
+            assertThat(table.bytes()).isLessThanOrEqualTo(48L * KEYS);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aBlankedScratchFileRefusesPlayedAndUnplayedKeysAlike() throws IOException {
+        try (KeyTable table = new KeyTable(new Pages(root, SMALL_MACHINE).lease(), 0)) {
+            intern(table, 0, KEYS);
+            new Mappings(root).blank();
+            for (int number = 0; number < 2 * KEYS; number += 1000) {
+                KeyId key = id(number);
+                assertThatThrownBy(() -> table.index().ordinalOf(key)).isInstanceOf(DamageException.class);
+            }
+        }
+    }
+
+    @Test
+    void aDamagedEntryIsNeverFiled() {
+        try (KeyTable table = new KeyTable(new Pages(root, SMALL_MACHINE).lease(), 0)) {
+            int ordinal = intern(table, 0, 200_000)[199_990];
+            KeyId key = id(199_990);
+            table.entries().setCount(table.entries().at(ordinal), key.tag(), key.fingerprint() ^ 1, 5);
+            assertThatThrownBy(() -> intern(table, 200_000, KEYS)).isInstanceOf(DamageException.class);
+        }
+    }
+
+    @Test
     void keysThatKeepComingEndInAWarningAndThenARefusal() {
-        Pages pages = new Pages(root, 24 << 20);
-        try (KeyTable table = new KeyTable(pages.lease())) {
+        Pages pages = new Pages(root, SMALL_MACHINE);
+        try (KeyTable table = new KeyTable(pages.lease(), 0)) {
             int keys = 0;
             for (; pages.hasRoom(); keys += 1000) {
                 intern(table, keys, keys + 1000);
@@ -88,7 +166,7 @@ class KeyTableTest {
 
     @Test
     void aDamagedEntryNeverMakesItsKeyLookAbsent() {
-        try (KeyTable table = new KeyTable(new Pages(root).lease())) {
+        try (KeyTable table = new KeyTable(new Pages(root).lease(), 0)) {
             intern(table, 0, 1);
             KeyId key = id(0);
             for (int bit = 0; bit < Long.SIZE; bit++) {
