@@ -15,6 +15,7 @@ final class Backlog {
     private static final int MOST_SECONDS_OWED = 10;
     private static final int SPIKE_FACTOR = 3;
     private static final double ECHO_SHARE = 0.15;
+    private static final double OTHER_PAYLOAD_SHARE = 0.03;
 
     private record Due(long nanos, Play play) {}
 
@@ -50,13 +51,17 @@ final class Backlog {
         }
         for (Play play : batch) {
             if (random.nextDouble() < ECHO_SHARE) {
-                // From 10 ms, which races the first attempt, to 100 s, which outlasts a fault or a test midnight.
-                echoes.add(new Due(now + (long) (SECOND * Math.pow(10, random.nextDouble(-2, 2))), play));
+                echo(play, now);
             }
         }
         Collections.shuffle(batch, random);
         inFlight += batch.size();
         return batch;
+    }
+
+    /** From 10 ms later, which races the first attempt, to 100 s, which outlasts a fault or a test midnight. */
+    private void echo(Play play, long now) {
+        echoes.add(new Due(now + (long) (SECOND * Math.pow(10, random.nextDouble(-2, 2))), play));
     }
 
     private void takeDue(PriorityQueue<Due> queue, long now, List<Play> batch) {
@@ -68,10 +73,14 @@ final class Backlog {
     synchronized void settle(Exchange exchange) {
         inFlight -= exchange.plays().size();
         for (int i = 0; i < exchange.plays().size(); i++) {
-            if (exchange.results().get(i).status().leavesDoubt()) {
-                retries.add(new Due(
-                        exchange.answered().nanos() + random.nextLong(2 * SECOND),
-                        exchange.plays().get(i)));
+            Play play = exchange.plays().get(i);
+            History.Status status = exchange.results().get(i).status();
+            long now = exchange.answered().nanos();
+            if (status.leavesDoubt()) {
+                retries.add(new Due(now + random.nextLong(2 * SECOND), play));
+            } else if (status.acknowledges() && random.nextDouble() < OTHER_PAYLOAD_SHARE) {
+                // Only after an acknowledgement is it certain which payload was first.
+                echo(workload.withOtherPayload(play), now);
             }
         }
     }

@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One event, and every attempt to send it, in the order of sending. */
+/** One event, and every attempt to send it, in the order of sending. Its payload is the first attempt's. */
 record Fate(Play play, List<Attempt> attempts) {
-    record Attempt(Exchange exchange, Result result) {
+    record Attempt(Exchange exchange, Play play, Result result) {
         Status status() {
             return result.status();
         }
@@ -42,19 +42,21 @@ record Fate(Play play, List<Attempt> attempts) {
     }
 
     static Collection<List<Fate>> byUser(Collection<Exchange> exchanges) {
-        Map<Play, Fate> fates = new HashMap<>();
+        Map<Integer, Fate> fates = new HashMap<>();
         Map<Integer, List<Fate>> users = new HashMap<>();
         for (Exchange exchange : exchanges.stream()
                 .sorted(Comparator.comparingLong(each -> each.sent().nanos()))
                 .toList()) {
             for (int i = 0; i < exchange.plays().size(); i++) {
-                fates.computeIfAbsent(exchange.plays().get(i), play -> new Fate(play, new ArrayList<>(1)))
+                Play play = exchange.plays().get(i);
+                fates.computeIfAbsent(play.id(), _ -> new Fate(play, new ArrayList<>(1)))
                         .attempts
-                        .add(new Attempt(exchange, exchange.results().get(i)));
+                        .add(new Attempt(exchange, play, exchange.results().get(i)));
             }
         }
-        fates.forEach((play, fate) ->
-                users.computeIfAbsent(play.user(), _ -> new ArrayList<>()).add(fate));
+        fates.values()
+                .forEach(fate -> users.computeIfAbsent(fate.play().user(), _ -> new ArrayList<>())
+                        .add(fate));
         return users.values();
     }
 
@@ -81,14 +83,21 @@ record Fate(Play play, List<Attempt> attempts) {
         return History.minuteOf(play.timeMillis() + rules.latenessMillis());
     }
 
+    /** Its id is known until its day is past the lateness. */
+    long rememberedUntil(Rules rules) {
+        int midnight = (ownMinute() / History.DAY_MINUTES + 1) * History.DAY_MINUTES;
+        return History.startOf(midnight).toEpochMilli() + rules.latenessMillis();
+    }
+
     boolean wasLateFromTheStart(Rules rules) {
         return play.timeMillis() < attempts.getFirst().sent().clockAtLeast() - rules.latenessMillis();
     }
 
     @Override
     public String toString() {
-        List<Attempt> answered = attempts.stream()
+        List<String> answered = attempts.stream()
                 .filter(attempt -> attempt.status() != Status.RETRY)
+                .map(attempt -> attempt + (attempt.play().equals(play) ? "" : " as " + attempt.play()))
                 .toList();
         return "event %d of user %d on key %d at %s, sent %d times: %s"
                 .formatted(

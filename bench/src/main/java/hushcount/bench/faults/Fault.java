@@ -43,6 +43,12 @@ enum Fault {
         return !EnumSet.of(POWER_LOSS, BLACKOUT, HUNG_DISK).contains(this) || Volume.isAvailable();
     }
 
+    /** Whether every disk keeps what was synced, and takes writes in good time. */
+    boolean sparesDisks() {
+        return compareTo(BLACKOUT) <= 0
+                || EnumSet.of(SPIKE, LEAP_TO_MIDNIGHT, ADD_NODE, DRAIN_NODE).contains(this);
+    }
+
     /** Whether the targets for the loss of one node apply. */
     boolean hasTargets() {
         return compareTo(PAUSE_CONTROLLER) <= 0;

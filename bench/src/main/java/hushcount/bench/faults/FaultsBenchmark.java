@@ -44,7 +44,7 @@ public final class FaultsBenchmark implements Callable<Integer> {
             }
             new Scorecard(trial).printDisturbances();
             new Scorecard(trial).printLags();
-            return report(trial, List.of());
+            return report(trial, List.of()).counts().isEmpty();
         }
     }
 
@@ -63,8 +63,9 @@ public final class FaultsBenchmark implements Callable<Integer> {
                     trial) {
                 sabotage(trial, fleet, saboteur);
             }
-            passed = report(trial, saboteur.outages());
-            metTargets = new Scorecard(trial).meetsTargets(saboteur.outages());
+            Findings findings = report(trial, saboteur.outages());
+            passed = findings.counts().isEmpty();
+            metTargets = findings.misses().isEmpty() && new Scorecard(trial).meetsTargets(saboteur.outages());
         }
         if (passed && metTargets) {
             Directories.deleteTree(dir);
@@ -103,10 +104,10 @@ public final class FaultsBenchmark implements Callable<Integer> {
         }
     }
 
-    private static boolean report(Trial trial, List<Outage> outages) {
+    private Findings report(Trial trial, List<Outage> outages) {
         Ruling ruling = Judge.judge(trial.history, trial.rules, trial.keys);
-        ruling.findings().examples().forEach(example -> System.err.println("VIOLATION " + example));
-        new Scorecard(trial).figures(ruling, outages).print();
-        return ruling.findings().counts().isEmpty();
+        ruling.findings().examples().forEach(System.err::println);
+        new Scorecard(trial).figures(options, ruling, outages).print();
+        return ruling.findings();
     }
 }

@@ -5,7 +5,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 
-/** The violations in a history: how many of each kind, and the first few in words. */
+/** The violations and missed targets in a history: how many of each kind, and the first few in words. */
 final class Findings {
     enum Promise {
         P1_ONE_VALUE,
@@ -16,18 +16,36 @@ final class Findings {
         LATEST_NEVER_GOES_BACK,
         REFUSALS_ARE_JUSTIFIED,
         DOCUMENTED_ANSWERS,
+        VERDICT_TOTALS,
         RECOVERY
+    }
+
+    /** Claims about seconds, which a starved machine can miss through no fault of the product's. */
+    enum Target {
+        RETRY_IN_TIME,
+        TOTALS_KEPT
     }
 
     private static final int EXAMPLES_OF_EACH = 8;
 
     private final Map<Promise, Integer> counts = new EnumMap<>(Promise.class);
+    private final Map<Target, Integer> misses = new EnumMap<>(Target.class);
     private final List<String> examples = new ArrayList<>();
 
     void add(Promise broken, String how) {
         if (counts.merge(broken, 1, Integer::sum) <= EXAMPLES_OF_EACH) {
-            examples.add(broken + ": " + how);
+            examples.add("VIOLATION " + broken + ": " + how);
         }
+    }
+
+    void add(Target missed, String how) {
+        if (misses.merge(missed, 1, Integer::sum) <= EXAMPLES_OF_EACH) {
+            examples.add("MISSED " + missed + ": " + how);
+        }
+    }
+
+    Map<Target, Integer> misses() {
+        return misses;
     }
 
     Map<Promise, Integer> counts() {

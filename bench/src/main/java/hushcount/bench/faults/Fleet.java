@@ -94,7 +94,7 @@ final class Fleet implements AutoCloseable {
     void beginDraining(LocalNode node) {
         String request = "{\"node\": \"" + node.id() + "\"}";
         trial.expect("the cluster agrees to drain " + node.id(), () -> {
-            Nodes.Answer answer =
+            Answer answer =
                     trial.nodes.ask(trial.nodes.any(), Role.OPERATOR, "/v1/admin/drain", request, Nodes.READ_PATIENCE);
             return !answer.meansTryAgain();
         });

@@ -2,7 +2,6 @@ package hushcount.bench.faults;
 
 import blue.strategic.parquet.Hydrator;
 import blue.strategic.parquet.ParquetReader;
-import hushcount.bench.faults.Nodes.Answer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

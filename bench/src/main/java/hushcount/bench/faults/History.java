@@ -1,13 +1,16 @@
 package hushcount.bench.faults;
 
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -53,7 +56,27 @@ final class History {
     /** What the checker knew at one instant: bounds on the cluster's clock, and the newest minute that it had read. */
     record Moment(long nanos, long clockAtLeast, long clockAtMost, int published) {}
 
-    record Exchange(String via, Moment sent, Moment answered, List<Play> plays, List<Result> results) {}
+    record Exchange(String via, Moment sent, Moment answered, List<Play> plays, List<Result> results) {
+        Span span() {
+            return new Span(sent.nanos(), answered.nanos());
+        }
+    }
+
+    record Span(long fromNanos, long toNanos) {
+        boolean overlaps(Span other) {
+            return fromNanos <= other.toNanos && other.fromNanos <= toNanos;
+        }
+
+        /** By this machine's clock, to be held against a log of faults. */
+        @Override
+        public String toString() {
+            Instant start = Instant.now().minusNanos(System.nanoTime() - fromNanos);
+            return "from %s for %.1f s".formatted(start.truncatedTo(ChronoUnit.MILLIS), (toNanos - fromNanos) / 1e9);
+        }
+    }
+
+    /** One ingest token's verdict totals, over all days. */
+    record Totals(String source, Span asked, Map<Status, Long> counts) {}
 
     enum Reply {
         LATEST,
@@ -87,6 +110,9 @@ final class History {
 
     record Change(Row row, int since, long by) {}
 
+    /** A look-up's sum over every key of one kind, and what its rows add up to. */
+    record Sum(int minute, int kind, long given, long ofRows) {}
+
     enum Order {
         BY_COUNT,
         BY_CHANGE,
@@ -112,10 +138,11 @@ final class History {
     final Queue<Exchange> exchanges = new ConcurrentLinkedQueue<>();
     final Queue<Read> reads = new ConcurrentLinkedQueue<>();
 
-    /** Each distinct row, change and listing, with where it was first seen. */
+    /** Each distinct row, change, sum and listing, with where it was first seen. */
     final Map<Row, String> rows = new ConcurrentHashMap<>();
 
     final Map<Change, String> changes = new ConcurrentHashMap<>();
+    final Map<Sum, String> sums = new ConcurrentHashMap<>();
     final Map<Listing, String> listings = new ConcurrentHashMap<>();
 
     /** Where a stream or a topic skipped or repeated a minute, or a marker did not fit its rows. */
@@ -127,7 +154,31 @@ final class History {
     /** What the cluster failed to do in time, though no fault stood in its way. */
     final Queue<String> stalls = new ConcurrentLinkedQueue<>();
 
+    /** Each distinct answer for the public parameters of the run's first day. */
+    final Map<JsonNode, String> plans = new ConcurrentHashMap<>();
+
+    final Queue<Totals> totals = new ConcurrentLinkedQueue<>();
+
+    /** When some disk was emptied, put back, damaged or hung. Faults from outside are not among them. */
+    final Queue<Span> diskFaults = new ConcurrentLinkedQueue<>();
+
+    /** Whether the checker caused all faults itself. */
+    volatile boolean knowsFaults;
+
     volatile @Nullable Rollback rollback;
+
+    /** For each watched process, the ends of the spans in which it missed no probe, by their starts. */
+    private final Map<String, NavigableMap<Long, Long>> running = new ConcurrentHashMap<>();
+
+    void sawRunning(String process, Span span) {
+        running.computeIfAbsent(process, _ -> new ConcurrentSkipListMap<>()).put(span.fromNanos(), span.toNanos());
+    }
+
+    boolean ranThrough(String process, Span span) {
+        NavigableMap<Long, Long> spans = running.get(process);
+        Map.Entry<Long, Long> run = spans == null ? null : spans.floorEntry(span.fromNanos());
+        return run != null && run.getValue() >= span.toNanos();
+    }
 
     void saw(Collection<Row> seen, String via) {
         seen.forEach(row -> rows.putIfAbsent(row, via));

@@ -12,7 +12,13 @@ import hushcount.bench.faults.History.Rollback;
 
 /** Holds a history against the promises. It has no clock and no network, and knows only the documented interface. */
 final class Judge {
-    record Ruling(Findings findings, int acknowledgedEvents, int doubtfulEvents) {}
+    record Ruling(
+            Findings findings,
+            int acknowledgedEvents,
+            int doubtfulEvents,
+            int otherPayloads,
+            WaitJudge.Waits waits,
+            TotalsJudge.Comparisons totals) {}
 
     private Judge() {}
 
@@ -29,7 +35,16 @@ final class Judge {
         history.brokenFeeds.forEach(how -> findings.add(P3_WHOLE_AND_IN_ORDER, how));
         history.malformed.forEach(answer -> findings.add(DOCUMENTED_ANSWERS, answer));
         history.stalls.forEach(stall -> findings.add(RECOVERY, stall));
-        return new Ruling(findings, verdicts.certain.events(), verdicts.doubtful.events());
+        if (history.plans.size() > 1) {
+            findings.add(P5_BUDGET, "one day has several sets of parameters: " + history.plans);
+        }
+        return new Ruling(
+                findings,
+                verdicts.certain.events(),
+                verdicts.doubtful.events(),
+                verdicts.otherPayloads(),
+                WaitJudge.judge(history, findings),
+                new TotalsJudge(history, findings).judge());
     }
 
     private static void judgeOrder(Read read, Findings findings) {

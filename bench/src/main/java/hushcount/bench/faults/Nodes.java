@@ -21,53 +21,36 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Flow;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The cluster as a user reaches it. Each request goes to one node, once. */
 final class Nodes implements AutoCloseable {
     static final Duration READ_PATIENCE = Duration.ofSeconds(5);
 
-    @SuppressWarnings("ArrayRecordComponent")
-    record Answer(int status, byte[] body, boolean testCluster) {
-        /** The connection failed, broke or timed out. */
-        static final Answer NONE = new Answer(0, new byte[0], false);
-
-        String text() {
-            return new String(body, StandardCharsets.UTF_8);
-        }
-
-        JsonNode json() {
-            return JsonMapper.shared().readTree(body);
-        }
-
-        boolean meansTryAgain() {
-            return status == 0 || status == 429 || status == 503;
-        }
-
-        @Override
-        public String toString() {
-            return status + " " + text().substring(0, Math.min(text().length(), 400));
-        }
-    }
+    /** The answers that broke a rule that holds for every request. */
+    final Queue<String> flawed = new ConcurrentLinkedQueue<>();
 
     private final Path dir;
     private final Access.Tokens tokens;
     private final HttpClient http;
     private final Set<URI> everUp = ConcurrentHashMap.newKeySet();
+    private final AtomicReference<@Nullable Boolean> testCluster = new AtomicReference<>();
     private volatile List<URI> urls;
     private volatile boolean closing;
 
@@ -77,6 +60,18 @@ final class Nodes implements AutoCloseable {
         this.tokens = access.tokens();
         this.urls = access.urls();
         this.http = Api.httpClient(Access.caFile(dir));
+    }
+
+    String token(Role role) {
+        return tokens.of(role);
+    }
+
+    URI urlOf(JsonNode member) {
+        return URI.create("%s://%s:%d"
+                .formatted(
+                        any().getScheme(),
+                        member.required("host").asString(),
+                        member.required("port").asInt()));
     }
 
     URI any() {
@@ -104,19 +99,14 @@ final class Nodes implements AutoCloseable {
 
     /** Asks one node for the status, and from then on uses those of its nodes that have ever been up. */
     Optional<JsonNode> status() {
-        URI node = any();
-        Answer answer = ask(node, Role.OPERATOR, "/v1/status", null, Duration.ofSeconds(2));
+        Answer answer = ask(any(), Role.OPERATOR, "/v1/status", null, Duration.ofSeconds(2));
         if (answer.status() != 200) {
             return Optional.empty();
         }
         JsonNode status = answer.json();
         List<URI> members = new ArrayList<>();
         for (JsonNode member : status.required("nodes")) {
-            URI url = URI.create("%s://%s:%d"
-                    .formatted(
-                            node.getScheme(),
-                            member.required("host").asString(),
-                            member.required("port").asInt()));
+            URI url = urlOf(member);
             if (member.required("state").asString().equals("up")) {
                 everUp.add(url);
             }
@@ -130,13 +120,23 @@ final class Nodes implements AutoCloseable {
         return Optional.of(status);
     }
 
-    /** A POST if there is a body, which is JSON. */
     Answer ask(URI node, Role role, String path, @Nullable String body, Duration patience) {
-        HttpRequest.Builder request = request(node, role, path);
+        return ask(node, token(role), path, body, patience);
+    }
+
+    /** A POST if there is a body, which is JSON. */
+    Answer ask(URI node, String token, String path, @Nullable String body, Duration patience) {
+        HttpRequest.Builder request = request(node, token, path);
         if (body != null) {
             request.header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofString(body));
         }
-        return await(http.sendAsync(request.build(), BodyHandlers.ofByteArray()), patience);
+        Answer answer = await(http.sendAsync(request.build(), BodyHandlers.ofByteArray()), patience);
+        if (answer.status() != 0 && path.startsWith("/v1/")) {
+            testCluster.compareAndSet(null, answer.isFromTestCluster());
+            answer.flaw(Boolean.TRUE.equals(testCluster.get()))
+                    .ifPresent(flaw -> flawed.add(node + " answered " + path + " with " + flaw + ": " + answer));
+        }
+        return answer;
     }
 
     /** Passes on each line of an endless answer, until it breaks or the time is up. */
@@ -145,7 +145,7 @@ final class Nodes implements AutoCloseable {
         BodyHandler<byte[]> handler = head -> head.statusCode() == 200
                 ? BodySubscribers.fromLineSubscriber(new Lines(lines), _ -> new byte[0], StandardCharsets.UTF_8, "\n")
                 : BodySubscribers.ofByteArray();
-        var pending = http.sendAsync(request(node, Role.ANALYST, path).build(), handler);
+        var pending = http.sendAsync(request(node, token(Role.ANALYST), path).build(), handler);
         Deadline.after(stay).await(() -> {
             boolean ended = pending.isDone();
             for (String line = lines.poll(); line != null; line = lines.poll()) {
@@ -181,17 +181,14 @@ final class Nodes implements AutoCloseable {
         closing = true;
     }
 
-    private HttpRequest.Builder request(URI node, Role role, String path) {
-        return HttpRequest.newBuilder(node.resolve(path)).header("Authorization", "Bearer " + tokens.of(role));
+    private static HttpRequest.Builder request(URI node, String token, String path) {
+        return HttpRequest.newBuilder(node.resolve(path)).header("Authorization", "Bearer " + token);
     }
 
     private static Answer await(CompletableFuture<HttpResponse<byte[]>> pending, Duration patience) {
         try {
             HttpResponse<byte[]> response = pending.get(patience.toMillis(), TimeUnit.MILLISECONDS);
-            return new Answer(
-                    response.statusCode(),
-                    response.body(),
-                    response.headers().firstValue("Hushcount-Test").isPresent());
+            return new Answer(response.statusCode(), response.body(), response.headers());
         } catch (ExecutionException | TimeoutException e) {
             return Answer.NONE;
         } catch (InterruptedException e) {

@@ -6,8 +6,10 @@ import static hushcount.bench.faults.History.startOf;
 import hushcount.bench.faults.History.Order;
 import hushcount.bench.faults.History.Selection;
 import hushcount.bench.faults.Keys.Scope;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,18 +20,50 @@ record Question(String name, String path, @Nullable String body, Format format, 
     /** The rows that must come back. */
     sealed interface Wanted permits Cells, Selection {}
 
-    record Cells(List<Cell> inOrder) implements Wanted {}
+    /** If the rows have a change, {@code since} gives the minute that it is from, by the row's own. */
+    record Cells(List<Cell> inOrder, @Nullable IntUnaryOperator since) implements Wanted {
+        Cells(List<Cell> inOrder) {
+            this(inOrder, null);
+        }
+    }
 
     record Cell(int minute, int key) {}
 
     static Question everyKey(Keys keys, int kind, int minute) {
+        return lookUp("a look-up of every key", keys, kind, minute, Map.of(), null);
+    }
+
+    static Question changes(Keys keys, int kind, int since, int minute) {
+        return lookUp(
+                "a look-up of changes",
+                keys,
+                kind,
+                minute,
+                Map.of("since", startOf(since).toString()),
+                _ -> since);
+    }
+
+    private static Question lookUp(
+            String name, Keys keys, int kind, int minute, Map<String, String> more, @Nullable IntUnaryOperator since) {
         List<Integer> all = keys.whole(kind).keys();
-        String body = JsonMapper.shared()
-                .writeValueAsString(Map.of(
-                        "minute", startOf(minute).toString(),
-                        "keys", all.stream().map(keys::fields).toList()));
-        Cells cells = new Cells(all.stream().map(key -> new Cell(minute, key)).toList());
-        return new Question("a look-up of every key", "/v1/counts", body, Format.JSON, kind, minute, cells);
+        Map<String, Object> body = new HashMap<>(more);
+        body.put("minute", startOf(minute).toString());
+        body.put("keys", all.stream().map(keys::fields).toList());
+        Cells cells = new Cells(all.stream().map(key -> new Cell(minute, key)).toList(), since);
+        return new Question(
+                name, "/v1/counts", JsonMapper.shared().writeValueAsString(body), Format.JSON, kind, minute, cells);
+    }
+
+    static Question periods(Keys keys, int key, int from, int to, int minutes) {
+        String path =
+                "/v1/series?from=%s&to=%s&per=%dm&%s".formatted(startOf(from), startOf(to), minutes, query(keys, key));
+        Cells cells = new Cells(
+                IntStream.rangeClosed(from, to)
+                        .filter(minute -> minute == to || (minute + 1) % minutes == 0)
+                        .mapToObj(minute -> new Cell(minute, key))
+                        .toList(),
+                minute -> minute - minute % minutes - 1);
+        return new Question("a series of periods", path, null, Format.JSON, keys.kindOf(key), to, cells);
     }
 
     static Question oneKey(Keys keys, int key, int minute) {

@@ -10,8 +10,8 @@ import hushcount.bench.faults.History.Read;
 import hushcount.bench.faults.History.Reply;
 import hushcount.bench.faults.History.Row;
 import hushcount.bench.faults.History.Selection;
+import hushcount.bench.faults.History.Sum;
 import hushcount.bench.faults.Keys.Scope;
-import hushcount.bench.faults.Nodes.Answer;
 import hushcount.bench.faults.Question.Cell;
 import hushcount.bench.faults.Question.Cells;
 import hushcount.cli.api.Deadline;
@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +38,7 @@ final class Readers {
     private static final int NODES_TRIED = 3;
     private static final int READS_AT_ONCE = 4;
     private static final int LONGEST_SERIES = 90;
+    private static final int CHANGES_SAMPLED = 7;
     private static final int LONGEST_TOP = 30;
     private static final int LONGEST_STREAM_MILLIS = 30_000;
 
@@ -64,7 +66,7 @@ final class Readers {
 
     void start(Chores chores) {
         chores.every(Duration.ofMillis(100), 60, this::readLatest);
-        chores.every(Duration.ofMillis(150), 60, this::readPublished);
+        chores.every(Duration.ofMillis(115), 80, this::readPublished);
         chores.every(Duration.ofMillis(250), 30, this::readAhead);
         chores.every(Duration.ofMillis(250), 1, () -> followStream(streamed, History.NO_MINUTE));
     }
@@ -141,12 +143,14 @@ final class Readers {
         int n = random.nextInt(1, LONGEST_TOP);
         int seriesStart = Math.max(time.firstMinute(), minute - LONGEST_SERIES);
         int dayStart = Math.max(time.firstMinute(), minute - minute % DAY_MINUTES);
-        return switch (random.nextInt(minute > dayStart ? 7 : 6)) {
+        return switch (random.nextInt(minute > dayStart ? 9 : minute > seriesStart ? 8 : 7)) {
             case 0 -> Question.everyKey(keys, keys.kindOf(key), minute);
             case 1 -> Question.oneKey(keys, key, minute);
             case 2 -> Question.series(keys, key, seriesStart, minute, anyFormat());
             case 3 -> Question.top(anyScope(), minute, n);
             case 4, 5 -> Question.download(anyScope(), minute, anyFormat());
+            case 6 -> Question.periods(keys, key, seriesStart, minute, random.nextInt(2, 7));
+            case 7 -> Question.changes(keys, keys.kindOf(key), random.nextInt(seriesStart, minute), minute);
             default -> Question.risers(anyScope(), random.nextInt(dayStart, minute), minute, n);
         };
     }
@@ -206,8 +210,7 @@ final class Readers {
         }
         if (answer.status() == 404) {
             history.reads.add(new Read(via, sent, time.now(), Reply.NOT_FOUND, question.minute()));
-        } else if (answer.status() == 200
-                && recordRows(question, question.format().rows(answer), via)) {
+        } else if (answer.status() == 200 && recordRows(question, answer, via)) {
             history.reads.add(new Read(via, sent, time.now(), Reply.FOUND, question.minute()));
             time.sawPublished(question.minute());
             answered.merge(question.name(), 1, Integer::sum);
@@ -218,7 +221,8 @@ final class Readers {
     }
 
     /** Tells whether these are the rows that were asked for. */
-    private boolean recordRows(Question question, List<JsonNode> answer, String via) {
+    private boolean recordRows(Question question, Answer whole, String via) {
+        List<JsonNode> answer = question.format().rows(whole);
         List<Row> rows = answer.stream()
                 .map(row -> Row.of(
                         row.has("minute")
@@ -231,15 +235,26 @@ final class Readers {
                 .toList();
         history.saw(rows, via);
         return switch (question.wanted()) {
-            case Cells cells ->
-                rows.stream()
+            case Cells cells -> {
+                if (cells.since() != null) {
+                    recordChanges(rows, answer, cells.since(), via);
+                }
+                if (question.body() != null) {
+                    long ofRows = rows.stream()
+                            .mapToLong(Row::count)
+                            .filter(count -> count != Row.NONE)
+                            .sum();
+                    long given = whole.json().required("sum").required("count").asLong(0);
+                    history.sums.putIfAbsent(new Sum(question.minute(), question.kind(), given, ofRows), via);
+                }
+                yield rows.stream()
                         .map(row -> new Cell(row.minute(), row.key()))
                         .toList()
                         .equals(cells.inOrder());
+            }
             case Selection selection -> {
-                for (int i = 0; selection.order() == Order.BY_CHANGE && i < rows.size(); i++) {
-                    long change = answer.get(i).required("change").asLong();
-                    history.changes.putIfAbsent(new Change(rows.get(i), selection.since(), change), via);
+                if (selection.order() == Order.BY_CHANGE) {
+                    recordChanges(rows, answer, _ -> selection.since(), via);
                 }
                 history.listings.putIfAbsent(
                         new Listing(selection, rows.stream().map(Row::key).toList()), via);
@@ -247,5 +262,16 @@ final class Readers {
                         && rows.stream().allMatch(row -> row.minute() == question.minute());
             }
         };
+    }
+
+    private void recordChanges(List<Row> rows, List<JsonNode> answer, IntUnaryOperator since, String via) {
+        for (int i = 0; i < rows.size(); i++) {
+            Row row = rows.get(i);
+            // Every look-up has other changes, so keeping them all would fill the heap.
+            if (row.count() != Row.NONE && (rows.size() <= LONGEST_SERIES || i % CHANGES_SAMPLED == 0)) {
+                long change = answer.get(i).required("change").asLong();
+                history.changes.putIfAbsent(new Change(row, since.applyAsInt(row.minute()), change), via);
+            }
+        }
     }
 }

@@ -32,6 +32,9 @@ final class ReleaseJudge {
     /** With this many keys, noise of under half or over twice the stated size is no accident. */
     private static final int KEYS_TO_JUDGE_NOISE = 200;
 
+    private static final double INTERVAL_STDDEVS = 1.96;
+    private static final double INTERVAL_ROUNDING = 2;
+
     private final History history;
     private final Rules rules;
     private final Keys keys;
@@ -64,6 +67,11 @@ final class ReleaseJudge {
             judgeNoise(minute, rows);
         });
         history.changes.forEach(this::judgeChange);
+        history.sums.forEach((sum, via) -> {
+            if (sum.given() != sum.ofRows()) {
+                findings.add(P1_ONE_VALUE, via + " gave " + sum);
+            }
+        });
         Set<Selection> seen = new HashSet<>();
         history.listings.forEach((listing, via) -> {
             judgeListing(listing, via);
@@ -91,6 +99,11 @@ final class ReleaseJudge {
             }
             if (row.stddev() < kind.leastStddev() || row.stddev() > kind.mostStddev()) {
                 findings.add(P5_BUDGET, "a stddev that the day's plan does not have: " + describe(row));
+            }
+            double reach = INTERVAL_STDDEVS * row.stddev();
+            if (Math.abs(row.count() - reach - row.low()) > INTERVAL_ROUNDING
+                    || Math.abs(row.count() + reach - row.high()) > INTERVAL_ROUNDING) {
+                findings.add(DOCUMENTED_ANSWERS, "not a 95% interval: " + describe(row));
             }
             if (rules.estimates() == (row.estimate() == Row.NONE)) {
                 findings.add(DOCUMENTED_ANSWERS, "against the rule for estimates: " + describe(row));
@@ -131,9 +144,22 @@ final class ReleaseJudge {
     }
 
     private void judgeChange(Change change, String via) {
-        Row before = find(change.since(), change.row().key());
-        if (before != null && before.count() != Row.NONE && change.row().count() - before.count() != change.by()) {
-            findings.add(P1_ONE_VALUE, via + " gave " + change + ", but " + describe(before));
+        int key = change.row().key();
+        int dayEnd = change.since() / DAY_MINUTES * DAY_MINUTES + DAY_MINUTES - 1;
+        Row before = find(change.since(), key);
+        if (before == null || before.count() == Row.NONE) {
+            return;
+        }
+        long expected = change.row().count() - before.count();
+        for (; dayEnd < change.row().minute(); dayEnd += DAY_MINUTES) {
+            Row last = find(dayEnd, key);
+            if (last == null || last.count() == Row.NONE) {
+                return;
+            }
+            expected += last.count();
+        }
+        if (expected != change.by()) {
+            findings.add(P1_ONE_VALUE, via + " gave " + change + ", not " + expected + ", after " + describe(before));
         }
     }
 

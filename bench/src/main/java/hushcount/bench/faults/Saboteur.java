@@ -1,5 +1,6 @@
 package hushcount.bench.faults;
 
+import hushcount.bench.faults.History.Span;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.local.LocalNode;
 import java.io.IOException;
@@ -33,6 +34,7 @@ final class Saboteur {
         this.fleet = fleet;
         this.disks = disks;
         this.random = new Random(seed);
+        trial.history.knowsFaults = true;
     }
 
     List<Outage> outages() {
@@ -63,6 +65,9 @@ final class Saboteur {
         long from = System.nanoTime();
         Runnable undo = inflict(fault, nodes);
         outages.add(new Outage(fault, from, System.nanoTime()));
+        if (!fault.sparesDisks()) {
+            trial.history.diskFaults.add(new Span(from, System.nanoTime()));
+        }
         undo.run();
         trial.time.setHeld(false);
         return fleet.awaitSettled();
@@ -252,6 +257,7 @@ final class Saboteur {
     /** Puts back every disk's saved copy, which is beyond what any cluster can recover from. */
     void rollBackEveryDisk() throws IOException {
         trial.say("rolling back every disk");
+        trial.history.diskFaults.add(new Span(System.nanoTime(), Long.MAX_VALUE));
         killAtOnce(fleet.members());
         int lastMinute = trial.time.openMinute() - 1;
         for (LocalNode node : fleet.members()) {

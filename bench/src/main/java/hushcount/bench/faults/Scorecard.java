@@ -2,11 +2,10 @@ package hushcount.bench.faults;
 
 import hushcount.bench.Figures;
 import hushcount.bench.faults.History.Exchange;
+import hushcount.bench.faults.History.Span;
 import hushcount.bench.faults.History.Status;
 import hushcount.bench.faults.Judge.Ruling;
 import hushcount.bench.faults.Saboteur.Outage;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -14,6 +13,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Turns a finished trial into figures: what was checked, what was violated, and how long faults were felt. */
 final class Scorecard {
@@ -42,7 +44,7 @@ final class Scorecard {
         this.trial = trial;
     }
 
-    Figures figures(Ruling ruling, List<Outage> outages) {
+    Figures figures(FaultOptions options, Ruling ruling, List<Outage> outages) {
         History history = trial.history;
         Map<Status, Long> verdicts = history.exchanges.stream()
                 .flatMap(exchange -> exchange.results().stream())
@@ -57,11 +59,34 @@ final class Scorecard {
                                 .mapToInt(count -> count)
                                 .sum())
                 .put("violated", ruling.findings().counts())
+                .put("missed", ruling.findings().misses())
+                .put("examples", ruling.findings().examples())
+                .put("run", trial.keys.run())
+                .put("seed", options.seed)
+                .put("new_events_per_second", options.rate)
+                .put("seconds", trial.nanosSinceStart() / SECOND)
+                .put(
+                        "keys",
+                        trial.rules.kinds().stream().map(Rules.Kind::fields).toList())
+                .put("kafka", options.kafka != null)
                 .put("exact", trial.rules.exact())
                 .put("test_clock", trial.time.isTestClock())
                 .put("attempts", attempts)
                 .put("events_acknowledged", ruling.acknowledgedEvents())
                 .put("events_in_doubt", ruling.doubtfulEvents())
+                .put("other_payloads_ignored", ruling.otherPayloads())
+                .put("watched_nodes", trial.watch.size())
+                .put(
+                        "http_waits",
+                        new Figures()
+                                .put("near_the_limit", ruling.waits().nearTheLimit())
+                                .put("longest_seconds", ruling.waits().longestSeconds()))
+                .put(
+                        "verdict_totals",
+                        new Figures()
+                                .put("compared", ruling.totals().all())
+                                .put("across_a_silence", ruling.totals().acrossSilence())
+                                .put("lost_perhaps_with_a_disk", ruling.totals().unexplained()))
                 .put("minutes", Math.max(0, trial.time.now().published() - trial.time.firstMinute() + 1))
                 .put("reads", history.reads.size())
                 .put("answers", trial.readers.answered())
@@ -73,7 +98,16 @@ final class Scorecard {
                 .put("connector_starts", trial.connectorStarts())
                 .put("size_at_first", trial.sizeAt(trial.time.firstMinute() + 1))
                 .put("size_at_last", trial.sizeAt(trial.time.openMinute()))
+                .put(
+                        "most_nodes_down",
+                        trial.sizes().stream()
+                                .mapToLong(size -> size.nodes() - size.nodesUp())
+                                .max()
+                                .orElse(0))
                 .put("values_checked", history.rows.size())
+                .put("changes_checked", history.changes.size())
+                .put("acknowledgements", acknowledgementWaits())
+                .put("releases", releaseLags())
                 .put("worst_release_lag_seconds", trial.time.worstLagNanos(Long.MIN_VALUE, Long.MAX_VALUE) / SECOND)
                 .put("unmended_reads", trial.readers.unmended().size());
         return outages.isEmpty()
@@ -81,6 +115,41 @@ final class Scorecard {
                 : figures.put("faults", outages.size())
                         .put("rollback_tried", history.rollback != null)
                         .put("one_node_lost", targets(outages));
+    }
+
+    /** The waits for the Java client's batches, and the stretches in which some took over a second. */
+    private Figures acknowledgementWaits() {
+        List<Span> stalls = stalls();
+        return spread(byClient().mapToDouble(Scorecard::seconds), ACKNOWLEDGEMENT_TARGET_SECONDS)
+                .put("stalls", stalls.size())
+                .put(
+                        "stalled_seconds",
+                        stalls.stream().mapToDouble(Scorecard::seconds).sum())
+                .put(
+                        "longest_stall_seconds",
+                        stalls.stream().mapToDouble(Scorecard::seconds).max().orElse(0));
+    }
+
+    private Figures releaseLags() {
+        return spread(
+                IntStream.rangeClosed(trial.time.firstMinute(), trial.time.now().published())
+                        .mapToDouble(minute -> trial.time.lagNanos(minute) / SECOND),
+                RELEASE_TARGET_SECONDS);
+    }
+
+    private static Figures spread(DoubleStream seconds, double target) {
+        double[] sorted = seconds.sorted().toArray();
+        Figures figures = new Figures().put("count", sorted.length);
+        return sorted.length == 0
+                ? figures
+                : figures.put("median_seconds", sorted[sorted.length / 2])
+                        .put("p99_seconds", sorted[sorted.length * 99 / 100])
+                        .put("worst_seconds", sorted[sorted.length - 1])
+                        .put(
+                                "over_target",
+                                DoubleStream.of(sorted)
+                                        .filter(each -> each > target)
+                                        .count());
     }
 
     /** A table of each minute's release lag beside the cluster's size. */
@@ -101,20 +170,30 @@ final class Scorecard {
 
     /** For faults that came from outside: when they were felt, to be held against their own log. */
     void printDisturbances() {
-        List<Exchange> slow = trial.history.exchanges.stream()
-                .filter(exchange -> exchange.via().equals(Senders.JAVA_CLIENT)
-                        && exchange.answered().nanos() - exchange.sent().nanos() > SECOND)
-                .sorted(Comparator.comparingLong(exchange -> exchange.sent().nanos()))
+        stalls().forEach(stall -> impact(stall.fromNanos(), stall.toNanos()).print(stall + ":"));
+    }
+
+    private List<Span> stalls() {
+        List<Span> slow = byClient()
+                .filter(span -> seconds(span) > 1)
+                .sorted(Comparator.comparingLong(Span::fromNanos))
                 .toList();
-        for (int next = 0; next < slow.size(); ) {
-            long from = slow.get(next).sent().nanos();
-            long to = from;
-            for (; next < slow.size() && slow.get(next).sent().nanos() <= to; next++) {
-                to = Math.max(to, slow.get(next).answered().nanos());
-            }
-            Instant start = Instant.now().minusNanos(System.nanoTime() - from).truncatedTo(ChronoUnit.MILLIS);
-            impact(from, to).print("%s for %.1f s:".formatted(start, (to - from) / SECOND));
+        List<Span> stalls = new ArrayList<>();
+        for (Span span : slow) {
+            Span before = !stalls.isEmpty() && stalls.getLast().overlaps(span) ? stalls.removeLast() : span;
+            stalls.add(new Span(before.fromNanos(), Math.max(before.toNanos(), span.toNanos())));
         }
+        return stalls;
+    }
+
+    private Stream<Span> byClient() {
+        return trial.history.exchanges.stream()
+                .filter(exchange -> exchange.via().equals(Senders.JAVA_CLIENT))
+                .map(Exchange::span);
+    }
+
+    private static double seconds(Span span) {
+        return (span.toNanos() - span.fromNanos()) / SECOND;
     }
 
     private Figures targets(List<Outage> outages) {

@@ -5,7 +5,7 @@ import hushcount.bench.faults.History.Moment;
 import hushcount.bench.faults.History.Play;
 import hushcount.bench.faults.History.Result;
 import hushcount.bench.faults.History.Status;
-import hushcount.bench.faults.Nodes.Answer;
+import hushcount.bench.faults.Watch.Watched;
 import hushcount.client.Event;
 import hushcount.client.HushcountClient;
 import hushcount.server.config.Role;
@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -27,11 +28,14 @@ import tools.jackson.databind.json.JsonMapper;
 /** Sends the backlog over HTTP, through random nodes, through the Java client and through Kafka, and records every attempt. */
 final class Senders implements AutoCloseable {
     static final String JAVA_CLIENT = "the Java client";
+    static final Duration PATIENCE = Duration.ofSeconds(12);
 
     private static final Duration PERIOD = Duration.ofMillis(100);
-    private static final Duration PATIENCE = Duration.ofSeconds(12);
     private static final int MOST_AT_ONCE = 150;
     private static final double HANG_UP_SHARE = 0.08;
+
+    /** In a large cluster, the watched nodes would otherwise get too few requests to be judged. */
+    private static final double WATCHED_SHARE = 0.25;
 
     private final Nodes nodes;
     private final Timekeeper time;
@@ -50,12 +54,18 @@ final class Senders implements AutoCloseable {
         this.client = nodes.client().deadline(PATIENCE).connect();
     }
 
-    void start(Chores chores) {
+    void start(Chores chores, Watch watch) {
         chores.every(PERIOD, MOST_AT_ONCE, () -> send(JAVA_CLIENT, this::sendByClient));
         // Another period, so that the two take turns unevenly and each gets a share of the new events.
         chores.every(PERIOD.minusMillis(13), MOST_AT_ONCE, () -> {
-            URI node = nodes.any();
-            send(node.toString(), plays -> sendByHttp(node, plays));
+            boolean anyWillDo = ThreadLocalRandom.current().nextDouble() >= WATCHED_SHARE;
+            URI node = nodes.shuffled().stream()
+                    .filter(each -> anyWillDo || watch.at(each).isPresent())
+                    .findFirst()
+                    .orElseGet(nodes::any);
+            Optional<Watched> watched = watch.at(node);
+            String token = watched.map(Watched::token).orElse(nodes.token(Role.INGEST));
+            send(watched.map(Watched::source).orElse(node.toString()), plays -> sendByHttp(node, token, plays));
         });
     }
 
@@ -105,10 +115,10 @@ final class Senders implements AutoCloseable {
         }
     }
 
-    private List<Result> sendByHttp(URI node, List<Play> plays) {
+    private List<Result> sendByHttp(URI node, String token, List<Play> plays) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         Duration patience = random.nextDouble() < HANG_UP_SHARE ? Duration.ofMillis(random.nextInt(1, 20)) : PATIENCE;
-        Answer answer = nodes.ask(node, Role.INGEST, "/v1/events", json(plays), patience);
+        Answer answer = nodes.ask(node, token, "/v1/events", json(plays), patience);
         JsonNode listed = answer.json().path("results");
         if (answer.meansTryAgain() && listed.isMissingNode()) {
             return unknown(plays);

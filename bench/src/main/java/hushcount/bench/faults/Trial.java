@@ -1,17 +1,18 @@
 package hushcount.bench.faults;
 
 import hushcount.bench.faults.History.Rollback;
-import hushcount.bench.faults.Nodes.Answer;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.server.config.Role;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,6 +35,7 @@ final class Trial implements AutoCloseable {
     final Timekeeper time;
     final Backlog backlog;
     final Readers readers;
+    final Watch watch;
 
     /** The cluster's size, as its status last showed it while each minute was open. */
     private final NavigableMap<Integer, Size> sizes = new ConcurrentSkipListMap<>();
@@ -42,6 +44,7 @@ final class Trial implements AutoCloseable {
 
     private final @Nullable Topics topics;
     private final List<ReleaseFeed> feeds = new ArrayList<>();
+    private final long startNanos = System.nanoTime();
     private final Duration patience;
     private final Senders senders;
     private final Chores chores = new Chores(failure -> history.malformed.add("a client failed: " + failure));
@@ -49,7 +52,8 @@ final class Trial implements AutoCloseable {
     Trial(Nodes nodes, FaultOptions options) throws IOException, InterruptedException {
         this.nodes = nodes;
         this.patience = options.patience;
-        Instant start = Instant.parse(obtain(nodes::status).required("clock").asString());
+        JsonNode status = obtain(nodes::status);
+        Instant start = Instant.parse(status.required("clock").asString());
         String today = "/v1/privacy?day=" + start.atOffset(ZoneOffset.UTC).toLocalDate();
         Answer privacy =
                 obtain(() -> Optional.of(nodes.ask(nodes.any(), Role.ANALYST, today, null, Nodes.READ_PATIENCE))
@@ -57,14 +61,15 @@ final class Trial implements AutoCloseable {
         this.rules = Rules.of(privacy.json());
         this.time = new Timekeeper(
                 nodes,
-                privacy.testCluster(),
-                privacy.testCluster() ? start.toEpochMilli() : System.currentTimeMillis());
+                privacy.isFromTestCluster(),
+                privacy.isFromTestCluster() ? start.toEpochMilli() : System.currentTimeMillis());
         this.keys = new Keys(rules.kinds(), "check" + Long.toString(System.currentTimeMillis(), 36));
         Workload workload = new Workload(rules, keys, options.seed);
         this.backlog = new Backlog(workload, options.rate, options.seed);
         this.readers = new Readers(nodes, time, rules, keys, history);
         feeds.add(readers.streamed);
         this.senders = new Senders(nodes, time, workload, backlog, history);
+        this.watch = new Watch(nodes, time, history, status, keys.run());
         say("checking " + keys.run() + " under " + rules);
         if (options.kafka == null) {
             this.topics = null;
@@ -75,9 +80,11 @@ final class Trial implements AutoCloseable {
             senders.start(chores, topics);
         }
         time.start(chores, options.testMinute);
-        senders.start(chores);
+        watch.start(chores);
+        senders.start(chores, watch);
         readers.start(chores);
         chores.every(Duration.ofSeconds(2), 1, () -> nodes.status().ifPresent(this::noteSize));
+        chores.every(Duration.ofSeconds(1), 5, () -> readPlan(today));
         chores.every(
                 Duration.ofSeconds(30),
                 1,
@@ -86,6 +93,14 @@ final class Trial implements AutoCloseable {
                                 history.exchanges.size(),
                                 time.lagNanos(time.now().published()) / 1e9,
                                 sizeAt(time.openMinute()))));
+    }
+
+    private void readPlan(String path) {
+        URI node = nodes.any();
+        Answer answer = nodes.ask(node, Role.ANALYST, path, null, Nodes.READ_PATIENCE);
+        if (answer.status() == 200) {
+            history.plans.putIfAbsent(answer.json(), node.toString());
+        }
     }
 
     private void noteSize(JsonNode status) {
@@ -107,6 +122,14 @@ final class Trial implements AutoCloseable {
     Size sizeAt(int minute) {
         Map.Entry<Integer, Size> known = sizes.floorEntry(minute);
         return known == null ? new Size(0, 0, 0, 0) : known.getValue();
+    }
+
+    Collection<Size> sizes() {
+        return sizes.values();
+    }
+
+    long nanosSinceStart() {
+        return System.nanoTime() - startNanos;
     }
 
     int connectorStarts() {
@@ -209,5 +232,7 @@ final class Trial implements AutoCloseable {
             topics.close();
         }
         senders.close();
+        watch.close();
+        history.malformed.addAll(nodes.flawed);
     }
 }

@@ -36,6 +36,7 @@ final class VerdictJudge {
     private final Findings findings;
     private final Map<Integer, Spending> spent = new HashMap<>();
     private final Map<Integer, Spending> perhapsSpent = new HashMap<>();
+    private int otherPayloads;
 
     VerdictJudge(Rules rules, Keys keys, Findings findings) {
         this.keys = keys;
@@ -69,6 +70,11 @@ final class VerdictJudge {
         }
     }
 
+    /** How many resends with another payload came back as duplicates. */
+    int otherPayloads() {
+        return otherPayloads;
+    }
+
     /** The refused events that could explain a count that became too high in this minute, slowest answer first. */
     List<Fate> suspects(int key, int minute) {
         return refused.stream()
@@ -84,6 +90,10 @@ final class VerdictJudge {
     private void judgeAcknowledged(Fate fate, Attempt first) {
         int minute = first.result().minute();
         long clock = first.answered().clockAtMost();
+        otherPayloads += (int) fate.attempts().stream()
+                .filter(each ->
+                        each.status() == Status.DUPLICATE && !each.play().equals(fate.play()))
+                .count();
         if (fate.attempts().stream()
                         .filter(each -> each.status() == Status.COUNTED)
                         .count()
@@ -103,15 +113,18 @@ final class VerdictJudge {
         }
     }
 
-    /** Once an event is acknowledged, it is a duplicate until it is late. */
-    private static boolean wasForgotten(Fate fate) {
+    /** Once an event is acknowledged, it is a duplicate whatever its payload, and late only once its day is. */
+    private boolean wasForgotten(Fate fate) {
         long acknowledged = fate.attempts().stream()
                 .filter(each -> each.status().acknowledges() || each.status() == Status.COMMITTED)
                 .mapToLong(each -> each.answered().nanos())
                 .min()
                 .orElse(Long.MAX_VALUE);
         return fate.attempts().stream()
-                .anyMatch(each -> each.sent().nanos() > acknowledged && UNKNOWN_TO_THE_LEDGER.contains(each.status()));
+                .filter(each -> each.sent().nanos() > acknowledged)
+                .anyMatch(each -> UNKNOWN_TO_THE_LEDGER.contains(each.status())
+                        || (each.status() == Status.LATE
+                                && each.answered().clockAtMost() < fate.rememberedUntil(rules)));
     }
 
     private void charge(Fate fate, int minute) {
@@ -147,7 +160,7 @@ final class VerdictJudge {
     }
 
     private boolean isJustified(Fate fate, Attempt attempt) {
-        Play play = fate.play();
+        Play play = attempt.play();
         return switch (attempt.status()) {
             case COUNTED, DUPLICATE, RETRY -> true;
             case COMMITTED -> play.wellFormed();

@@ -60,6 +60,15 @@ final class Workload {
         return new Play(id, -1 - listener, (listener + random.nextInt(repertoire)) % ORDINARY_KEYS, now, true);
     }
 
+    /**
+     * The same event on a key that nobody plays, where even noise cannot hide many. Half are late by their own time. None
+     * is newer than the first, since it would rightly count again once the first is forgotten.
+     */
+    synchronized Play withOtherPayload(Play play) {
+        long time = play.timeMillis() - random.nextLong(2 * rules.latenessMillis() + 1);
+        return new Play(play.id(), play.user(), Keys.CHOICES - 1, time, true);
+    }
+
     Event event(Play play) {
         Map<String, String> fields = keys.fieldsOf(play);
         if (!play.wellFormed()) {

@@ -1,5 +1,6 @@
 package hushcount.bench.faults;
 
+import static hushcount.bench.faults.Findings.Promise.DOCUMENTED_ANSWERS;
 import static hushcount.bench.faults.Findings.Promise.LATEST_NEVER_GOES_BACK;
 import static hushcount.bench.faults.Findings.Promise.P1_ONE_VALUE;
 import static hushcount.bench.faults.Findings.Promise.P2_EXACTLY_ONCE;
@@ -34,9 +35,11 @@ import hushcount.bench.faults.History.Rollback;
 import hushcount.bench.faults.History.Row;
 import hushcount.bench.faults.History.Selection;
 import hushcount.bench.faults.History.Status;
+import hushcount.bench.faults.History.Sum;
 import hushcount.bench.faults.Rules.Kind;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -46,6 +49,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Starts from an honest history around midnight, and doctors it in one way at a time. */
 class JudgeTest {
@@ -67,6 +71,10 @@ class JudgeTest {
 
     /** The first event of user 1, who has reached the cap on key 1 before midnight. */
     private static final Play FIRST = new Play(0, 1, 1, History.startOf(BEFORE).toEpochMilli(), true);
+
+    private static Play withOtherPayload(Play play, int minutesOlder) {
+        return new Play(play.id(), play.user(), 3, play.timeMillis() - minutesOlder * 60_000L, true);
+    }
 
     static final class Story {
         final History history = new History();
@@ -144,6 +152,16 @@ class JudgeTest {
             return this;
         }
 
+        Story change(int key, int since, int minute, long count, long by) {
+            history.changes.put(new Change(JudgeTest.row(minute, key, count, 0, false), since, by), "n1");
+            return this;
+        }
+
+        Story plan(double epsilon) {
+            history.plans.put(JsonMapper.shared().valueToTree(Map.of("epsilon", epsilon)), "n1");
+            return this;
+        }
+
         Story read(Reply reply, int minute) {
             history.reads.add(new Read("n1", now(), now(), reply, minute));
             return this;
@@ -172,6 +190,8 @@ class JudgeTest {
         Story story = new Story().pastMidnight().send(FIRST, DUPLICATE, BEFORE);
         story.send(story.play(1, 1), COUNTED).row(AFTER, 1, 1).row(AFTER, 2, 0);
         story.send(story.play(6, 4), COMMITTED, DUPLICATE).risers(2, 1);
+        story.send(withOtherPayload(FIRST, 0), DUPLICATE, BEFORE).plan(2).plan(2);
+        story.change(1, BEFORE - 1, AFTER, 1, 3).change(1, BEFORE, AFTER, 1, 1);
         story.read(Reply.LATEST, BEFORE).read(Reply.NOT_FOUND, AFTER);
 
         assertThat(story.broken(EXACT)).isEmpty();
@@ -185,6 +205,16 @@ class JudgeTest {
         story.send(edge, RETRY).pastMidnight().send(edge, LATE).row(BEFORE, 4, count);
 
         assertThat(story.broken(EXACT).isEmpty()).isEqualTo(allowed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, false", "10, true"})
+    void anAcknowledgedEventIsLateOnlyOnceItsDayIs(int minutesPastMidnight, boolean allowed) {
+        Story story = new Story();
+        story.clock = AFTER + minutesPastMidnight;
+        story.send(withOtherPayload(FIRST, 5), LATE);
+
+        assertThat(story.broken(EXACT)).isEqualTo(allowed ? Set.of() : Set.of(P2_EXACTLY_ONCE));
     }
 
     @ParameterizedTest
@@ -253,6 +283,25 @@ class JudgeTest {
                                 .history
                                 .changes
                                 .put(new Change(row(BEFORE, 2, 3, 0, true), BEFORE - 1, 2), "n1")),
+                lie(
+                        "a change that forgets yesterday",
+                        P1_ONE_VALUE,
+                        s -> s.risers(2).change(2, BEFORE - 1, AFTER, 0, 0)),
+                lie(
+                        "a sum that is not its rows'",
+                        P1_ONE_VALUE,
+                        s -> s.history.sums.put(new Sum(BEFORE, 0, 4, 5), "n1")),
+                lie("another payload counted", P2_EXACTLY_ONCE, s -> s.send(withOtherPayload(FIRST, 0), COUNTED)),
+                lie(
+                        "another payload called a duplicate, but counted",
+                        P2_EXACTLY_ONCE,
+                        s -> s.send(withOtherPayload(FIRST, 0), DUPLICATE).replaceRows(3, 1)),
+                lie(
+                        "the first payload dropped",
+                        P2_EXACTLY_ONCE,
+                        s -> s.send(withOtherPayload(FIRST, 0), DUPLICATE).replaceRows(1, 1)),
+                lie("a wrong interval", DOCUMENTED_ANSWERS, s -> s.row(new Row(BEFORE, 9, 0, 0, -3, 3, 0, false))),
+                lie("a day's budget changes", P5_BUDGET, s -> s.plan(2).plan(3)),
                 lie("risers without the fastest", P3_WHOLE_AND_IN_ORDER, s -> s.risers(1)),
                 lie(
                         "committed in Kafka but not counted",
