@@ -169,7 +169,7 @@ be cheaper still, but is a second floor that the proof does not have.
 |---|---|
 | Under a sixth of the machine's memory | Tables are in huge pages. History is in mapped files, which the system may drop. |
 | A sixth | New entries and candidates' keys go to a mapped scratch file. New keys only append to it, and the hot ones are already in memory. |
-| A third | The node refuses events. At 4 GiB that is about 70 million keys. |
+| A third | The node refuses events. At 4 GiB that is about 63 million keys. |
 | Two fifths | A shard that needs another page stops and says why. The node lives. |
 
 Slots never spill. Each new key would dirty a random page, which the system would write back again and again, and a damaged slot
@@ -178,7 +178,8 @@ would make a key look absent.
 In a memory cgroup of 1 GiB with a heap of 256 MiB, 19 million keys and 248 million rows made 2.1 GiB of state. Every sampled count
 was right, also after a restart and from the archive. A row took 214 ns of CPU, a minute's end 19 ms at the median and 1.3 s at
 worst, a look-up 6.9 ms at the 99th percentile, and a restart 11 s. A look-up of 100,000 keys took 5.4 s. The scratch file
-probably stayed in the cache there. When it does not, each row of a cold key waits for the disk, which was not measured. A day with only one
+probably stayed in the cache there. That run was before the file of ids, [below](#look-ups-of-spilled-keys), whose
+figures include a scratch file that is not cached. A day with only one
 or two rows for each key meets the refusal before its state is twice the memory.
 
 Mappings are marked for random reads, since this machine's disk otherwise read 8 MiB for each touched page. Passes over a whole
@@ -187,6 +188,47 @@ also uncovered the neighbour attack that large reads had hidden, which is [now e
 
 An audit used 16 bytes of heap a key, and writing an archive over 30, so a large shard could have ended the JVM at a restart or at
 midnight. The audit now walks all runs side by side, and the archive is sorted in passes, with 4 bytes a key.
+
+## Look-ups of spilled keys
+
+A slot has only 32 bits of a key's id, so a look-up read the rest from the key's entry, and an absent key read a stand-in.
+Entries lie in the order of first play. An analyst who played a key just after the target's could have the target's page
+cached, and a played key then skipped a read of the disk. I had taken that for one read that the deadline hides. But it adds up
+over a request, and `bench/run timing --bare` told the two kinds apart nearly every time.
+
+| Scratch files evicted | Before: ms, played / unplayed | Played slower | After | Played slower, three runs |
+|---|---|---|---|---|
+| One key | 0.46 / 0.40 | 0.619 | 0.44 / 0.44 | 0.486, 0.504, 0.497 |
+| After its neighbour | 0.15 / 0.29 | 0.244 | 0.33 / 0.33 | 0.470, 0.504, 0.485 |
+| 100 keys after their neighbours | 1.06 / 8.06 | 0.005 | 10.81 / 10.75 | 0.512, 0.489, 0.503 |
+
+Each chance is ± 0.075. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Place the entries themselves by hash | Each new key dirties a random page, and a minute's run needs them by ordinal. |
+| Keep all fingerprints in memory | 24 bytes a key and not 16, so a node refuses events at a quarter fewer keys. |
+| Read a cold page too, as the runs do | Evens out the number of reads, but the pages still follow the order of play. |
+| Direct I/O | Every key of every look-up waits for the disk, and a page that was just written waits longer. |
+| **A second file for look-ups, placed by hash** (`SpilledIds`, `IdFile`) | Kept |
+
+Counting still uses the entries, and look-ups never read one that may be paged out. A key's tag picks a 4 KiB bucket of
+fingerprints and ordinals, which every look-up reads whole and checks against a sum in memory. The file is never changed. Newer
+fingerprints wait in memory, and when they are a quarter as many as the file's, it is made anew from the entries. So a key is
+written five times on average. Sizes follow a fixed ladder, which differs by shard so that shards do not pause together. The
+first version climbed that ladder at a restart too, which took 14.5 s against 7.0; now only the last file is made.
+
+These are pairs run side by side, one core each, at a load average near 30. The spilled runs are the 19 million keys above, with
+the shares of a 1 GiB machine but no cgroup, so the history stayed cached. In the last pair a thread evicted all scratch files
+every 10 s. Every sampled count was right.
+
+| Before / after | CPU ns a row, counting | Bytes a key, with files | Look-up p99, ms | 100,000 keys, s | Worst minute's end, s | Restart, s |
+|---|---|---|---|---|---|---|
+| Not spilled, median of three | 168 / 159 | 32.4 / 32.4 | 3.5 / 3.0 | 1.2 / 0.9 | 0.6 / 0.7 | 3.2 / 3.1 |
+| Spilled | 159 / 175, and 146 / 139 | 34.4 / 44.3 | 4.6 / 4.2 | 1.0 / 1.5 | 0.8 / 0.6 | 9.9 / 12.2 |
+| Spilled and evicted | 218 / 225 | 34.4 / 44.3 | 3.2 / 3.8 | 5.5 / 4.7 | 2.6 / 3.9 | 8.3 / 11.4 |
+
+By calculation a spilled key takes 1.6 bytes more memory, so a node refuses events at 6% fewer keys.
 
 ## Damage must never look like absence
 

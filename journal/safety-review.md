@@ -88,6 +88,25 @@ a millisecond would show it over HTTP, at default settings, on any node that is 
 The chance that the played key is the slower went from 0.329 ± 0.074 to 0.510 ± 0.024. A warm look-up pays one `mincore` for
 each run: 11 µs became 24 to 37 in separate runs on a shared machine, and a run of 40 MiB adds 23 to 37 µs.
 
+The keys' scratch file was open to the same attack, and is now [read by hash alone](counter-storage.md#look-ups-of-spilled-keys).
+
+### Erasure across a crash
+
+The log is deleted by whole segments. An erasure closes the open one, which may end in entries that are not applied yet, and
+then needs a second snapshot. A restart from the first never applied the entry that had asked, so the old day's entries stayed
+until the next routine snapshot. By reading, a snapshot copied from the leader could skip that entry too.
+
+| Option | Verdict |
+|---|---|
+| Erase at every start | Every restart would write every group's snapshot, while the node catches up. |
+| Cut the covered entries out of the log at every start | Copies up to 32 MiB for each group, and adds a crash point to recovery. |
+| **A file `erasing`, synced before such a snapshot gets its name** | Kept. A start that finds it and covered entries erases again. Before that snapshot, the replay asks again by itself. |
+
+`ReplicationTest` stops a replica between the two snapshots, and failed before. The copied snapshot was not staged.
+
+The same reading showed that only the controller's leader erased an expired day's secret. Its followers kept it until their
+logs filled. Now each replica asks as it applies the change. `EnduranceIT` searches all disks for the secrets, and failed before.
+
 ### Keys are known by a hash
 
 The first design said that a key's identity is its exact bytes, never a short hash. Counters now use
@@ -119,8 +138,6 @@ Ledgers still sum rows by their bytes. Their 32-bit fingerprints are for one lis
 
 ## Still open
 
-- Keys in the counters' scratch file are open to the neighbour attack, by [one read](../docs/privacy-audit.md#what-stays-open).
 - A disk that ruins a whole sector when the power fails can ruin acknowledged entries in the log's last one. The other copies cover that.
-- A crash between the two snapshots of an erasure leaves some of the old day's entries in the log until the next snapshot.
 
 [moves.md](moves.md#room) has what was done about the review's findings on placement, splits and the disk's reserve.

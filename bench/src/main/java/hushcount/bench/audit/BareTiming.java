@@ -33,6 +33,9 @@ final class BareTiming {
 
     private static final int BATCH_KEYS = 100;
 
+    /** Too few for a look-up to read whole runs ahead. */
+    private static final int FEW_KEYS = 5;
+
     private final SplittableRandom random = new SplittableRandom(1);
     private final Pipeline day;
 
@@ -72,6 +75,8 @@ final class BareTiming {
         Contrast cold = new Contrast();
         Contrast newKey = new Contrast();
         Contrast neighbour = new Contrast();
+        Contrast fewNeighbours = new Contrast();
+        Contrast neighbours = new Contrast();
         for (int sample = 0; sample < COLD_SAMPLES; sample++) {
             int number = random.nextInt(FIRST_NEW_KEY);
             evict(contents, file);
@@ -84,10 +89,16 @@ final class BareTiming {
             evict(contents, file);
             day.lookUp(history, key(number / 2 * 2 + 2), MINUTE);
             time(neighbour, history, number);
+            evict(contents, file);
+            timeAfterNeighbours(fewNeighbours, history, FEW_KEYS);
+            evict(contents, file);
+            timeAfterNeighbours(neighbours, history, BATCH_KEYS);
         }
         cold.report(name + "_cold", figures);
         newKey.report(name + "_new_key", figures);
         neighbour.report(name + "_neighbour", figures);
+        fewNeighbours.report(name + "_few_neighbours", figures);
+        neighbours.report(name + "_neighbours", figures);
     }
 
     /** The history stays in memory, so that a read of the scratch file stands out. */
@@ -98,21 +109,22 @@ final class BareTiming {
         for (int sample = 0; sample < COLD_SAMPLES; sample++) {
             PageCache.evictMapped(day.scratch());
             time(cold, day.history(), random.nextInt(FIRST_NEW_KEY / 2, FIRST_NEW_KEY));
-            timeAfterNeighbours(neighbour, 1);
-            timeAfterNeighbours(neighbours, BATCH_KEYS);
+            PageCache.evictMapped(day.scratch());
+            timeAfterNeighbours(neighbour, day.history(), 1);
+            PageCache.evictMapped(day.scratch());
+            timeAfterNeighbours(neighbours, day.history(), BATCH_KEYS);
         }
         cold.report("bare_scratch_cold", figures);
         neighbour.report("bare_scratch_neighbour", figures);
         neighbours.report("bare_scratch_neighbours", figures);
     }
 
-    private void timeAfterNeighbours(Contrast contrast, int size) throws IOException {
+    private void timeAfterNeighbours(Contrast contrast, History history, int size) {
         boolean played = random.nextBoolean();
         int[] halves = random.ints(size, FIRST_NEW_KEY / 4, FIRST_NEW_KEY / 2).toArray();
         List<byte[]> targets = keys(IntStream.of(halves).map(half -> 2 * half + (played ? 0 : 1)));
-        PageCache.evictMapped(day.scratch());
-        day.lookUp(day.history(), keys(IntStream.of(halves).map(half -> 2 * half + 2)), MINUTE);
-        contrast.time(played, () -> day.lookUp(day.history(), targets, MINUTE));
+        day.lookUp(history, keys(IntStream.of(halves).map(half -> 2 * half + 2)), MINUTE);
+        contrast.time(played, () -> day.lookUp(history, targets, MINUTE));
     }
 
     private void time(Contrast contrast, History history, int number) {
