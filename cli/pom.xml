@@ -19,6 +19,10 @@
       <artifactId>hushcount-generator</artifactId>
     </dependency>
     <dependency>
+      <groupId>hushcount</groupId>
+      <artifactId>hushcount-fixtures</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>

@@ -195,5 +195,4 @@ test or fixture from commit c4a80fe on, failed or not, and wrote the rows from `
 `admin give-up` was also tried from the command line, on six local nodes. The three that held half of the shards were killed after a day had
 closed. It was refused before the drain, and the drain then waited and said why. Lost keys gave 503, never a value. The drain
 ended only after `abandon-day`, as the open day's ledgers were gone too; the docs now say so. A restore brought the closed day back,
-a given-up node that returned was not served, and the next day was published. One blemish remains: while a day is lost,
-`status` goes on suggesting `give-up`, even with no node left to give up.
+a given-up node that returned was not served, and the next day was published.

@@ -133,7 +133,7 @@ public final class CounterBenchmark implements Callable<Integer> {
             byte[] key = Rows.key(number);
             long read = counter.service()
                     .reader()
-                    .lookUp(counter.current().topology(), counter.day(), List.of(key), new int[] {last})
+                    .lookUp(counter.view().topology(), counter.day(), List.of(key), new int[] {last})
                     .join()
                     .getFirst()
                     .count(0);
@@ -162,7 +162,7 @@ public final class CounterBenchmark implements Callable<Integer> {
                     page == null || !page.last();
                     rows[0] += page.rows().size()) {
                 byte[] after = page == null ? new byte[0] : page.next();
-                page = reader.listed(counter.current().topology(), counter.day(), last, KeyFilter.all(0), after)
+                page = reader.listed(counter.view().topology(), counter.day(), last, KeyFilter.all(0), after)
                         .join();
             }
         }));
@@ -177,7 +177,7 @@ public final class CounterBenchmark implements Callable<Integer> {
                     random.ints(size, 0, keys + keys / 9).mapToObj(Rows::key).toList();
             took.recordValue(nanos(() -> counter.service()
                     .reader()
-                    .lookUp(counter.current().topology(), counter.day(), asked, at)
+                    .lookUp(counter.view().topology(), counter.day(), asked, at)
                     .join()));
         }
         return took;

@@ -1,10 +1,10 @@
 package hushcount.bench.counter;
 
+import hushcount.bench.StandInController;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.Parameters;
-import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.Day;
 import hushcount.server.cluster.NodeReport.CounterCopy;
 import hushcount.server.cluster.Origin;
@@ -38,13 +38,11 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A real counter service, with the caller as its one ledger, its controller and its network. */
-final class LoneCounter implements ClusterView, Peers, DeltaFeed, AutoCloseable {
+final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
     static final int MIDNIGHT = Minutes.firstOf(20_500);
 
     private final Genesis genesis;
@@ -52,11 +50,9 @@ final class LoneCounter implements ClusterView, Peers, DeltaFeed, AutoCloseable 
     private final List<DayPlan> plans;
     private final Map<Integer, RpcHandler> handlers = new ConcurrentHashMap<>();
     private final BlockingQueue<Pull> pulls = new LinkedBlockingQueue<>();
-    private final Semaphore reports = new Semaphore(0);
     private final FileCopier copier = new FileCopier(this);
     private PrometheusRegistry metrics = new PrometheusRegistry();
-    private volatile Runnable listener = () -> {};
-    private volatile View view;
+    private final StandInController controller;
     private CounterService service;
 
     private record Pull(Cursor from, int shards, CompletableFuture<Outcome> outcome) {}
@@ -69,12 +65,16 @@ final class LoneCounter implements ClusterView, Peers, DeltaFeed, AutoCloseable 
                 .map(day ->
                         new DayPlan(Minutes.day(MIDNIGHT) + day, calibration, DaySecret.generate(new SecureRandom())))
                 .toList();
-        view = viewOf(null);
-        service = new CounterService(genesis, directory, this, this, this, copier, metrics);
+        controller = new StandInController(viewOf(null));
+        service = new CounterService(genesis, directory, controller, this, this, copier, metrics);
     }
 
     CounterService service() {
         return service;
+    }
+
+    View view() {
+        return controller.current();
     }
 
     DayPlan plan() {
@@ -82,7 +82,7 @@ final class LoneCounter implements ClusterView, Peers, DeltaFeed, AutoCloseable 
     }
 
     View.Published day() {
-        return view.newestOf(Minutes.day(MIDNIGHT)).orElseThrow();
+        return controller.current().newestOf(Minutes.day(MIDNIGHT)).orElseThrow();
     }
 
     double gauge(String name) {
@@ -98,43 +98,27 @@ final class LoneCounter implements ClusterView, Peers, DeltaFeed, AutoCloseable 
 
     void publishThrough(int minute) throws InterruptedException {
         answer(List.of(), minute);
-        while (view.progress().nextMinute() <= minute) {
-            int next = view.progress().nextMinute();
+        while (controller.current().progress().nextMinute() <= minute) {
+            int next = controller.current().progress().nextMinute();
             int count = Math.min(minute + 1 - next, CounterCopy.MOST_DIGESTS);
             List<CounterCopy> copies = awaitCopies(copy -> copy.digests().size() == count);
-            view = viewOf(new Publication(
+            controller.show(viewOf(new Publication(
                     next + count - 1,
-                    copies.stream().map(copy -> copy.digests().getLast()).toList()));
-            listener.run();
+                    copies.stream().map(copy -> copy.digests().getLast()).toList())));
         }
     }
 
     void awaitSaved() throws InterruptedException {
-        awaitCopies(copy ->
-                copy.complete() && copy.durableMinute() == view.progress().nextMinute() - 1);
+        awaitCopies(copy -> copy.complete()
+                && copy.durableMinute() == controller.current().progress().nextMinute() - 1);
     }
 
     void restart() throws InterruptedException {
         service.close();
         pulls.clear();
         metrics = new PrometheusRegistry();
-        service = new CounterService(genesis, directory, this, this, this, copier, metrics);
+        service = new CounterService(genesis, directory, controller, this, this, copier, metrics);
         awaitSaved();
-    }
-
-    @Override
-    public View current() {
-        return view;
-    }
-
-    @Override
-    public void onChange(Runnable changed) {
-        listener = changed;
-    }
-
-    @Override
-    public void reportSoon() {
-        reports.release();
     }
 
     @Override
@@ -183,8 +167,7 @@ final class LoneCounter implements ClusterView, Peers, DeltaFeed, AutoCloseable 
     private List<CounterCopy> awaitCopies(Predicate<CounterCopy> ready) throws InterruptedException {
         List<CounterCopy> copies = service.report();
         while (copies.size() < genesis.counterShards() || !copies.stream().allMatch(ready)) {
-            var _ = reports.tryAcquire(20, TimeUnit.MILLISECONDS);
-            reports.drainPermits();
+            controller.awaitReport(Duration.ofMillis(20));
             copies = service.report();
         }
         return copies;

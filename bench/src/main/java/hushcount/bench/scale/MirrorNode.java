@@ -1,10 +1,10 @@
 package hushcount.bench.scale;
 
+import hushcount.bench.StandInController;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.Parameters;
-import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.Day;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.NodeReport.CounterCopy;
@@ -30,20 +30,17 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One node's real counters and feed, in a view where every other node leads two ledger shards. It is its own controller. */
-final class MirrorNode implements ClusterView, AutoCloseable {
+final class MirrorNode implements AutoCloseable {
     private final Topology topology;
     private final Schedule schedule;
-    private final Semaphore reports = new Semaphore(0);
     private final PeerFeed feed;
     private final FileCopier copier;
     private final CounterService counters;
-    private volatile Runnable listener = () -> {};
-    private volatile View view;
+    private final StandInController controller;
 
     MirrorNode(Genesis genesis, Peers peers, Path directory) {
         int minute = Minutes.of(System.currentTimeMillis());
@@ -75,10 +72,14 @@ final class MirrorNode implements ClusterView, AutoCloseable {
         DayPlan plan = new DayPlan(
                 Minutes.day(minute), Calibration.of(Parameters.DEFAULT), DaySecret.generate(new SecureRandom()));
         schedule = new Schedule(1, minute, 0, List.of(new Day(plan, Duration.ZERO, Duration.ZERO, false, null)));
-        view = viewOf(null, minute);
-        feed = new PeerFeed(peers, this);
+        controller = new StandInController(viewOf(null, minute));
+        feed = new PeerFeed(peers, controller);
         copier = new FileCopier(peers);
-        counters = new CounterService(genesis, directory, this, peers, feed, copier, new PrometheusRegistry());
+        counters = new CounterService(genesis, directory, controller, peers, feed, copier, new PrometheusRegistry());
+    }
+
+    Topology topology() {
+        return topology;
     }
 
     /** Waits until every copy has closed the open minute, publishes it, and returns the seconds since it ended. */
@@ -86,33 +87,17 @@ final class MirrorNode implements ClusterView, AutoCloseable {
         List<CounterCopy> copies = List.of();
         while (copies.isEmpty()
                 || copies.stream().anyMatch(copy -> copy.digests().isEmpty())) {
-            reports.acquire();
+            controller.awaitReport(Duration.ofMinutes(1));
             copies = counters.report();
         }
-        int minute = view.progress().nextMinute();
+        int minute = controller.current().progress().nextMinute();
         double lag = Minutes.secondsSinceEnd(minute, System.currentTimeMillis());
-        view = viewOf(
+        controller.show(viewOf(
                 new Publication(
                         minute,
                         copies.stream().map(copy -> copy.digests().getFirst()).toList()),
-                minute + 1);
-        listener.run();
+                minute + 1));
         return lag;
-    }
-
-    @Override
-    public View current() {
-        return view;
-    }
-
-    @Override
-    public void onChange(Runnable changed) {
-        listener = changed;
-    }
-
-    @Override
-    public void reportSoon() {
-        reports.release();
     }
 
     @Override

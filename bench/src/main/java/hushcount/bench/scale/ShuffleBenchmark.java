@@ -58,8 +58,8 @@ public final class ShuffleBenchmark implements Callable<Integer> {
                 self.id(), new InetSocketAddress(self.host(), self.peerPort()), TlsFiles.load(directory))) {
             peers.know(Stream.concat(mirrors.stream(), Stream.of(self)).toList(), List.of());
             try (MirrorNode node = new MirrorNode(genesis, peers, directory.resolve("counter"));
-                    MirrorLedgers ledgers = new MirrorLedgers(
-                            genesis, node.current().topology(), peers, directory.resolve("ledger"), rows)) {
+                    MirrorLedgers ledgers =
+                            new MirrorLedgers(genesis, node.topology(), peers, directory.resolve("ledger"), rows)) {
                 measure(peers, node, ledgers).print();
             }
         } finally {

@@ -3,7 +3,7 @@ package hushcount.cli.e2e;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.cli.api.Deadline;
+import hushcount.fixtures.Eventually;
 import hushcount.server.config.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -73,7 +73,7 @@ record Cli(Path launcher, Path workDir, Map<String, String> environment) {
 
         /** Waits for something that the running command should bring about. */
         void await(BooleanSupplier condition) {
-            Deadline.after(PATIENCE).await(() -> condition.getAsBoolean() || !process.isAlive());
+            Eventually.holdsWithin(PATIENCE, () -> condition.getAsBoolean() || !process.isAlive());
             assertThat(condition.getAsBoolean()).as(this::transcript).isTrue();
         }
 
@@ -83,7 +83,7 @@ record Cli(Path launcher, Path workDir, Map<String, String> environment) {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            if (!Deadline.after(PATIENCE).await(() -> !process.isAlive())) {
+            if (!Eventually.holdsWithin(PATIENCE, () -> !process.isAlive())) {
                 process.destroyForcibly();
                 throw new AssertionError("the command did not end\n" + transcript());
             }

@@ -5,9 +5,9 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
-import hushcount.cli.api.Deadline;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
+import hushcount.fixtures.Eventually;
 import hushcount.server.config.Json;
 import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
@@ -247,8 +247,8 @@ class CommandsIT {
         node.start();
         cluster.awaitReady();
 
-        assertThat(Deadline.after(Cli.PATIENCE)
-                        .await(() -> cluster.api(Role.OPERATOR).status().withheld() != null))
+        assertThat(Eventually.holdsWithin(
+                        Cli.PATIENCE, () -> cluster.api(Role.OPERATOR).status().withheld() != null))
                 .isTrue();
         assertThat(operator.run("status").ok()).contains("WITHHELD", "rolled back", "admin abandon-day");
         assertThat(operator.run("admin", "abandon-day").ok()).contains("resumes at 2026-03-07T00:00:00Z");

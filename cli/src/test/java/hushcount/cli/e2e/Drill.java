@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import hushcount.cli.api.Api;
-import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.cli.setup.ClusterDirectory;
 import hushcount.client.HushcountClient;
+import hushcount.fixtures.Eventually;
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.Status;
 import hushcount.server.config.Json;
@@ -241,8 +241,9 @@ final class Drill implements AutoCloseable {
         await("the clock", () -> {
             Thread asking = Thread.startVirtualThread(() -> holds(
                     () -> operator.post("/v1/admin/clock", Map.of("now", time)).status() == 200));
-            boolean moved = Deadline.after(Duration.ofSeconds(2))
-                    .await(() -> holds(() -> time.equals(operator.status().clock())));
+            boolean moved = Eventually.holdsWithin(
+                    Duration.ofSeconds(2),
+                    () -> holds(() -> time.equals(operator.status().clock())));
             asking.interrupt();
             return moved;
         });
@@ -281,8 +282,9 @@ final class Drill implements AutoCloseable {
     Status playUntil(String what, Predicate<Status> condition) {
         await(what, () -> {
             playMinute();
-            return Deadline.after(Duration.ofSeconds(2))
-                    .await(() -> condition.test(api(Role.OPERATOR).status()));
+            return Eventually.holdsWithin(
+                    Duration.ofSeconds(2),
+                    () -> condition.test(api(Role.OPERATOR).status()));
         });
         return api(Role.OPERATOR).status();
     }
@@ -386,7 +388,7 @@ final class Drill implements AutoCloseable {
     }
 
     void await(String what, BooleanSupplier condition) {
-        assertThat(Deadline.after(Cli.PATIENCE).await(() -> holds(condition)))
+        assertThat(Eventually.holdsWithin(Cli.PATIENCE, () -> holds(condition)))
                 .as(() -> "waiting for " + what + " in " + work + ": "
                         + api(Role.OPERATOR).get("/v1/status").body())
                 .isTrue();

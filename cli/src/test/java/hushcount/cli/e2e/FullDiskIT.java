@@ -4,7 +4,6 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import hushcount.cli.api.Deadline;
 import hushcount.cli.local.LocalNode;
 import hushcount.server.config.Role;
 import java.io.IOException;
@@ -91,18 +90,18 @@ class FullDiskIT {
                 "healing", status -> status.settled() && status.problems().isEmpty());
     }
 
-    private static void allAreFull(Drill drill) throws IOException {
+    private static void allAreFull(Drill drill) throws IOException, InterruptedException {
         for (LocalNode node : drill.running()) {
             fill(node, 0);
         }
         drill.await(
                 "the guards",
                 () -> drill.running().stream().allMatch(node -> drill.metric(node, "disk_nearly_full") == 1));
-        Deadline.sleep(Duration.ofSeconds(1));
+        Thread.sleep(Duration.ofSeconds(1));
         drill.assertTakesNoEvents();
         Instant next = drill.now().plus(ofMinutes(1));
         Thread.startVirtualThread(() -> drill.api(Role.OPERATOR).post("/v1/admin/clock", Map.of("now", next)));
-        Deadline.sleep(Duration.ofSeconds(5));
+        Thread.sleep(Duration.ofSeconds(5));
         drill.assertUnchanged();
         for (LocalNode node : drill.running()) {
             empty(node);

@@ -4,9 +4,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.cli.api.Deadline;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
+import hushcount.fixtures.Eventually;
 import hushcount.server.config.Json;
 import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
@@ -100,7 +100,7 @@ class KafkaIT {
 
     @Test
     @Order(1)
-    void sendCommitsOnlyWhatHasVerdictsAndCountsEachRecordOnce() throws IOException {
+    void sendCommitsOnlyWhatHasVerdictsAndCountsEachRecordOnce() throws Exception {
         produce(0, 0);
         String rehearsed = start(SEND + " --dry-run").finish().exits(3);
         assertThat(rehearsed.lines())
@@ -118,7 +118,7 @@ class KafkaIT {
             try {
                 produce(PLAYS_IN_A_HALF, PARTITIONS);
                 // Long enough to read the new records and to commit twice.
-                Deadline.sleep(ofMillis(2500));
+                Thread.sleep(ofMillis(2500));
                 assertThat(committed()).isEqualTo(PLAYS_IN_A_HALF + 2);
                 // Each partition starts with a late play, whose refusal now cannot be stored. So none may be committed.
                 broker.signal("STOP");
@@ -209,7 +209,7 @@ class KafkaIT {
 
     @Test
     @Order(4)
-    void untilEndWaitsForPartitionsThatAnotherMemberHoldsAndDeletedRecordsAreReported() {
+    void untilEndWaitsForPartitionsThatAnotherMemberHoldsAndDeletedRecordsAreReported() throws InterruptedException {
         try (KafkaProducer<String, String> producer =
                 new KafkaProducer<>(broker.client(Map.of()), new StringSerializer(), new StringSerializer())) {
             for (int record = 0; record < 3; record++) {
@@ -224,8 +224,9 @@ class KafkaIT {
                 new StringDeserializer(),
                 new StringDeserializer())) {
             holder.subscribe(List.of("held"));
-            assertThat(Deadline.after(Cli.PATIENCE)
-                            .await(() -> holder.poll(ofMillis(50)).isEmpty()
+            assertThat(Eventually.holdsWithin(
+                            Cli.PATIENCE,
+                            () -> holder.poll(ofMillis(50)).isEmpty()
                                     && holder.assignment().size() == PARTITIONS))
                     .isTrue();
             holder.commitSync(Map.of(first, new OffsetAndMetadata(1)));
@@ -236,7 +237,7 @@ class KafkaIT {
                             .size()
                     == 2);
             // Long enough to find that it was given nothing.
-            Deadline.sleep(ofMillis(1500));
+            Thread.sleep(ofMillis(1500));
         }
         assertThat(Json.MAPPER.readTree(run.finish().exits(3)).get("invalid").asInt())
                 .isEqualTo(1);
@@ -309,12 +310,13 @@ class KafkaIT {
                     .mapToObj(each -> new TopicPartition(topic, each))
                     .toList());
             List<ConsumerRecord<String, String>> records = new ArrayList<>();
-            for (Deadline deadline = Deadline.after(Cli.PATIENCE); !enough.test(records); ) {
-                assertThat(deadline.passed())
-                        .as("%s has only %s records", topic, records.size())
-                        .isFalse();
+            boolean arrived = Eventually.holdsWithin(Cli.PATIENCE, () -> {
                 consumer.poll(ofMillis(50)).forEach(records::add);
-            }
+                return enough.test(records);
+            });
+            assertThat(arrived)
+                    .as("%s has only %s records", topic, records.size())
+                    .isTrue();
             return records;
         }
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.cli.api.Api;
-import hushcount.cli.api.Deadline;
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.Status;
 import hushcount.server.config.Role;
@@ -51,7 +50,7 @@ class LostLedgerIT {
     }
 
     @Test
-    void survivorsOfTwoDeadNodesGoOnWithTheirIdsAndCaps() {
+    void survivorsOfTwoDeadNodesGoOnWithTheirIdsAndCaps() throws InterruptedException {
         List<Play> counted = drill.playMinute();
         assertThatThrownBy(() -> declareLost(1, "n3")).hasMessageContaining("has a leader");
         awaitEveryCopy();
@@ -89,7 +88,7 @@ class LostLedgerIT {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     @Lengthy
-    void anEmptiedCopyIsRefusedAndARestartedOneProvesItself(boolean countersSaved) throws IOException {
+    void anEmptiedCopyIsRefusedAndARestartedOneProvesItself(boolean countersSaved) throws Exception {
         List<Play> counted = drill.playMinute();
         drill.awaitCheckpoints();
         awaitEveryCopy();
@@ -143,8 +142,8 @@ class LostLedgerIT {
     }
 
     /** A release needs only two copies of a shard, and the third hears of it a heartbeat later. */
-    private void awaitEveryCopy() {
-        Deadline.sleep(Duration.ofSeconds(2));
+    private void awaitEveryCopy() throws InterruptedException {
+        Thread.sleep(Duration.ofSeconds(2));
     }
 
     /** Moves the clock, and waits until only the shards with two emptied copies are stuck. */

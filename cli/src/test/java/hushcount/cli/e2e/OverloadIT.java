@@ -4,7 +4,7 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
-import hushcount.cli.api.Deadline;
+import hushcount.fixtures.Eventually;
 import hushcount.server.config.Role;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -57,7 +57,7 @@ class OverloadIT {
                 for (int minute = 0; minute < 3; minute++) {
                     // No node has a fault, and only a full one answers 429.
                     turnedAway.set(0);
-                    while (!Deadline.after(Duration.ofMillis(500)).await(() -> turnedAway.get() > 0)) {
+                    while (!Eventually.holdsWithin(Duration.ofMillis(500), () -> turnedAway.get() > 0)) {
                         assertThat(producers).hasSizeLessThan(MOST_PRODUCERS);
                         for (byte[] body : bodies) {
                             Api ingest = doors.get(producers.size() % doors.size());

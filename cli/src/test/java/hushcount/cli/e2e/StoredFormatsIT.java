@@ -5,10 +5,10 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
-import hushcount.cli.api.Deadline;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.cli.setup.PrivateFiles;
+import hushcount.fixtures.Eventually;
 import hushcount.server.config.Json;
 import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
@@ -95,8 +95,8 @@ class StoredFormatsIT {
             node.start();
             Api operator = cluster.api(Role.OPERATOR);
             cluster.awaitReady();
-            assertThat(Deadline.after(Cli.PATIENCE)
-                            .await(() -> operator.status().withheld() != null))
+            assertThat(Eventually.holdsWithin(
+                            Cli.PATIENCE, () -> operator.status().withheld() != null))
                     .isTrue();
             admin("abandon-day", "2026-03-06");
             publishUntil(cluster, MIDNIGHT.plus(ofDays(1)).plus(ofMinutes(1)));
@@ -124,8 +124,8 @@ class StoredFormatsIT {
             publishUntil(cluster, OPEN_MINUTE);
             admin("backup", folder().resolve(BACKUP));
             Api operator = cluster.api(Role.OPERATOR);
-            assertThat(Deadline.after(Cli.PATIENCE)
-                            .await(() -> operator.get("/metrics").text().contains("counter_unsaved_bytes 0")))
+            assertThat(Eventually.holdsWithin(
+                            Cli.PATIENCE, () -> operator.get("/metrics").text().contains("counter_unsaved_bytes 0")))
                     .isTrue();
             send(cluster, plays(OPEN_MINUTE));
             Map<String, JsonNode> closedDay = read(cluster, MIDNIGHT.minus(ofMinutes(1)));

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
-import hushcount.cli.api.Deadline;
 import hushcount.client.HushcountClient;
+import hushcount.fixtures.Eventually;
 import hushcount.wire.Verdicts;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -25,12 +26,12 @@ final class Tally {
 
     /** Sends over HTTP until each event has a verdict, and returns the statuses. */
     List<String> post(Api ingest, List<Play> plays) {
-        Deadline deadline = Deadline.after(Cli.PATIENCE);
         byte[] body = Play.ndjson(plays).getBytes(UTF_8);
-        Api.Response answer = ingest.post("/v1/events", "application/x-ndjson", body);
-        while ((answer.status() == 503 || answer.status() == 429) && !deadline.passed()) {
-            answer = ingest.post("/v1/events", "application/x-ndjson", body);
-        }
+        Api.Response answer = Eventually.obtain(
+                "a node that takes events",
+                Cli.PATIENCE,
+                () -> Optional.of(ingest.post("/v1/events", "application/x-ndjson", body))
+                        .filter(response -> response.status() != 503 && response.status() != 429));
         List<String> statuses = new ArrayList<>();
         answer.require().required("results").forEach(result -> {
             if (result.has("minute")) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.cli.api.Api;
-import hushcount.cli.api.Deadline;
 import hushcount.cli.local.LocalNode;
+import hushcount.fixtures.Eventually;
 import hushcount.server.cluster.Status;
 import hushcount.server.config.Role;
 import hushcount.server.store.Directories;
@@ -215,7 +215,7 @@ class WithholdingIT {
             drill.publishUntil(drill.now().plus(Duration.ofDays(1)));
             drill.awaitCheckpoints();
             drill.playMinute();
-            return Deadline.after(Duration.ofSeconds(3)).await(this::firstRowsAreGone);
+            return Eventually.holdsWithin(Duration.ofSeconds(3), this::firstRowsAreGone);
         });
         drill.restartAll(node -> Directories.deleteTree(node.directory().data().resolve("counter")));
         drill.pushClock(drill.now().plus(ofMinutes(1)));

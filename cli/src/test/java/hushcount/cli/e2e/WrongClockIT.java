@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hushcount.cli.api.Api;
-import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
+import hushcount.fixtures.Eventually;
 import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
 import java.io.IOException;
@@ -87,7 +87,7 @@ class WrongClockIT {
         builder.redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(node.log().toFile()))
                 .start();
-        assertThat(Deadline.after(Cli.PATIENCE).await(() -> isReady(cluster.api(node, Role.OPERATOR))))
+        assertThat(Eventually.holdsWithin(Cli.PATIENCE, () -> isReady(cluster.api(node, Role.OPERATOR))))
                 .as(node::logTail)
                 .isTrue();
     }

@@ -87,6 +87,11 @@ record ControllerState(View view, Policy policy, List<AuditEntry> audit) {
         return new ControllerState(new View(version() + 1, topology(), schedule(), progress()), changed, audit);
     }
 
+    /** Whether nothing waits for the node to come back. */
+    boolean isGivenUp(String node) {
+        return policy.removed().contains(node) || topology().roster().node(node).isEmpty();
+    }
+
     /** The newest minute whose release is known to exist or to have existed; 0 if none. */
     int accountedMinute() {
         Publication published = progress().published();

@@ -10,7 +10,6 @@ import hushcount.server.cluster.Status.NodeStatus;
 import hushcount.server.cluster.Status.Withheld;
 import hushcount.server.cluster.Topology;
 import hushcount.server.config.Minutes;
-import hushcount.server.config.NodeAddress;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,12 +130,21 @@ record Diagnosis(ControllerState state, Census census) {
     }
 
     private Stream<String> lostDays() {
-        List<String> shards = counters(shard -> census.lacksDaysEverywhere(state.topology(), shard));
+        Topology topology = state.topology();
+        IntPredicate lacksDays = shard -> census.lacksDaysEverywhere(topology, shard);
+        List<String> shards = counters(lacksDays);
+        boolean mayBeOnSilentNode = IntStream.range(0, topology.counters().size())
+                .filter(lacksDays)
+                .mapToObj(topology.counters()::get)
+                .flatMap(placement -> placement.holders().stream())
+                .anyMatch(node -> !census.up(node) && !state.isGivenUp(node));
+        String remedy = mayBeOnSilentNode
+                ? "bring the others back, or run `hushcount admin restore`; failing both, a dead node's drain ends only with `hushcount admin give-up`"
+                : "only `hushcount admin restore` can bring them back";
         return shards.stream()
                 .limit(1)
-                .map(
-                        first -> first + andMore(shards.size())
-                                + ": no node that is up holds every closed day, so some cannot be read; bring the others back, or run `hushcount admin restore`; failing both, a dead node's drain ends only with `hushcount admin give-up`");
+                .map(first -> first + andMore(shards.size())
+                        + ": no node that is up holds every closed day, so some cannot be read; " + remedy);
     }
 
     /** Names the survivors, which {@code declare-lost} asks for. */
@@ -149,21 +157,8 @@ record Diagnosis(ControllerState state, Census census) {
                                 .toList());
     }
 
-    /** Shards that should leave a node, and that none of the others can take. */
     private Stream<String> homeless() {
-        List<NodeAddress> usable = state.topology().roster().withoutSpared(Planner.usable(state, census));
-        return state.topology().ledgers().stream()
-                .filter(shard -> !shard.placement().moving()
-                        && shard.placement().members().stream()
-                                .anyMatch(node -> census.gone(node)
-                                        || state.policy().draining().contains(node)))
-                .filter(shard -> usable.stream()
-                        .filter(node -> !shard.placement().heldBy(node.id()))
-                        .flatMap(node -> census.report(node.id()).stream())
-                        .map(NodeReport::roomBytes)
-                        .max(Long::compare)
-                        .filter(room -> room < Planner.cargo(shard, census).bytes())
-                        .isPresent())
+        return Planner.homeless(state, census).stream()
                 .map(shard ->
                         "ledger " + shard.id() + " needs another node, but none has the memory and disk; add nodes");
     }

@@ -90,6 +90,15 @@ final class Mover {
                                 .isPresent());
     }
 
+    /** Whether only a lack of room keeps an unwanted member from being replaced. */
+    boolean waitsForRoom(Placement placement, Cargo cargo) {
+        List<String> members = placement.members();
+        return !placement.moving()
+                && members.stream().anyMatch(unwanted)
+                && loads.best(members, _ -> true).isPresent()
+                && loads.best(members, node -> fits(node, cargo.bytes())).isEmpty();
+    }
+
     /** Replaces one unwanted member, or adds a missing one. With no node to spare, nothing changes. */
     Placement repair(Placement placement, Cargo cargo) {
         List<String> members = placement.target();

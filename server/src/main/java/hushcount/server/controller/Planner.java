@@ -63,6 +63,15 @@ final class Planner {
                 new Topology(old.version() + 1, old.roster(), old.origin(), ledgers, old.counters(), old.tokens())));
     }
 
+    /** The shards that should leave a node, and for which none of the nodes that could take them has room. */
+    static List<LedgerShard> homeless(ControllerState state, Census census) {
+        Planner planner = new Planner(state, census);
+        Mover mover = planner.mover(LEDGER_MOVES);
+        return state.topology().ledgers().stream()
+                .filter(shard -> mover.waitsForRoom(shard.placement(), planner.cargo(shard)))
+                .toList();
+    }
+
     /** The nodes that may be given copies. */
     static List<NodeAddress> usable(ControllerState state, Census census) {
         return state.topology().roster().nodes().stream()
@@ -74,7 +83,7 @@ final class Planner {
     }
 
     /** A copy needs a quarter more room than it takes now, or its node would soon refuse the events of all its shards. */
-    static Cargo cargo(LedgerShard shard, Census census) {
+    private Cargo cargo(LedgerShard shard) {
         long bytes = 0;
         for (LedgerCopy copy : census.copiesOf(shard)) {
             bytes = Math.max(bytes, copy.bytes());
@@ -116,22 +125,22 @@ final class Planner {
     }
 
     private List<LedgerShard> ledgers() {
-        Mover mover = mover(Math.min(Placements.COPIES, staying), LEDGER_MOVES);
+        Mover mover = mover(LEDGER_MOVES);
         List<LedgerShard> shards = new ArrayList<>();
         for (LedgerShard shard : state.topology().ledgers()) {
             shards.addAll(settle(shard, mover));
         }
         for (LedgerShard shard : shards) {
-            Cargo cargo = cargo(shard, census);
+            Cargo cargo = cargo(shard);
             mover.count(shard.placement(), cargo);
             if (shard.splitChild() != 0) {
                 mover.promise(shard.placement().members(), cargo.bytes() / 2);
-            } else if (hasLeader(shard)) {
+            } else if (census.isLed(shard)) {
                 mover.countTraffic(shard.placement(), cargo);
             }
         }
-        shards.replaceAll(shard -> hasLeader(shard) && shard.splitChild() == 0
-                ? shard.with(mover.repair(shard.placement(), cargo(shard, census)))
+        shards.replaceAll(shard -> census.isLed(shard) && shard.splitChild() == 0
+                ? shard.with(mover.repair(shard.placement(), cargo(shard)))
                 : shard);
         shards.replaceAll(shard -> healthy(shard) ? splitOrBalance(shard, mover) : shard);
         spreadLeaders(shards);
@@ -184,7 +193,7 @@ final class Planner {
 
     /** Whole shards move first. That relieves the old nodes at once, and keeps hundreds of children off them. */
     private LedgerShard splitOrBalance(LedgerShard shard, Mover mover) {
-        Cargo cargo = cargo(shard, census);
+        Cargo cargo = cargo(shard);
         Optional<Placement> evener = mover.balance(shard.placement(), cargo);
         if (evener.isPresent()) {
             return shard.with(evener.get());
@@ -217,15 +226,11 @@ final class Planner {
         });
     }
 
-    private boolean hasLeader(LedgerShard shard) {
-        return census.copiesOf(shard).stream().anyMatch(LedgerCopy::leader);
-    }
-
     private boolean healthy(LedgerShard shard) {
         return !shard.placement().moving()
                 && shard.splitChild() == 0
                 && shard.rescue() == null
-                && hasLeader(shard)
+                && census.isLed(shard)
                 && shard.placement().members().stream()
                         .allMatch(node -> !unwanted(node)
                                 && census.ledger(node, shard.id())
@@ -234,7 +239,7 @@ final class Planner {
     }
 
     private List<Placement> counters() {
-        Mover mover = mover(Math.min(Placements.COPIES, staying), COUNTER_MOVES);
+        Mover mover = mover(COUNTER_MOVES);
         List<Placement> placements = new ArrayList<>();
         for (Placement placement : state.topology().counters()) {
             if (placement.moving() && mayFinish(placements.size(), placement)) {
@@ -274,17 +279,12 @@ final class Planner {
                                 .filter(node -> !placement.target().contains(node))
                                 .allMatch(node -> census.up(node)
                                         ? census.counter(node, counterShard).isPresent()
-                                        : isGivenUp(node)));
+                                        : state.isGivenUp(node)));
     }
 
     /** A move that waits only for a lost day must not hold up the repairs that the open day needs. */
     private Placement asIfFinished(int counterShard, Placement placement) {
         return hasArrived(counterShard, placement) ? Placement.on(placement.target()) : placement;
-    }
-
-    private boolean isGivenUp(String node) {
-        return state.policy().removed().contains(node)
-                || state.topology().roster().node(node).isEmpty();
     }
 
     private boolean hasArrived(int counterShard, Placement placement) {
@@ -298,8 +298,8 @@ final class Planner {
                         .isPresent());
     }
 
-    private Mover mover(int copies, Throttle throttle) {
-        return new Mover(usable, census, this::unwanted, copies, throttle);
+    private Mover mover(Throttle throttle) {
+        return new Mover(usable, census, this::unwanted, Math.min(Placements.COPIES, staying), throttle);
     }
 
     private boolean unwanted(String node) {

@@ -262,7 +262,7 @@ class PlannerTest {
             assertThat(placement.members()).containsExactlyInAnyOrderElementsOf(lost);
         });
         assertThat(new Diagnosis(cluster.state, cluster.census).problems().getFirst())
-                .contains("admin restore");
+                .contains("admin restore", "admin give-up");
 
         assertThatThrownBy(() -> cluster.order(new AdminRequest.GiveUp(lost.getFirst())))
                 .hasMessageContaining("being drained");
@@ -278,6 +278,9 @@ class PlannerTest {
         assertThat(cluster.state.topology().counters())
                 .allSatisfy(
                         placement -> assertThat(placement.holders()).hasSize(3).doesNotContainAnyElementsOf(lost));
+        assertThat(new Diagnosis(cluster.state, cluster.census).problems().getFirst())
+                .contains("admin restore")
+                .doesNotContain("give-up");
     }
 
     @Test
