@@ -21,7 +21,7 @@ get `retry` and the rest of their batch goes on.
 ## Pacing entries
 
 An entry costs Raft about 2.3 ms of CPU whatever its size, so a shard under load should write few. A fixed delay would slow
-every lone request. The leader allows a burst of 30 entries and then one each 125 ms, or sooner when a megabyte waits. A caller
+every lone request. The leader allows a burst of 30 entries and then one each 160 ms (125 at first), or sooner when a megabyte waits. A caller
 who sends one request at a time would use up the burst and then crawl, so a wait that merged nothing restores it.
 
 ## A slow leader

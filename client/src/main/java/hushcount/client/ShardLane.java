@@ -17,7 +17,7 @@ final class ShardLane {
     private static final long LONGEST_PAUSE_MILLIS = 200;
     private static final long ROUTE_WAIT_MILLIS = 50;
     private static final int STREAM_EVENTS = 1_000;
-    private static final long STREAM_GAP_MILLIS = 125;
+    private static final long STREAM_GAP_MILLIS = 160;
 
     /** A batch in flight. An answer counts only while its attempt is the lane's current one. */
     static final class Attempt {
@@ -133,9 +133,10 @@ final class ShardLane {
     void finish(Attempt finished, Verdicts verdicts, long now) {
         attempt = null;
         // A log entry costs the servers as much as thousands of events. So a busy lane whose caller did not wait
-        // for the answer rests for as long again as the answer took, which makes its next batch larger.
+        // for the answer rests up to twice as long as the answer took, which makes its next batch larger.
         if (!waiting.isEmpty() && finished.batch.count() >= STREAM_EVENTS) {
-            gatherUntilMillis = Math.min(2 * now - finished.sentMillis, finished.sentMillis + STREAM_GAP_MILLIS);
+            gatherUntilMillis =
+                    Math.min(now + 2 * (now - finished.sentMillis), finished.sentMillis + STREAM_GAP_MILLIS);
         }
         if (finished.batch.judge(verdicts, this::add)) {
             failures = 0;

@@ -190,13 +190,13 @@ public final class EventBatch {
             return bytes;
         }
 
-        /** Where a field's length and value start: its part of an encoded key. The next field follows directly. */
-        public int encodedOffset(int field) {
-            return bounds[field];
+        /** Where the values start, each with its length in front, as in an encoded key. */
+        public int valuesOffset() {
+            return bounds[0];
         }
 
-        public int encodedLength(int field) {
-            return bounds[field + 1] - bounds[field];
+        public int valuesEnd() {
+            return in.position();
         }
 
         /** Where a field's UTF-8 starts. */

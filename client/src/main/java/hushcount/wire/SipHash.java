@@ -4,6 +4,11 @@ import java.util.Objects;
 
 /** SipHash-1-3 under the 128-bit key (k0, k1), each half read little-endian as in the reference implementation. */
 public final class SipHash {
+    static final long START0 = 0x736f6d6570736575L;
+    static final long START1 = 0x646f72616e646f6dL;
+    static final long START2 = 0x6c7967656e657261L;
+    static final long START3 = 0x7465646279746573L;
+
     // An instance never leaves the method that makes it, so the JIT keeps the state in registers.
     private long v0;
     private long v1;
@@ -11,10 +16,10 @@ public final class SipHash {
     private long v3;
 
     private SipHash(long k0, long k1) {
-        v0 = k0 ^ 0x736f6d6570736575L;
-        v1 = k1 ^ 0x646f72616e646f6dL;
-        v2 = k0 ^ 0x6c7967656e657261L;
-        v3 = k1 ^ 0x7465646279746573L;
+        v0 = k0 ^ START0;
+        v1 = k1 ^ START1;
+        v2 = k0 ^ START2;
+        v3 = k1 ^ START3;
     }
 
     public static long hash64(long k0, long k1, byte[] bytes) {

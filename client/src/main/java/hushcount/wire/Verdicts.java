@@ -1,6 +1,7 @@
 package hushcount.wire;
 
 import java.time.Instant;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,27 +81,44 @@ public final class Verdicts {
 
     public void writeTo(ByteWriter out) {
         out.writeVarint(codes.length);
-        int minute = 0;
-        for (int i = 0; i < codes.length; i++) {
+        int written = 0;
+        for (int i = 0, minute = 0; i < codes.length; i++) {
             if (minutes[i] != minute && verdict(i).acknowledged()) {
+                out.writeRaw(codes, written, i - written);
                 out.writeByte(codes[i] | MINUTE_MOVES).writeSignedVarint((long) minutes[i] - minute);
                 minute = minutes[i];
-            } else {
-                out.writeByte(codes[i]);
+                written = i + 1;
             }
         }
+        out.writeRaw(codes, written, codes.length - written);
     }
 
     public static Verdicts read(ByteReader in) {
         Verdicts verdicts = new Verdicts(in.readCount());
         int minute = 0;
-        for (int i = 0; i < verdicts.size(); i++) {
+        for (int i = 0; i < verdicts.size(); ) {
             int code = in.readByte();
             if (code >= MINUTE_MOVES) {
                 minute += (int) in.readSignedVarint();
             }
             verdicts.set(i, Verdict.of(code & ~MINUTE_MOVES), minute);
+            i = verdicts.repeat(i, in);
         }
         return verdicts;
+    }
+
+    /** Takes the run of bytes that repeat one event's verdict, and returns the index after it. */
+    private int repeat(int index, ByteReader in) {
+        byte[] bytes = in.array();
+        int ahead = in.position() - (index + 1);
+        int most = Math.min(codes.length, index + 1 + in.remaining());
+        int end = index + 1;
+        while (end < most && bytes[ahead + end] == codes[index]) {
+            end++;
+        }
+        in.skip(end - (index + 1));
+        Arrays.fill(codes, index + 1, end, codes[index]);
+        Arrays.fill(minutes, index + 1, end, minutes[index]);
+        return end;
     }
 }

@@ -77,7 +77,8 @@ class FormatsTest {
                 .containsExactly(-5, 6, -7, NOW - 3);
         assertThat(new String(event.array(), event.valueOffset(0), event.valueLength(0), UTF_8))
                 .isEqualTo("é".repeat(100));
-        assertThat(event.encodedLength(0)).isEqualTo(202);
+        assertThat(event.valueOffset(0) - event.valuesOffset()).isEqualTo(2);
+        assertThat(event.valuesEnd()).isEqualTo(event.valueOffset(1) + event.valueLength(1));
         assertThat(event.next()).isFalse();
     }
 

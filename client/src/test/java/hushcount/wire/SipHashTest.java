@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,5 +42,26 @@ class SipHashTest {
 
     private static String hex(long value) {
         return HexFormat.of().withUpperCase().toHexDigits(Long.reverseBytes(value));
+    }
+
+    @Test
+    void lanesAgreeWithOneByOneWhateverTheMixOfLengths() {
+        SplittableRandom random = new SplittableRandom(1);
+        SipLanes lanes = new SipLanes(100);
+        long[] hashes = new long[100];
+        for (int trial = 0; trial < 20_000; trial++) {
+            byte[] bytes = new byte[random.nextInt(80)];
+            random.nextBytes(bytes);
+            int count = random.nextInt(1, 101);
+            int[] lengths = random.ints(count, random.nextInt(bytes.length + 1), bytes.length + 1)
+                    .toArray();
+            int[] offsets = Arrays.stream(lengths)
+                    .map(length -> random.nextInt(bytes.length - length + 1))
+                    .toArray();
+            lanes.hash64(K0, K1, bytes, offsets, lengths, count, hashes);
+            for (int text = 0; text < count; text++) {
+                assertThat(hashes[text]).isEqualTo(SipHash.hash64(K0, K1, bytes, offsets[text], lengths[text]));
+            }
+        }
     }
 }

@@ -16,7 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -123,9 +122,8 @@ public final class PeerNetwork implements Peers, AutoCloseable {
             return CompletableFuture.failedFuture(
                     new RpcException(RpcException.Kind.REMOTE, "method " + method + " is not served yet"));
         }
-        return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(handler::handle, thread)
-                .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+        return Deadlines.within(
+                        timeout, CompletableFuture.completedFuture(request).thenComposeAsync(handler::handle, thread))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new RpcException(
                         failure instanceof TimeoutException ? RpcException.Kind.TIMEOUT : RpcException.Kind.REMOTE,
                         RpcException.describe(failure))));

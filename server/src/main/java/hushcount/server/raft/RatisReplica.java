@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.server.peer.Deadlines;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.Manifest;
 import java.io.IOException;
@@ -9,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -116,10 +116,10 @@ final class RatisReplica implements Replica {
             String why = run.isEmpty() ? supervisor.problem() : "it is stuck";
             return CompletableFuture.failedFuture(new IOException("the replica does not answer: " + why));
         }
-        return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(bytes -> dispatch(run.get(), method, bytes), parts.pool())
-                // Ratis never completes the appends that were waiting when its log failed.
-                .orTimeout(parts.link().tuning().patience().toNanos(), TimeUnit.NANOSECONDS);
+        CompletableFuture<byte[]> answer = CompletableFuture.completedFuture(request)
+                .thenComposeAsync(bytes -> dispatch(run.get(), method, bytes), parts.pool());
+        // Ratis never completes the appends that were waiting when its log failed.
+        return Deadlines.within(parts.link().tuning().patience(), answer);
     }
 
     /** The snapshot's files, for a follower. If they have rotted, its copy fails, and the next is of a new snapshot. */

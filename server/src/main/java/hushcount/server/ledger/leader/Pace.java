@@ -7,7 +7,9 @@ import java.util.concurrent.TimeUnit;
  * stream waits, so that its parts merge.
  */
 final class Pace {
-    static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
+    /** Just under the gap between heartbeats, so that a busy shard needs none. */
+    static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(160);
+
     static final int BURST = 30;
 
     private long nextNanos;

@@ -4,11 +4,13 @@ import hushcount.server.config.Minutes;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Standing;
+import hushcount.server.peer.Deadlines;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
 import hushcount.wire.EventBatch;
 import hushcount.wire.Ingest;
 import hushcount.wire.Verdicts;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -142,12 +144,12 @@ public final class Proposer {
     private void send(Entry entry, List<Part> parts) {
         CompletableFuture<byte[]> applied = replica.propose(entry.encode());
         inFlight.incrementAndGet();
-        var _ = applied.whenComplete((_, _) -> {
+        CompletableFuture<List<Verdicts>> judged = applied.whenComplete((_, _) -> {
                     inFlight.decrementAndGet();
                     wake.run();
                 })
-                .thenApply(Entry::decodeAnswer)
-                .orTimeout(PATIENCE_NANOS, TimeUnit.NANOSECONDS)
+                .thenApply(Entry::decodeAnswer);
+        var _ = Deadlines.within(Duration.ofNanos(PATIENCE_NANOS), judged)
                 .whenComplete((verdicts, failure) -> answer(parts, verdicts, failure));
     }
 

@@ -21,7 +21,7 @@ public final class RowSums {
     private static final int MOST_IN_ROW = 127;
 
     private static final int FEWEST_SLOTS = 1 << 5;
-    private static final int MOST_SLOTS = 1 << 15;
+    private static final int MOST_SLOTS = 1 << 12;
     private static final int OFFSET_BITS = 25;
     private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
 
@@ -39,22 +39,10 @@ public final class RowSums {
         return rows.size() + count * (Long.BYTES + Integer.BYTES);
     }
 
-    /** Loads what adding keys with these hashes will need, and returns a number that only shows that it did. */
-    public long touch(long[] keyHashes, int from, int to) {
-        byte[] bytes = rows.array();
-        long sum = 0;
-        for (int index = from; index < to; index++) {
-            int found = slots[(int) keyHashes[index] & (slots.length - 1)] ^ check(keyHashes[index]);
-            int ifFound = ((found >>> OFFSET_BITS) - 1) >> (Integer.SIZE - 1);
-            sum += bytes[found & ifFound];
-        }
-        return sum;
-    }
-
     /** Counts one event on a key. */
     public void add(long hash, byte[] key, int offset, int length) {
         int found = slots[(int) hash & (slots.length - 1)] ^ check(hash);
-        if (found <= 0 || found > OFFSET_MASK || !addToRow(found - 1, key, offset, length)) {
+        if (found >>> OFFSET_BITS != 0 || found == 0 || !addToRow(found - 1, key, offset, length)) {
             append(hash, key, offset, length, 1);
         }
     }

@@ -25,6 +25,8 @@ final class Book {
     /** For each key, its fields in the batch as runs of neighbours, first and last; no keys if the batch lacks one. */
     private int[][] runs = {};
 
+    private boolean mainKeyIsAllValues;
+
     Book(DayRules rules) {
         this.rules = rules;
         this.caps = new CapRule(rules.calibration());
@@ -45,6 +47,7 @@ final class Book {
                     .map(key -> runsOf(
                             key.fields().stream().mapToInt(fields::indexOf).toArray()))
                     .toArray(int[][]::new);
+            mainKeyIsAllValues = fields.equals(keys.getFirst().fields());
         }
     }
 
@@ -65,16 +68,22 @@ final class Book {
         return runs.length > 0;
     }
 
-    /** A batch holds each value as {@code KeyCodec} encodes it, so a key is put together from copies. */
-    void writeKey(int keyIndex, EventBatch.Cursor event, ByteWriter out) {
+    /** Whether the main key is all of an event's values, in their order. */
+    boolean mainKeyIsAllValues() {
+        return mainKeyIsAllValues;
+    }
+
+    /**
+     * A batch holds each value as {@code KeyCodec} encodes it, so a key is put together from copies.
+     *
+     * @param before the place of the byte before the event's values
+     */
+    void writeKey(int keyIndex, byte[] batch, int before, ByteWriter out) {
         out.writeByte(keyIndex);
         int[] ends = runs[keyIndex];
         for (int run = 0; run < ends.length; run += 2) {
-            int from = event.encodedOffset(ends[run]);
-            out.writeRaw(
-                    event.array(),
-                    from,
-                    event.encodedOffset(ends[run + 1]) + event.encodedLength(ends[run + 1]) - from);
+            int from = KeyCodec.fieldOffset(batch, before, ends[run]);
+            out.writeRaw(batch, from, KeyCodec.fieldOffset(batch, from - 1, ends[run + 1] - ends[run] + 1) - from);
         }
     }
 

@@ -9,6 +9,7 @@ import hushcount.server.ledger.table.EventBlock;
 import hushcount.server.ledger.table.ListenerDay;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
+import hushcount.wire.HashRange;
 import hushcount.wire.SipHash;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
@@ -21,47 +22,48 @@ import org.jspecify.annotations.Nullable;
  * them need, and then decides each in order.
  */
 final class Judge {
-    private static final int MOST_KEYS = Parameters.MAX_KEYS;
-
     private final Genesis.HashKey countKey;
     private final Days days;
     private final Outflow outflow;
     private final List<Book> books = new ArrayList<>();
 
-    private final EventBlock block = new EventBlock(MOST_KEYS);
+    private final EventBlock block = new EventBlock(Parameters.MAX_KEYS);
+    private final BlockKeys keys;
     private final int[] indexes = new int[EventBlock.CAPACITY];
+    private final long[] times = new long[EventBlock.CAPACITY];
     private final int[] minutes = new int[EventBlock.CAPACITY];
-    /** Each event's verdict unless it is a duplicate; {@code COUNTED} if only the caps are left to decide. */
-    private final Verdict[] provisional = new Verdict[EventBlock.CAPACITY];
+    /** The book of each event that only the caps are left to decide, unless it is a duplicate. */
+    private final @Nullable Book[] eventBooks = new Book[EventBlock.CAPACITY];
+    /** The verdict of each other event, unless it is a duplicate. */
+    private final Verdict[] refusals = new Verdict[EventBlock.CAPACITY];
+    /** The events that counted in the open minute. Their rows need no room, and are added together. */
+    private final int[] rowless = new int[EventBlock.CAPACITY];
 
-    private final ByteWriter keyBytes = new ByteWriter();
+    private int rowlessCount;
+    private int openMinute;
     private final ByteWriter tallyKey = new ByteWriter();
-    private final int[] keyCounts = new int[EventBlock.CAPACITY];
-    private final int[] keyStarts = new int[EventBlock.CAPACITY * MOST_KEYS];
-    private final int[] keyLengths = new int[EventBlock.CAPACITY * MOST_KEYS];
-    private final long[] keyHashes = new long[EventBlock.CAPACITY * MOST_KEYS];
     private boolean lackedRoom;
-
-    @SuppressWarnings("UnusedVariable") // Keeps the JIT from dropping the loads that warm the cache.
-    private long touched;
 
     Judge(Genesis.HashKey countKey, Days days, Outflow outflow) {
         this.countKey = countKey;
         this.days = days;
         this.outflow = outflow;
+        this.keys = new BlockKeys(countKey);
     }
 
     /** Events that this shard cannot judge now are left at {@link Verdict#RETRY}. */
     Verdicts judge(Standing now, EventBatch batch) {
         Verdicts verdicts = new Verdicts(batch.count());
         turnBooksTo(now, batch);
-        Book today = bookOf(Minutes.day(now.openMinute()));
+        openMinute = now.openMinute();
+        Book today = bookOf(Minutes.day(openMinute));
         if (today != null && now.hasBegun()) {
-            long latestMillis = now.timeMillis() + today.rules.earlinessMillis();
-            for (EventBatch.Cursor events = batch.cursor(); readBlock(events, now, latestMillis); ) {
-                hashKeys();
+            for (EventBatch.Cursor events = batch.cursor(); readBlock(events, now.range()); ) {
+                checkTimes(now, today);
+                keys.make(block, events.array(), eventBooks);
                 prefetch(today);
                 decideBlock(verdicts);
+                addRows(today);
             }
         }
         return verdicts;
@@ -77,66 +79,46 @@ final class Judge {
         books.forEach(book -> book.turnTo(batch));
     }
 
-    private boolean readBlock(EventBatch.Cursor events, Standing now, long latestMillis) {
+    private boolean readBlock(EventBatch.Cursor events, HashRange range) {
         block.clear();
-        keyBytes.clear();
         while (block.size() < EventBlock.CAPACITY && events.next()) {
-            if (now.range().contains(events.listenerHash())) {
-                int event = block.add(events.listenerHash(), events.listenerTag(), events.fingerprint());
+            long listenerHash = events.listenerHash();
+            if (range.contains(listenerHash)) {
+                int event = block.add(listenerHash, events.listenerTag(), events.fingerprint());
                 indexes[event] = events.index();
-                keyCounts[event] = 0;
-                minutes[event] = now.minuteFor(events.timeMillis());
-                if (events.timeMillis() < now.horizonMillis()) {
-                    provisional[event] = Verdict.LATE;
-                } else if (events.timeMillis() > latestMillis) {
-                    provisional[event] = Verdict.EARLY;
-                } else {
-                    provisional[event] = readKeys(event, events) ? Verdict.COUNTED : Verdict.RETRY;
-                }
+                times[event] = events.timeMillis();
+                keys.noteValues(event, events);
             }
         }
         return block.size() > 0;
     }
 
-    private boolean readKeys(int event, EventBatch.Cursor source) {
-        Book book = bookOf(Minutes.day(minutes[event]));
-        if (book == null || !book.hasAllFields()) {
-            return false;
-        }
-        for (int key = 0; key < book.keyStates.length; key++) {
-            int at = key * EventBlock.CAPACITY + event;
-            keyStarts[at] = keyBytes.size();
-            book.writeKey(key, source, keyBytes);
-            keyLengths[at] = keyBytes.size() - keyStarts[at];
-        }
-        keyCounts[event] = book.keyStates.length;
-        return true;
-    }
-
-    /** Apart from the copying, so that hashes overlap and none waits for the bytes that were just stored. */
-    private void hashKeys() {
-        for (int key = 0, mostKeys = 1; key < mostKeys; key++) {
-            for (int event = 0; event < block.size(); event++) {
-                if (key < keyCounts[event]) {
-                    int at = key * EventBlock.CAPACITY + event;
-                    keyHashes[at] = SipHash.hash64(
-                            countKey.k0(), countKey.k1(), keyBytes.array(), keyStarts[at], keyLengths[at]);
-                    block.setKey(event, key, keyHashes[at]);
-                    mostKeys = Math.max(mostKeys, keyCounts[event]);
-                }
+    private void checkTimes(Standing now, Book today) {
+        long latestMillis = now.timeMillis() + today.rules.earlinessMillis();
+        for (int event = 0; event < block.size(); event++) {
+            minutes[event] = now.minuteFor(times[event]);
+            Book book = minutes[event] == openMinute ? today : bookOf(Minutes.day(minutes[event]));
+            if (times[event] < now.horizonMillis()) {
+                refuse(event, Verdict.LATE);
+            } else if (times[event] > latestMillis) {
+                refuse(event, Verdict.EARLY);
+            } else if (book == null || !book.hasAllFields()) {
+                refuse(event, Verdict.RETRY);
+            } else {
+                eventBooks[event] = book;
             }
         }
+    }
+
+    private void refuse(int event, Verdict refusal) {
+        eventBooks[event] = null;
+        refusals[event] = refusal;
     }
 
     private void prefetch(Book today) {
         for (int index = 0; index < days.size(); index++) {
             days.table(index).prefetch(block, days.day(index) == today.rules.day() ? today.keyStates.length : 0);
         }
-        long sum = 0;
-        for (int key = 0; key < today.keyStates.length; key++) {
-            sum += outflow.touch(keyHashes, key * EventBlock.CAPACITY, key * EventBlock.CAPACITY + block.size());
-        }
-        touched = sum;
     }
 
     private void decideBlock(Verdicts verdicts) {
@@ -156,9 +138,9 @@ final class Judge {
             }
             table = days.day(index) == day ? days.table(index) : table;
         }
-        Book book = provisional[event] == Verdict.COUNTED ? bookOf(day) : null;
+        Book book = eventBooks[event];
         Verdict verdict =
-                book == null ? provisional[event] : charge(event, book, table == null ? begin(day, event) : table);
+                book == null ? refusals[event] : charge(event, book, table == null ? begin(day, event) : table);
         verdicts.set(indexes[event], verdict, minutes[event]);
     }
 
@@ -188,9 +170,12 @@ final class Judge {
             return Verdict.RETRY;
         }
         long charged = book.caps.charge(capState, keyStates, minuteOfDay);
-        for (int key = 0; key < keyStates.length; key++) {
-            int at = key * EventBlock.CAPACITY + event;
-            outflow.add(minutes[event], keyHashes[at], keyBytes.array(), keyStarts[at], keyLengths[at]);
+        if (minutes[event] == openMinute) {
+            rowless[rowlessCount++] = event;
+        } else {
+            for (int key = 0; key < keyStates.length; key++) {
+                keys.count(event, key, minutes[event], outflow);
+            }
         }
         if (book.caps.tallies(charged, block.id(event))) {
             charged = book.caps.afterTally(charged);
@@ -198,6 +183,15 @@ final class Judge {
         }
         table.count(block, event, book.nextKeyState, keyStates, minuteOfDay, charged);
         return Verdict.COUNTED;
+    }
+
+    private void addRows(Book today) {
+        for (int key = 0; key < today.keyStates.length; key++) {
+            for (int at = 0; at < rowlessCount; at++) {
+                keys.count(rowless[at], key, openMinute, outflow);
+            }
+        }
+        rowlessCount = 0;
     }
 
     /** Listeners share this room, so a lack of it may put an event off but never changes what the event adds. */
@@ -223,7 +217,7 @@ final class Judge {
         if (book.hasGroups()) {
             tallyKey.clear();
             tallyKey.writeByte(ofGroup);
-            book.writeGroup(keyBytes.array(), keyStarts[event], tallyKey);
+            keys.writeGroup(event, book, tallyKey);
             addTallyKey(minutes[event]);
         }
     }

@@ -40,11 +40,6 @@ final class Outflow {
         return minute == end.openMinute() || futureBytes < MOST_FUTURE_BYTES;
     }
 
-    /** Loads what {@link #add} will need, for its effect on the cache. */
-    long touch(long[] keyHashes, int from, int to) {
-        return open.touch(keyHashes, from, to);
-    }
-
     void add(int minute, long keyHash, byte[] key, int offset, int length) {
         if (minute != end.openMinute()) {
             RowSums sums = future.computeIfAbsent(minute, _ -> new RowSums());

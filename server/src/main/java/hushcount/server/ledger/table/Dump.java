@@ -1,5 +1,7 @@
 package hushcount.server.ledger.table;
 
+import static hushcount.server.ledger.table.Memory.LINE_BYTES;
+
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
@@ -27,7 +29,7 @@ public final class Dump implements AutoCloseable {
     private final long weight;
     private final Consumer<Dump> onClose;
     private final ByteWriter undo = new ByteWriter();
-    private final long[] sheets = new long[SheetIndex.MOST_IN_PAGE];
+    private final long[] sheets = new long[SheetIndex.MOST_IN_PAGE + 1];
     private long nextCode;
 
     @SuppressWarnings("UnusedVariable") // Keeps the JIT from dropping the loads that warm the cache.
@@ -71,14 +73,7 @@ public final class Dump implements AutoCloseable {
         long span = index.span((int) nextCode) / RUNS_IN_PAGE;
         int count = index.list((int) nextCode, span, sheets);
         nextCode += span;
-        int sum = 0;
-        for (int at = 0; at < count; at++) {
-            sum += Sheet.bytes(sheets[at]) + Memory.getByte(sheets[at], Memory.LINE_BYTES);
-        }
-        for (int at = 0; at < count; at++) {
-            sum += Sheet.part(sheets[at]) == 0 ? Memory.touch(sheets[at], sheets[at] + Sheet.bytes(sheets[at])) : 0;
-        }
-        touched = sum;
+        fetch(count);
         for (int at = 0; at < count; at++) {
             long first = sheets[at];
             if (Sheet.part(first) == 0 && range.contains(Sheet.hash(first))) {
@@ -88,6 +83,24 @@ public final class Dump implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** Two lines of every sheet, then two more, and then all of the few first sheets that are longer. */
+    private void fetch(int count) {
+        int sum = 0;
+        for (int at = 0; at < count; at++) {
+            sum += Sheet.bytes(sheets[at]) + Memory.getByte(sheets[at], LINE_BYTES);
+        }
+        for (int at = 0; at < count; at++) {
+            int last = Sheet.bytes(sheets[at]) - 1;
+            sum += Memory.getByte(sheets[at], Math.min(2 * LINE_BYTES, last)) + Memory.getByte(sheets[at], last);
+        }
+        for (int at = 0; at < count; at++) {
+            if (Sheet.bytes(sheets[at]) > 3 * LINE_BYTES && Sheet.part(sheets[at]) == 0) {
+                sum += Memory.touch(sheets[at], sheets[at] + Sheet.bytes(sheets[at]));
+            }
+        }
+        touched = sum;
     }
 
     private void writeParts(long first, int kind, ByteWriter out) {

@@ -1,18 +1,16 @@
 package hushcount.server.ledger.table;
 
-/** A few dozen events as the table sees them: as many as it pays to fetch from memory together. */
+/** A run of events as the table sees them: as many as it pays to fetch from memory together. */
 public final class EventBlock {
-    public static final int CAPACITY = 64;
+    public static final int CAPACITY = 128;
 
     final long[] hashes = new long[CAPACITY];
     final int[] tags = new int[CAPACITY];
     final long[] ids = new long[CAPACITY];
-    private final int mostKeys;
     private final int[] keys;
     private int size;
 
     public EventBlock(int mostKeys) {
-        this.mostKeys = mostKeys;
         this.keys = new int[CAPACITY * mostKeys];
     }
 
@@ -38,10 +36,16 @@ public final class EventBlock {
 
     /** A key's fingerprint depends on the listener too, so that no two keys are confused for everyone. */
     public void setKey(int event, int keyIndex, long keyHash) {
-        keys[event * mostKeys + keyIndex] = Scramble.spread(keyHash, hashes[event]);
+        keys[keyIndex * CAPACITY + event] = Scramble.spread(keyHash, hashes[event]);
+    }
+
+    public void setKeys(int keyIndex, long[] keyHashes) {
+        for (int event = 0; event < size; event++) {
+            setKey(event, keyIndex, keyHashes[event]);
+        }
     }
 
     int key(int event, int keyIndex) {
-        return keys[event * mostKeys + keyIndex];
+        return keys[keyIndex * CAPACITY + event];
     }
 }

@@ -140,7 +140,7 @@ final class Listener {
         if (isUnpacked()) {
             addToParts(id, minute, mainKey, nextState);
         } else {
-            first = pools.withRoom(slot, EVENTS);
+            first = Sheet.isFull(first, EVENTS) ? pools.withRoom(slot, EVENTS) : first;
             Sheet.appendEvent(first, id, minute + 1, mainKey);
         }
     }

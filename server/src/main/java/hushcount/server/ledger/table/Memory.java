@@ -7,6 +7,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import hushcount.server.store.GrowingMemory;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.LittleEndian;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
@@ -130,9 +131,24 @@ final class Memory implements AutoCloseable {
         return sum;
     }
 
+    /** The JDK's copy would wait for the cache line after the last byte. */
     static void copyTo(ByteWriter out, long from, int bytes) {
         int at = out.reserve(bytes);
-        MemorySegment.copy(ALL, JAVA_BYTE, from & NATIVE_MASK, out.array(), at, bytes);
+        byte[] target = out.array();
+        if (bytes < Long.BYTES) {
+            MemorySegment.copy(ALL, JAVA_BYTE, from & NATIVE_MASK, target, at, bytes);
+            return;
+        }
+        for (int done = 0; done < bytes; done += UNIT_BYTES) {
+            copyWord(from, target, at, Math.min(done, bytes - 8));
+            copyWord(from, target, at, Math.min(done + 8, bytes - 8));
+            copyWord(from, target, at, Math.min(done + 16, bytes - 8));
+            copyWord(from, target, at, Math.min(done + 24, bytes - 8));
+        }
+    }
+
+    private static void copyWord(long from, byte[] target, int at, int offset) {
+        LittleEndian.putLong(target, at + offset, getLong(from, offset));
     }
 
     static void copyFrom(ByteReader in, long to, int bytes) {

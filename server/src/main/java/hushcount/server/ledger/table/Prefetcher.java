@@ -6,6 +6,8 @@ package hushcount.server.ledger.table;
  */
 final class Prefetcher {
     private static final int LINE = Memory.LINE_BYTES;
+    /** Of one sheet, with some listed twice. */
+    private static final int MOST_LINES = Sheet.bytesFor(Sheet.EVENTS, Sheet.MOST_EVENTS) / LINE + 4;
 
     private final SheetIndex index;
     private final Parts ids;
@@ -16,6 +18,7 @@ final class Prefetcher {
     private final long[] firstSheets = new long[EventBlock.CAPACITY];
     private final long[] partSlots = new long[EventBlock.CAPACITY];
     private final long[] partSheets = new long[EventBlock.CAPACITY];
+    private final long[] lines = new long[EventBlock.CAPACITY * MOST_LINES];
     private int splitsThen;
 
     @SuppressWarnings("UnusedVariable") // Keeps the JIT from dropping the loads.
@@ -83,11 +86,11 @@ final class Prefetcher {
     }
 
     /**
-     * Fetches each sheet's marks and the place of its next rest, or all of it if it must grow. For a small sheet that takes
-     * no branch. Returns whether any sheet has parts.
+     * Fetches each sheet's marks and the place of its next rest, or all of it if it must grow. The lines are listed first,
+     * since only a short loop keeps many loads under way. Returns whether any sheet has parts.
      */
     private boolean fetchBodies(int count, long[] sheets, int kind) {
-        int sum = 0;
+        int wanted = 0;
         boolean parts = false;
         for (int at = 0; at < count; at++) {
             long sheet = sheets[at];
@@ -96,15 +99,23 @@ final class Prefetcher {
             int free = bytes - Sheet.bytesFor(kind, entries + 1);
             int marksEnd = (int) (Sheet.markAt(sheet, kind, entries + 1) - sheet);
             int last = Math.max(marksEnd, bytes & (free >> (Integer.SIZE - 1))) - 1;
-            long rest = sheet + Math.max(0, marksEnd + free);
-            sum += Memory.getByte(sheet + Math.min(2 * LINE, last), 0) + Memory.getByte(sheet + last, 0);
-            sum += Memory.getByte(rest, 0) + Memory.getByte(rest + Sheet.restBytes(kind) - 1, 0);
+            int rest = Math.max(0, marksEnd + free);
+            wanted = want(wanted, sheet, Math.min(2 * LINE, last));
+            wanted = want(wanted, sheet, last);
+            wanted = want(wanted, sheet, rest + Sheet.restBytes(kind) - 1);
+            wanted = want(wanted, sheet, rest);
             for (int offset = 3 * LINE; offset < last; offset += LINE) {
-                sum += Memory.getByte(sheet + offset, 0);
+                lines[wanted++] = sheet + offset;
             }
             parts |= Sheet.hasParts(sheet);
         }
-        touched += sum;
+        touchEach(lines, wanted, 0);
         return parts;
+    }
+
+    /** Lists a place in a sheet, unless its line came with the head. It takes no branch. */
+    private int want(int wanted, long sheet, int offset) {
+        lines[wanted] = sheet + offset;
+        return wanted + ((2 * LINE - 1 - ((int) sheet & (LINE - 1)) - offset) >>> (Integer.SIZE - 1));
     }
 }

@@ -39,6 +39,7 @@ final class Sheet {
     private static final int TAG = 16;
     private static final int SHAPE = 20;
     private static final int UNITS_SHIFT = 8;
+    private static final int UNITS_MASK = 0x7f;
     private static final int KIND_SHIFT = 15;
     private static final int KIND_BITS = 2;
     private static final int KIND_MASK = 3;
@@ -111,7 +112,7 @@ final class Sheet {
     }
 
     static int bytes(long sheet) {
-        return (shape(sheet) >>> UNITS_SHIFT & 0x7f) << Memory.UNIT_BITS;
+        return (shape(sheet) >>> UNITS_SHIFT & UNITS_MASK) << Memory.UNIT_BITS;
     }
 
     static int kind(long sheet) {
@@ -246,9 +247,9 @@ final class Sheet {
         return entries(sheet) * restBytes(kind(sheet));
     }
 
-    /** Copies whole units, so the target must have a unit to spare. It keeps its size. */
-    static void copy(long from, long to) {
-        int bytes = bytes(to);
+    /** Copies whole units, so the target must have a unit to spare. Reading its size would wait for memory. */
+    static void copy(long from, long to, int bytes) {
+        int shape = shape(from);
         int front = frontBytes(from);
         int back = backBytes(from);
         long fromEnd = from + bytes(from);
@@ -258,11 +259,12 @@ final class Sheet {
         for (int done = Memory.UNIT_BYTES; done < back + Memory.UNIT_BYTES; done += Memory.UNIT_BYTES) {
             Memory.copyUnit(fromEnd - done, to + bytes - done);
         }
-        restoreSize(to, bytes);
+        setShape(to, shape, bytes);
     }
 
-    private static void restoreSize(long sheet, int bytes) {
-        Memory.putInt(sheet, SHAPE, shape(sheet) + ((bytes - bytes(sheet)) >> Memory.UNIT_BITS << UNITS_SHIFT));
+    private static void setShape(long sheet, int shape, int bytes) {
+        Memory.putInt(
+                sheet, SHAPE, (shape & ~(UNITS_MASK << UNITS_SHIFT)) | (bytes >> Memory.UNIT_BITS << UNITS_SHIFT));
     }
 
     /** Leaves out the free space, which holds scraps of other sheets. */
@@ -280,7 +282,7 @@ final class Sheet {
         int bytes = bytes(sheet);
         Memory.copyFrom(in, sheet, front);
         Memory.copyFrom(in, sheet + bytes - back, back);
-        restoreSize(sheet, bytes);
+        setShape(sheet, shape(sheet), bytes);
         return sheet;
     }
 }

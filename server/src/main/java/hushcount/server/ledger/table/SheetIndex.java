@@ -146,17 +146,21 @@ final class SheetIndex {
         return 1L << (Integer.SIZE - pageOf(code).depth);
     }
 
-    /** Lists the sheets of a run of codes within one page, and returns their number. */
+    /** Lists the sheets of a run of codes within one page, and returns their number. The array needs a spare place. */
     int list(int first, long span, long[] sheets) {
         Page page = pageOf(first);
         int count = 0;
         for (int offset = 0; offset < Memory.PAGE_BYTES; offset += Memory.LINE_BYTES) {
             long line = page.address + offset;
-            for (int place = 0; place < used(line); place++) {
-                if (Integer.toUnsignedLong(codeAt(line, place) - first) < span) {
-                    sheets[count++] = sheetAt(slot(line, place));
-                }
+            int used = used(line);
+            for (int place = 0; place < LINE_SLOTS; place++) {
+                sheets[count] = slot(line, place);
+                // No branch: both comparisons end up in a sign.
+                count += (int) (((Integer.toUnsignedLong(codeAt(line, place) - first) - span) & (place - used)) >>> 63);
             }
+        }
+        for (int at = 0; at < count; at++) {
+            sheets[at] = sheetAt(sheets[at]);
         }
         return count;
     }

@@ -35,7 +35,11 @@ final class SheetPools {
 
     /** A sheet of at least this size, of which nothing else is set. */
     long take(int bytes) {
-        return pools[(bytes + Memory.UNIT_BYTES - 1) / Memory.UNIT_BYTES].take();
+        return poolFor(bytes).take();
+    }
+
+    private Pool poolFor(int bytes) {
+        return pools[(bytes + Memory.UNIT_BYTES - 1) / Memory.UNIT_BYTES];
     }
 
     /** The sheet in a slot, moved to a larger one if it has no room for another entry. Other sheets may move too. */
@@ -47,8 +51,9 @@ final class SheetPools {
     /** Moves a slot's sheet to one of this size, which leaves it a unit to spare. Other sheets may move too. */
     long move(long slot, int bytes) {
         long old = index.sheetAt(slot);
-        long sheet = take(bytes);
-        Sheet.copy(old, sheet);
+        Pool pool = poolFor(bytes);
+        long sheet = pool.take();
+        Sheet.copy(old, sheet, pool.bytes);
         index.point(slot, sheet);
         giveBack(old);
         return sheet;
