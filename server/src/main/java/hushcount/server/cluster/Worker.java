@@ -1,5 +1,6 @@
 package hushcount.server.cluster;
 
+import hushcount.server.config.Urgency;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -23,15 +24,11 @@ public final class Worker implements AutoCloseable {
     private volatile boolean closed;
 
     public Worker(String name, Step step) {
-        thread = Thread.ofPlatform().name(name).daemon().unstarted(() -> repeat(step));
+        this(name, Urgency.BULK, step);
     }
 
-    /** One that a release waits for. On a busy core it goes first, if bin/node.options may set priorities. */
-    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
-    public static Worker urgent(String name, Step step) {
-        Worker worker = new Worker(name, step);
-        worker.thread.setPriority(Thread.MAX_PRIORITY);
-        return worker;
+    public Worker(String name, Urgency urgency, Step step) {
+        thread = urgency.daemons().name(name).unstarted(() -> repeat(step));
     }
 
     public void start() {

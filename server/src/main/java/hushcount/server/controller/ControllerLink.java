@@ -9,6 +9,7 @@ import hushcount.server.cluster.Status;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.Worker;
 import hushcount.server.config.Json;
+import hushcount.server.config.Urgency;
 import hushcount.server.controller.Protocol.Heartbeat;
 import hushcount.server.controller.Protocol.Order;
 import hushcount.server.controller.Protocol.Outcome;
@@ -43,7 +44,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
     private final ExecutorService witnessWriter = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("witness").daemon().factory());
+            Urgency.RELEASE.daemons().name("witness").factory());
 
     private volatile @Nullable View view;
     private volatile @Nullable Worker reporter;
@@ -60,10 +61,12 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     }
 
     public void start(Supplier<NodeReport> reports) {
-        Worker reporting = Worker.urgent("reporter", () -> report(reports));
+        Worker reporting = new Worker("reporter", Urgency.RELEASE, () -> report(reports));
         reporter = reporting;
-        workers.addAll(
-                List.of(reporting, new Worker("view-watcher", this::watch), new Worker("roster", this::keepRoster)));
+        workers.addAll(List.of(
+                reporting,
+                new Worker("view-watcher", Urgency.RELEASE, this::watch),
+                new Worker("roster", this::keepRoster)));
         workers.forEach(Worker::start);
     }
 

@@ -5,6 +5,7 @@ import hushcount.server.cluster.Roster;
 import hushcount.server.cluster.Worker;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.Json;
+import hushcount.server.config.Urgency;
 import hushcount.server.controller.Protocol.Heartbeat;
 import hushcount.server.controller.Protocol.Order;
 import hushcount.server.peer.PeerMethod;
@@ -75,7 +76,7 @@ public final class ControllerService implements AutoCloseable {
         this.raft = raft;
         this.rosters = rosters;
         this.clock = clock;
-        this.worker = Worker.urgent("controller", this::step);
+        this.worker = new Worker("controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
         peers.register(PeerMethod.FRESH_VIEW, this::freshView);

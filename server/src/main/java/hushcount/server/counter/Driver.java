@@ -3,6 +3,7 @@ package hushcount.server.counter;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.Worker;
+import hushcount.server.config.Urgency;
 import hushcount.server.counter.Pulls.Arrival;
 import hushcount.server.counter.copy.PeerFiles;
 import hushcount.server.counter.copy.ShardCopy;
@@ -28,7 +29,7 @@ final class Driver implements AutoCloseable {
     private final Copies copies;
     private final ClusterView views;
     private final PeerFiles peerFiles;
-    private final Worker worker = Worker.urgent("counter", this::step);
+    private final Worker worker = new Worker("counter", Urgency.RELEASE, this::step);
     private final Lanes lanes = new Lanes("counter", MOST_LANES);
     private final Pulls pulls;
     private final AtomicBoolean woken = new AtomicBoolean();

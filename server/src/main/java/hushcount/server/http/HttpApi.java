@@ -4,6 +4,7 @@ import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.ControllerClient;
 import hushcount.server.cluster.DayBackups;
 import hushcount.server.config.NodeConfig;
+import hushcount.server.config.Urgency;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.read.Releases;
@@ -78,7 +79,7 @@ public final class HttpApi implements AutoCloseable {
         threads.setName("http");
         threads.setDaemon(true);
         // So that a look-up is read at once on a busy core. The router lowers it for other requests.
-        threads.setThreadsPriority(Thread.MAX_PRIORITY);
+        threads.setThreadsPriority(Urgency.RELEASE.priority());
         threads.setStopTimeout(IDLE_WHEN_FULL.toMillis());
         server = new Server(threads);
         server.addConnector(connector(server, config, tls));

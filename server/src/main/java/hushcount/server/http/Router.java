@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Token;
+import hushcount.server.config.Urgency;
 import hushcount.server.ingest.BadInputException;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -64,12 +65,11 @@ final class Router extends Handler.Abstract {
         request.addIdleTimeoutListener(_ -> false);
         Reply reply = new Reply(request, response, testCluster, turns);
         String name = "other";
-        int priority = Thread.currentThread().getPriority();
         try (reply) {
             String path = Objects.requireNonNullElse(request.getHttpURI().getDecodedPath(), "");
             Route route = find(request.getMethod(), path, reply);
             name = route.method() + " " + route.path();
-            setPriority(URGENT.contains(name) ? priority : Thread.NORM_PRIORITY);
+            (URGENT.contains(name) ? Urgency.RELEASE : Urgency.BULK).adopt();
             answer(route, Objects.requireNonNull(route.match(path)), request, reply);
         } catch (Refusal refusal) {
             reply.problem(refusal.status(), String.valueOf(refusal.getMessage()));
@@ -84,17 +84,12 @@ final class Router extends Handler.Abstract {
             LOG.error("{} failed", name, e);
             reply.problem(500, "The node failed to answer. Its log has the cause.");
         } finally {
-            setPriority(priority);
+            Urgency.RELEASE.adopt();
         }
         seconds.labelValues(name, Integer.toString(response.getStatus()))
                 .observe((System.nanoTime() - startNanos) / 1e9);
         reply.finish(callback);
         return true;
-    }
-
-    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
-    private static void setPriority(int priority) {
-        Thread.currentThread().setPriority(priority);
     }
 
     private Route find(String method, String path, Reply reply) {

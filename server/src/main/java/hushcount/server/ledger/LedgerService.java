@@ -6,6 +6,7 @@ import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.Worker;
 import hushcount.server.config.Genesis;
+import hushcount.server.config.Urgency;
 import hushcount.server.ledger.feed.DeltaFeed;
 import hushcount.server.ledger.feed.FeedServer;
 import hushcount.server.ledger.feed.PeerFeed;
@@ -52,7 +53,7 @@ public final class LedgerService implements AutoCloseable {
     private final Capacity capacity;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Worker upkeep = new Worker("ledger-upkeep", this::keepUp);
-    private final Worker leader = new Worker("ledger-leader", this::lead);
+    private final Worker leader = new Worker("ledger-leader", Urgency.VERDICT, this::lead);
     private final Keeper keeper;
     private final Splits splits;
     private final Room room;

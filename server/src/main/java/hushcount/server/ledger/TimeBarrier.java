@@ -77,6 +77,7 @@ final class TimeBarrier {
         final CompletableFuture<Void> done =
                 new CompletableFuture<Void>().orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
 
+        private final long startNanos = System.nanoTime();
         private final byte[] request;
         private final Set<Integer> reached = ConcurrentHashMap.newKeySet();
         private final Set<String> asking = ConcurrentHashMap.newKeySet();
@@ -98,7 +99,10 @@ final class TimeBarrier {
                 nodes.stream().filter(asking::add).forEach(this::ask);
             }
             if (!done.isDone()) {
-                SOON.execute(this::round);
+                // A shard without a leader may take long, and constant asking would slow down its recovery.
+                long pauseNanos = (System.nanoTime() - startNanos) / 10;
+                CompletableFuture.delayedExecutor(pauseNanos, TimeUnit.NANOSECONDS, SOON)
+                        .execute(this::round);
             }
         }
 

@@ -12,12 +12,18 @@ record LogLimit(long snapshotBytes, long leastBytes, double jitter) {
     /** The most that a replica writes for snapshots that only shorten a restart: 1 to 2% of a core. */
     private static final long LEISURE_BYTES_PER_SECOND = 2 << 20;
 
+    private static final Duration LEISURE_GAP = Duration.ofMinutes(1);
+
     long most() {
         return (long) (jitter * Math.max(snapshotBytes * 3 / 2, leastBytes));
     }
 
     long after(Duration sinceSnapshot) {
-        boolean cheap = sinceSnapshot.toSeconds() * LEISURE_BYTES_PER_SECOND > jitter * snapshotBytes;
-        return cheap ? (long) (jitter * leastBytes) : most();
+        if (sinceSnapshot.toSeconds() * LEISURE_BYTES_PER_SECOND <= jitter * snapshotBytes) {
+            return most();
+        }
+        // A quiet group's log is all small entries, which are slow to replay, while its snapshot costs next to nothing.
+        boolean quiet = sinceSnapshot.compareTo(LEISURE_GAP) > 0;
+        return (long) (jitter * (quiet ? Math.clamp(snapshotBytes / 2, leastBytes / 64, leastBytes) : leastBytes));
     }
 }

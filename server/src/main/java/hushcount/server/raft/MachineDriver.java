@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.server.config.Urgency;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +26,8 @@ final class MachineDriver extends BaseStateMachine {
     private static final CompletableFuture<Message> DONE = CompletableFuture.completedFuture(Message.EMPTY);
     /** An entry costs about this much heap and replay time, however small it is. */
     private static final int ENTRY_WEIGHT_BYTES = 1024;
+    /** A follower does not put off entries up to this size, such as seals and the controller's releases. */
+    private static final int LIGHT_ENTRY_BYTES = 64 << 10;
 
     /** A snapshot's place in the log, and the work that is left to write it. */
     record Capture(SnapshotLabel label, ReplicatedMachine.Remainder remainder) {}
@@ -38,6 +41,7 @@ final class MachineDriver extends BaseStateMachine {
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
     private final AtomicLong logWeight = new AtomicLong();
     private volatile SnapshotLabel applied;
+    private volatile boolean leads;
 
     /** The machine must be in the state of the files' snapshot. */
     MachineDriver(ReplicatedMachine machine, ReplicaParts parts, Proposals proposals, Health health) {
@@ -88,6 +92,8 @@ final class MachineDriver extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
+        boolean awaited = leads || entry.getStateMachineLogEntry().getLogData().size() <= LIGHT_ENTRY_BYTES;
+        (awaited ? Urgency.VERDICT : Urgency.BULK).adopt();
         applyOrFail(entry).ifPresent(answer -> proposals.answer(entry.getStateMachineLogEntry(), answer));
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
         return DONE;
@@ -110,7 +116,8 @@ final class MachineDriver extends BaseStateMachine {
     /** A sole member elects itself without a message. Elections are paused while gated, but only just after the start. */
     @Override
     public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
-        if (leader.equals(self.getPeerId()) && !parts.gate().isOpen()) {
+        leads = leader.equals(self.getPeerId());
+        if (leads && !parts.gate().isOpen()) {
             var failure = new IllegalStateException("elected behind the restart gate");
             health.fail(failure);
             throw failure;

@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.server.config.Urgency;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
@@ -29,12 +30,8 @@ public final class RatisHost implements RaftHost {
     private final Set<Long> unborn = ConcurrentHashMap.newKeySet();
     private final Semaphore snapshotTurn = new Semaphore(1);
     /** Never shut down, so that late answers still fail their futures; its threads end when idle. */
-    @SuppressWarnings("ThreadPriorityCheck") // They would inherit the priority of a network thread.
-    private final Executor pool = Executors.newCachedThreadPool(Thread.ofPlatform()
-            .daemon()
-            .priority(Thread.NORM_PRIORITY)
-            .name("raft-pool-", 0)
-            .factory());
+    private final Executor pool = Executors.newCachedThreadPool(
+            Urgency.VERDICT.daemons().name("raft-pool-", 0).factory());
 
     private boolean closed;
 

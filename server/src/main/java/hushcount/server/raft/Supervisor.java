@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.server.config.Urgency;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.wire.RpcException;
@@ -177,9 +178,15 @@ final class Supervisor {
         }
         parts.snapshotter().measureSnapshot();
         parts.snapshotter().resumeErasure();
-        var started = new RatisRun(parts, machine, view);
-        run = started;
-        return started;
+        // Ratis has no thread factory, so its threads get their urgency from this one.
+        Urgency.VERDICT.adopt();
+        try {
+            var started = new RatisRun(parts, machine, view);
+            run = started;
+            return started;
+        } finally {
+            Urgency.BULK.adopt();
+        }
     }
 
     private void restore(Path snapshot) throws IOException {

@@ -1,5 +1,6 @@
 package hushcount.server.store;
 
+import hushcount.server.config.Urgency;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
@@ -33,14 +34,8 @@ final class FileLender implements AutoCloseable {
     private final Map<Long, Loan> loans = new ConcurrentHashMap<>();
     private final Semaphore freeLoans = new Semaphore(MOST_LOANS);
 
-    @SuppressWarnings("ThreadPriorityCheck") // They would inherit the priority of a network thread.
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
-            THREADS,
-            Thread.ofPlatform()
-                    .daemon()
-                    .priority(Thread.NORM_PRIORITY)
-                    .name("file-lender-", 0)
-                    .factory());
+            THREADS, Urgency.BULK.daemons().name("file-lender-", 0).factory());
 
     private record OpenFile(FileChannel channel, long size) {}
 

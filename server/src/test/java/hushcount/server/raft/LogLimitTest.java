@@ -15,10 +15,11 @@ class LogLimitTest {
     }
 
     @Test
-    void aSmallStateAlwaysGetsTheLeastLog() {
+    void aSmallStatesLogIsKeptShortAtTheCostOfASnapshotAMinute() {
         LogLimit limit = new LogLimit(1 << 20, 64 << 20, 0.75);
 
         assertThat(limit.after(Duration.ZERO)).isEqualTo(48 << 20);
-        assertThat(limit.after(Duration.ofDays(1))).isEqualTo(48 << 20);
+        assertThat(limit.after(Duration.ofSeconds(60))).isEqualTo(48 << 20);
+        assertThat(limit.after(Duration.ofSeconds(61))).isEqualTo(768 << 10);
     }
 }

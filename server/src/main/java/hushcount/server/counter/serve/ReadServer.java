@@ -3,6 +3,7 @@ package hushcount.server.counter.serve;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
+import hushcount.server.config.Urgency;
 import hushcount.server.counter.copy.ShardStore;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyHasher;
@@ -37,20 +38,14 @@ public final class ReadServer implements AutoCloseable {
     private final IntFunction<Optional<ShardStore>> stores;
     private final ReadLinks links;
     private final ShardReleases releases = new ShardReleases();
-    private final Queue small = new Queue("counter-read-", Thread.MAX_PRIORITY);
-    private final Queue bulk = new Queue("counter-bulk-read-", Thread.NORM_PRIORITY);
+    private final Queue small = new Queue("counter-read-", Urgency.RELEASE);
+    private final Queue bulk = new Queue("counter-bulk-read-", Urgency.VERDICT);
 
     private record Queue(ExecutorService threads, Semaphore room) {
-        @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
-        Queue(String name, int priority) {
+        Queue(String name, Urgency urgency) {
             this(
                     Executors.newFixedThreadPool(
-                            THREADS,
-                            Thread.ofPlatform()
-                                    .daemon()
-                                    .priority(priority)
-                                    .name(name, 1)
-                                    .factory()),
+                            THREADS, urgency.daemons().name(name, 1).factory()),
                     new Semaphore(ROOM));
         }
     }

@@ -1,6 +1,7 @@
 package hushcount.server.ledger.feed;
 
 import hushcount.server.cluster.Worker;
+import hushcount.server.config.Urgency;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.peer.PeerMethod;
@@ -45,7 +46,7 @@ public final class FeedServer implements AutoCloseable {
     private final BlockingQueue<Held> arrivals = new LinkedBlockingQueue<>(MOST_POLLS);
     private final List<Held> held = new ArrayList<>();
     private final ByteWriter answer = new ByteWriter();
-    private final Worker worker = Worker.urgent("ledger-feed-server", this::step);
+    private final Worker worker = new Worker("ledger-feed-server", Urgency.RELEASE, this::step);
     private final AtomicBoolean grown = new AtomicBoolean();
 
     /** Serves the replicas that the map holds, by shard, at the time of each poll. */

@@ -5,6 +5,7 @@ import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.Worker;
 import hushcount.server.config.Minutes;
+import hushcount.server.config.Urgency;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.peer.PeerMethod;
@@ -41,7 +42,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
     /** Holds a task for each open pull and each poll at most. */
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
 
-    private final Worker worker = Worker.urgent("ledger-feed", this::step);
+    private final Worker worker = new Worker("ledger-feed", Urgency.RELEASE, this::step);
     private final List<Pull> pulls = new ArrayList<>();
     private final Map<String, Draft> drafts = new HashMap<>();
     private final Map<Integer, String> leaders = new HashMap<>();

@@ -1,0 +1,31 @@
+package hushcount.server.config;
+
+/** Which threads go first on a busy core, if bin/node.options may set priorities. A new thread inherits its maker's. */
+@SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+public enum Urgency {
+    /** Work that nobody waits for yet, such as a follower's applying and snapshots. It absorbs a spike. */
+    BULK(Thread.NORM_PRIORITY),
+    /** Work that a producer waits for, and large reads. */
+    VERDICT(Thread.MAX_PRIORITY - 1),
+    /** Work that a release or a look-up waits for. */
+    RELEASE(Thread.MAX_PRIORITY);
+
+    private final int priority;
+
+    Urgency(int priority) {
+        this.priority = priority;
+    }
+
+    public int priority() {
+        return priority;
+    }
+
+    public Thread.Builder.OfPlatform daemons() {
+        return Thread.ofPlatform().daemon().priority(priority);
+    }
+
+    /** Gives the calling thread this urgency. */
+    public void adopt() {
+        Thread.currentThread().setPriority(priority);
+    }
+}
