@@ -3,7 +3,7 @@ package hushcount.server.config;
 /** Which threads go first on a busy core, if bin/node.options may set priorities. A new thread inherits its maker's. */
 @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
 public enum Urgency {
-    /** Work that nobody waits for yet, such as a follower's applying and snapshots. It absorbs a spike. */
+    /** Work that nobody waits for yet, such as a follower's applying and its snapshots. It absorbs a spike. */
     BULK(Thread.NORM_PRIORITY),
     /** Work that a producer waits for, and large reads. */
     VERDICT(Thread.MAX_PRIORITY - 1),

@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.server.config.Urgency;
 import hushcount.server.store.Directories;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
@@ -103,9 +104,12 @@ final class Snapshotter {
         if ((requested || (driver.logWeight() > (hurried ? allowed / 4 : allowed) && mayFit()))
                 && driver.appliedIndex() >= 0
                 && nodeTurn.tryAcquire()) {
+            // Applying waits for a snapshot that falls far behind it.
+            (run.isLeader() ? Urgency.VERDICT : Urgency.BULK).adopt();
             try {
                 write(driver);
             } finally {
+                Urgency.BULK.adopt();
                 nodeTurn.release();
             }
         }
