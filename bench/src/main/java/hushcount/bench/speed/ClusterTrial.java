@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLSocketFactory;
 
 /** One fresh local cluster under a workload. Closing it stops the nodes and deletes their data. */
 final class ClusterTrial implements AutoCloseable {
@@ -138,9 +139,10 @@ final class ClusterTrial implements AutoCloseable {
     }
 
     private LoadDriver drive(Traffic traffic, Instant begin, Route route) {
+        SSLSocketFactory tls = http.sslContext().getSocketFactory();
         Supplier<Sender> senders = () -> switch (route) {
             case JAVA_CLIENT -> new ClientSender(client, traffic.model());
-            case HTTP -> new HttpSender(http, cluster.urls(), cluster.token(Role.INGEST), traffic.model());
+            case HTTP -> new HttpSender(tls, cluster.urls(), cluster.token(Role.INGEST), traffic.model());
         };
         return LoadDriver.start(
                 traffic, Share.ALL, LoadDriver.threadsFor(traffic.pace().peakRate()), begin, senders);
