@@ -119,7 +119,7 @@ final class HttpSender implements Sender {
         request.setDoOutput(true);
         request.setFixedLengthStreamingMode(events.position());
         try (OutputStream out = request.getOutputStream()) {
-            out.write(events.array(), 0, events.position());
+            out.write(events.array(), events.arrayOffset(), events.position());
         }
         return request;
     }
