@@ -60,6 +60,26 @@ the end of the newest release, and the edges of lateness are checked exactly onl
 the checker's own timeout. For the same reason the clock is moved, and `latest` is read, through a new random node every
 100 ms without waiting for the last answer, so a release's lag reads up to about 0.3 s too high.
 
+**Claims that hold only while a node runs.** A paused node owes no `retry`, and with faults from outside the checker does not
+know who is paused. So it probes `/healthz` on a few nodes, and calls a node running while no probe fails and none comes over a
+second after the last. Passing in a log of faults was the alternative; it would tie the checker to each tool that causes them, and
+to that tool's clock. Probing all of 100 nodes would be 500 requests a second, so eight are watched and get a quarter of the
+HTTP requests on top of their share.
+
+**Verdict totals** are shown by token, and lost by node. A token for each watched node makes the two the same, and keeps other
+traffic out. Each reading is held against the last one that its node outlived by 3 s. A bound from the run's start would have
+gathered the slack of every hung-up request, 8% of all, and soon hidden a loss of many seconds. The Java client's and Kafka's
+answers are not held against the totals, since their own resends are hidden.
+
+**Another payload** is sent only after an acknowledgement, when it is certain which was first. All go to one key that nobody
+plays, so that even under noise a ledger that counted them would soon get that key listed. Their times are never newer than the first's:
+a newer one would rightly count once the id is forgotten. Half are late by their own time, which tests that `duplicate` comes before `late`.
+
+These checks first ran at commit d13fb92 and just after, on four cores: 47 faults in five runs with no violation and no miss. A running node
+held a request for at most 8.6 s. One run had `--dir`, TLS, Kafka and the real clock, and grew from 3 nodes to 9. It listed one
+loss of totals, which was the disk that had been emptied. In an earlier trial, which shared its cores with a second cluster, the longest
+was 9.4 s and one kill held up acknowledgements for 6.2 s. That is why seconds are targets and not promises.
+
 ## Planted bugs
 
 `bench/planted/run` counts a bug as caught only if the expected promise is reported broken. A cluster that merely stops
@@ -148,7 +168,11 @@ while that node is away or behind its gate. That is a harder test of safety, but
 - Local faults include no full disk or wrong clock, and links fail only under `bench/network-faults`. The rest needs
   `--dir` and faults from outside, or the other tests.
 - It does not follow a change of settings, and uses none of the operator's ways out.
-- It checks that an estimate never changes, not that it is good. Sums, `per` and `since` in look-ups are not read.
+- It checks that an estimate never changes, not that it is good. It reads no groups, and no interval of a sum or a change.
+- Two payloads of one event never race. Over HTTP it sends only JSON arrays.
+- It does not check the order in which one thread's events are judged, which cap a refusal names, or that published minutes
+  can be read without the controller.
+- No planted bug tests the checks of waits, totals or other payloads. Doctored histories do.
 - The Kafka broker is assumed to stay up.
 - It cannot show that the noise is private, only that it is there, has the stated size and never changes.
 - A seed fixes the order of faults and their victims' shuffle. It does not fix timing, so a failure may not repeat; the

@@ -98,12 +98,7 @@ final class Scorecard {
                 .put("connector_starts", trial.connectorStarts())
                 .put("size_at_first", trial.sizeAt(trial.time.firstMinute() + 1))
                 .put("size_at_last", trial.sizeAt(trial.time.openMinute()))
-                .put(
-                        "most_nodes_down",
-                        trial.sizes().stream()
-                                .mapToLong(size -> size.nodes() - size.nodesUp())
-                                .max()
-                                .orElse(0))
+                .put("most_nodes_not_up", trial.mostNodesNotUp())
                 .put("values_checked", history.rows.size())
                 .put("changes_checked", history.changes.size())
                 .put("acknowledgements", acknowledgementWaits())

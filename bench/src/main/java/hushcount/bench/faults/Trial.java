@@ -12,12 +12,12 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +44,7 @@ final class Trial implements AutoCloseable {
 
     private final @Nullable Topics topics;
     private final List<ReleaseFeed> feeds = new ArrayList<>();
+    private final AtomicLong mostNodesNotUp = new AtomicLong();
     private final long startNanos = System.nanoTime();
     private final Duration patience;
     private final Senders senders;
@@ -105,18 +106,17 @@ final class Trial implements AutoCloseable {
 
     private void noteSize(JsonNode status) {
         List<JsonNode> members = status.required("nodes").valueStream().toList();
-        sizes.put(
-                time.openMinute(),
-                new Size(
-                        members.size(),
-                        members.stream()
-                                .filter(node ->
-                                        node.required("state").asString().equals("up"))
-                                .count(),
-                        members.stream()
-                                .mapToInt(node -> node.required("ledgers_led").asInt())
-                                .sum(),
-                        status.required("moving_shards").asInt()));
+        Size size = new Size(
+                members.size(),
+                members.stream()
+                        .filter(node -> node.required("state").asString().equals("up"))
+                        .count(),
+                members.stream()
+                        .mapToInt(node -> node.required("ledgers_led").asInt())
+                        .sum(),
+                status.required("moving_shards").asInt());
+        sizes.put(time.openMinute(), size);
+        mostNodesNotUp.accumulateAndGet(size.nodes() - size.nodesUp(), Math::max);
     }
 
     Size sizeAt(int minute) {
@@ -124,8 +124,8 @@ final class Trial implements AutoCloseable {
         return known == null ? new Size(0, 0, 0, 0) : known.getValue();
     }
 
-    Collection<Size> sizes() {
-        return sizes.values();
+    long mostNodesNotUp() {
+        return mostNodesNotUp.get();
     }
 
     long nanosSinceStart() {
