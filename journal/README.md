@@ -16,7 +16,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | | [listener-table.md](listener-table.md) | The off-heap layout of listeners' ids and caps, and snapshots that do not stall |
 | | [raft.md](raft.md) | Choosing Ratis, and replacing its transport |
 | | [restart-gate.md](restart-gate.md) | Keeping Raft safe when a disk forgets |
-| | [moves.md](moves.md) | Moving and splitting shards: growth, repair, and a move that never finished |
+| | [moves.md](moves.md) | Moving and splitting shards: growth, repair, the pause at a split, and a move that never finished |
 | | [paused-leader.md](paused-leader.md) | Why a paused leader cost more than a killed one, and the cure |
 | Counters | [counter-storage.md](counter-storage.md) | A day's counts and history, in memory and on disk |
 | | [counter-recovery.md](counter-recovery.md) | How a copy with no log of its own comes back |

@@ -58,10 +58,9 @@ with the next message.
 ## Splits
 
 Two ways to give a child its state were weighed. Sending it through the child's own log needs nothing of Raft, but pushes hundreds
-of megabytes through it. Instead each copy of the parent writes the upper half as the child's first snapshot, while it applies the
-seal. The parent waits for that write, after it has handed on the seal, or a snapshot of the parent could pass the split with the
-child's state not yet on disk. Waiting rows stay with the parent, since rows name no listener. The parent's snapshots leave the upper
-half out, but its memory is freed only at a restart, a move, or when the day is forgotten.
+of megabytes through it. Instead each copy of the parent writes the upper half as the child's first snapshot, [mostly
+before the seal](moves.md#why-acknowledgements-waited). The parent waits for the rest, after it has handed on the seal, or a snapshot of the parent could pass the split with the
+child's state not yet on disk. Waiting rows stay with the parent, since rows name no listener.
 
 ## Rescue
 

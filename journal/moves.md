@@ -90,6 +90,52 @@ call elections, which cost yet more processor time. It is not proved: nodes log 
 moves raise them too. A run with a core for each node would settle it. Releases hardly suffered, because a split follows a seal
 and had a minute to recover before the next.
 
+That guess was at best half right: the next section found long waits with a core for each node.
+
+## Why acknowledgements waited
+
+Three nodes, each pinned to one core, were filled by `generate --shape even --listeners 4M --schedule 600k:120s,100k:10m`
+(330 s for the larger state). Two more nodes were then added, so that six shards moved and then all split at one seal. A second
+client sent 100 events every 50 ms and timed each batch, which takes up to 0.25 s when nothing happens. Other work shared the
+machine and its disk. Each row is one run.
+
+| Build | Events held | Longest wait in the moves | At the split | In the next seconds | That minute's lag |
+|---|---|---|---|---|---|
+| Copying within the split (commit 8e1b903) | 72 million | 0.5 s | 7.6 s | | 0.2 s |
+| Copying before and after it | 72 million | **10.4 s** | 1.5 s | 0.9 s | 0.2 s |
+| With the hand-over mended too (commit cef7760) | 72 million | 0.5 s | 1.2 s | 0.8 s | 0.3 s |
+| The same | 199 million | 0.5 s | 1.4 s | 1.1 s | 0.4 s |
+
+The first two runs had Ratis's log on. It showed these causes:
+
+| Cause | Cure |
+|---|---|
+| Each copy wrote the child's half, and copied its own, while it applied the seal. The child then read its half twice, to check and to load it. Together that took over 5 s. | The copying happens before and after the seal, and the child gets its state in memory. |
+| A child was listed when the first copy had split. On the others it started empty, and had to restart. | It waits for its seed, for 8.4 s at most. |
+| A leader that was leaving handed over to a newcomer that had received the log, but needed 10 s more to apply it. The client says `it is not the leader` here too. This is no part of a split, and depends on luck. | The successor must have applied all but 16 entries. |
+
+Two smaller waits were found by reading, and not measured apart. The controller listed children only after the release, and
+now does so at once. The client asked for a new route every 400 ms and paused before it went to a named leader; it now
+asks every 100 ms when told that its route is stale, and skips that pause.
+
+| Where the copying goes | Verdict |
+|---|---|
+| After the seal, with only the parent going on | A producer's batch spans all shards, so it still waits for the child. Not built. |
+| One split at a time on each node | The pause still grows with the shard, and growth takes more minutes. Not built. |
+| The child serves from memory, and its seed is written later | After a crash it would have a log and no first state. Not built. |
+| **A twin of the upper half, built from second 40 on, which then applies the parent's entries** | Chosen. The seed is the twin's image and those entries, so the seal adds only the last few. For up to 20 s, half of the events are judged twice, and all are written twice. |
+
+The twin is each replica's own affair. The log and the verdicts are the same without it, and a replica that has none copies at the
+seal, as before. That happens on a test clock, in a replay, when a day is forgotten meanwhile, and when an event was put off for lack of
+room, which is the one way that listeners affect each other. A leader proposes the split only once its own twin is ready.
+
+What is left is about a second whatever the size: up to 0.5 s until the child runs on a busy core, 0.2 to 0.4 s for its
+election, and the backlog.
+
+The checker watched 3 nodes grow to 12 and 24 shards on the real clock, and found no violation in 535,000 acknowledged events. All nodes were
+killed 1.5 s after the first splits, so that the children started from their files, and one was killed while it prepared
+the second. At the second, acknowledgements waited 1.1 s. The simulation builds twins too, and passed 3,000 seeds.
+
 ## The planner's cost
 
 Choosing a node scanned all of them, three times for each shard and round: about 0.5 s at 800 nodes, by estimate. Each zone's
@@ -110,11 +156,10 @@ and a copy goes only where it fits with a quarter to spare. The counters' memory
 | Option | Verdict |
 |---|---|
 | Restart the replica from a new snapshot | Costs an election on the leader, and a trip through the disk. |
-| Copy the half later, in a quiet moment | The child has loaded its half by then, so the peak is twice the shard. |
-| **Copy the half within the split, before the child is seeded** | Chosen. The peak is 1.5 times the shard, and no schedule is needed. |
+| Copy the half within the split, before the child is seeded | The first choice, for its peak of 1.5 times the shard. But the shard gave no verdicts meanwhile. |
+| **Copy the half later, in steps between entries** | Chosen. The child has its half by then, so the peak is twice the shard, for one shard of a node at a time. |
 
-A shard of 10 million events went from 176 MB to 88 MB. Writing the child and copying the rest took 0.6 s of CPU time, during
-which the shard gave no verdicts. That was with the first listener table.
+A shard of 10 million events went from 176 MB to 88 MB, with the first listener table.
 
 **The disk's reserve was fixed.** On an 8 GiB disk it is 1 GiB, and a snapshot of a large shard might not fit in it. It now
 grows by 1.5 times the largest copy. That alone would have been a trap: logs can bring a disk to its reserve, events are then
