@@ -21,6 +21,11 @@ final class FrameInput {
         boolean wants(Frame.Header header);
 
         void receive(Frame frame);
+
+        /** Runs the work of TLS on one record. */
+        default SSLEngineResult compute(Handshake.Step<SSLEngineResult> step) throws IOException {
+            return step.run();
+        }
     }
 
     /** Working space that a thread lends to every link that it reads. */
@@ -68,10 +73,10 @@ final class FrameInput {
             if (payload != null && payload.length - filled > RECORD_BYTES) {
                 // The next record lies within the payload, and needs no copying.
                 ByteBuffer rest = ByteBuffer.wrap(payload, filled, RECORD_BYTES);
-                whole = decrypt(tls, received, rest);
+                whole = decrypt(tls, received, rest, receiver);
                 filled = rest.position();
             } else {
-                whole = decrypt(tls, received, buffers.decrypted.clear());
+                whole = decrypt(tls, received, buffers.decrypted.clear(), receiver);
                 assemble(buffers.decrypted.flip(), receiver);
             }
         }
@@ -80,8 +85,9 @@ final class FrameInput {
     }
 
     /** Returns false if the next record is not whole yet. */
-    private boolean decrypt(SSLEngine engine, ByteBuffer received, ByteBuffer decrypted) throws IOException {
-        SSLEngineResult result = engine.unwrap(received, decrypted);
+    private boolean decrypt(SSLEngine engine, ByteBuffer received, ByteBuffer decrypted, Receiver receiver)
+            throws IOException {
+        SSLEngineResult result = receiver.compute(() -> unwrap(engine, received, decrypted));
         if (result.getStatus() == SSLEngineResult.Status.BUFFER_UNDERFLOW && received.remaining() < RECORD_BYTES) {
             return false;
         }
@@ -89,12 +95,20 @@ final class FrameInput {
             throw new SSLException("the TLS connection ended: " + result.getStatus());
         }
         if (result.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
-            for (Runnable task = engine.getDelegatedTask(); task != null; task = engine.getDelegatedTask()) {
-                task.run();
-            }
             flush.run();
         }
         return true;
+    }
+
+    private static SSLEngineResult unwrap(SSLEngine engine, ByteBuffer received, ByteBuffer decrypted)
+            throws SSLException {
+        SSLEngineResult result = engine.unwrap(received, decrypted);
+        if (result.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
+            for (Runnable task = engine.getDelegatedTask(); task != null; task = engine.getDelegatedTask()) {
+                task.run();
+            }
+        }
+        return result;
     }
 
     private void assemble(ByteBuffer bytes, Receiver receiver) {

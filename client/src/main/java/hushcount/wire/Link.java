@@ -13,14 +13,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Frames over one socket. It starts out blocking, so that the costly TLS handshake runs on the thread that {@link
- * #awaitGreeting awaits the greeting}, and then {@link #attach attaches} to an {@link EventLoop} and never blocks again.
+ * Frames over one socket. It starts out blocking, while a thread {@link #awaitGreeting awaits the greeting} and
+ * with it the costly {@link Handshake}. Then it {@link #attach attaches} to an {@link EventLoop} and never blocks again.
  *
  * <p>Waking a thread costs more than sending a message, so a sender writes by itself while the socket has room.
  */
@@ -36,6 +37,7 @@ final class Link {
     private final SocketChannel channel;
     private final @Nullable SSLEngine tls;
     private final boolean serving;
+    private final Handshake handshake;
     private final FrameInput input;
     private final FrameOutput output;
     private final CompletableFuture<String> closeCause = new CompletableFuture<>();
@@ -55,6 +57,7 @@ final class Link {
         this.channel = channel;
         this.tls = tls;
         this.serving = serving;
+        handshake = new Handshake(serving);
         input = new FrameInput(channel, tls, this::flush);
         output = new FrameOutput(channel, tls, this::nextFrame);
     }
@@ -91,6 +94,9 @@ final class Link {
         FrameInput.Buffers buffers = new FrameInput.Buffers(FrameInput.RECORD_BYTES);
         var limit = Timers.after(GREETING_TIME.toNanos(), () -> close("no greeting came in time"));
         try {
+            if (tls != null && !serving) {
+                handshake.compute(() -> begin(tls));
+            }
             flush();
             while (greeting.frame == null) {
                 input.read(buffers, greeting);
@@ -104,8 +110,19 @@ final class Link {
         }
     }
 
-    private static final class Greeting implements FrameInput.Receiver {
+    /** Makes the keys for the first message. */
+    private static SSLEngine begin(SSLEngine engine) throws SSLException {
+        engine.beginHandshake();
+        return engine;
+    }
+
+    private final class Greeting implements FrameInput.Receiver {
         private @Nullable Frame frame;
+
+        @Override
+        public SSLEngineResult compute(Handshake.Step<SSLEngineResult> step) throws IOException {
+            return handshake.compute(step);
+        }
 
         @Override
         public boolean wants(Frame.Header header) {
@@ -272,6 +289,7 @@ final class Link {
     /** Says no farewell, which a paused peer would never take. The first cause stands. */
     void close(String cause) {
         closeCause.complete(cause);
+        handshake.abandon();
         try {
             channel.close();
         } catch (IOException alreadyBroken) {

@@ -1,6 +1,7 @@
 package hushcount.server.peer;
 
 import hushcount.server.config.NodeAddress;
+import hushcount.server.config.Urgency;
 import hushcount.wire.RpcConnection;
 import hushcount.wire.RpcException;
 import hushcount.wire.RpcHandler;
@@ -14,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
@@ -31,12 +31,16 @@ public final class PeerNetwork implements Peers, AutoCloseable {
         }
     }
 
+    /** They stand in for the network's threads: a release waits for a node's own rows, report and witness too. */
+    private static final Executor LOCAL_CALLS = Executors.newFixedThreadPool(
+            Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
+            Urgency.RELEASE.daemons().name("local-call-", 0).factory());
+
     private final String self;
     private final SSLContext tls;
     private final RpcServer server;
     private final Map<Integer, RpcHandler> handlers = new ConcurrentHashMap<>();
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
-    private final ExecutorService localCalls = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<Integer, LongAdder> callsByMethod = new ConcurrentHashMap<>();
     private volatile Set<String> members = Set.of();
 
@@ -70,7 +74,7 @@ public final class PeerNetwork implements Peers, AutoCloseable {
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
         if (node.equals(self)) {
             // A look-up has milliseconds, and on a busy core each hand-over takes some.
-            return callSelf(method, request, timeout, lane == Lane.READS ? Runnable::run : localCalls);
+            return callSelf(method, request, timeout, lane == Lane.READS ? Runnable::run : LOCAL_CALLS);
         }
         Route route = routes.get(node);
         if (route == null) {
