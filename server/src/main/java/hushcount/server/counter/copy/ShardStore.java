@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +38,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShardStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardStore.class);
+    /** More threads than processors would starve the compiler at a node's start, and so run slow code for longer. */
+    private static final Semaphore RESTORING =
+            new Semaphore(Runtime.getRuntime().availableProcessors());
 
     final ShardDirectory directory;
     final KeyHasher hasher;
@@ -225,7 +229,7 @@ public final class ShardStore implements AutoCloseable {
                 throw new DamageException("the file is that of another shard or day");
             }
             loaded = planOf(view, identity)
-                    .map(plan -> new LiveDay(DayTally.restore(contents, plan, hasher, pages), log))
+                    .map(plan -> new LiveDay(restore(contents, plan), log))
                     .orElse(null);
             return Optional.of(contents.commit());
         } catch (NoSuchFileException nothingSaved) {
@@ -238,6 +242,15 @@ public final class ShardStore implements AutoCloseable {
             if (loaded == null) {
                 log.close();
             }
+        }
+    }
+
+    private DayTally restore(DayContents contents, Plan plan) {
+        RESTORING.acquireUninterruptibly();
+        try {
+            return DayTally.restore(contents, plan, hasher, pages);
+        } finally {
+            RESTORING.release();
         }
     }
 
