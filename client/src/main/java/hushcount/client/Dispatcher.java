@@ -142,6 +142,13 @@ final class Dispatcher {
         sendShared(ready, now);
     }
 
+    /** For when no more events can come until some have verdicts. */
+    void stopGathering() {
+        for (ShardLane lane : lanes.all()) {
+            lane.stopGathering();
+        }
+    }
+
     /** Ends every submission: with the failure, or else with {@code retry} for what has no verdict. */
     void stop(@Nullable IngestException failure) {
         List.copyOf(unfinished).forEach(submission -> submission.abandon(failure));

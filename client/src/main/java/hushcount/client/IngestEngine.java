@@ -155,6 +155,9 @@ public final class IngestEngine implements AutoCloseable {
                     Thread.sleep(BUSY_STEP_MILLIS);
                 }
                 runInbox();
+                if (memory.hasQueuedThreads()) {
+                    dispatcher.stopGathering();
+                }
                 dispatcher.step();
             }
         } catch (InterruptedException closed) {

@@ -95,6 +95,10 @@ final class ShardLane {
                 && (now >= gatherUntilMillis || next().isFull());
     }
 
+    void stopGathering() {
+        gatherUntilMillis = 0;
+    }
+
     /** Encodes at once, while the submission is read in order: gathering later would miss the cache for each event. */
     void add(Submission owner, int index) {
         Batch last = waiting.peekLast();

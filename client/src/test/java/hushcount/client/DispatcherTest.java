@@ -59,6 +59,23 @@ class DispatcherTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBusyLaneGathersUnlessItsCallerIsOutOfMemory(boolean outOfMemory) {
+        Simulation sim = new Simulation(1, 3, 1, null);
+        sim.latencyMillis = _ -> 40;
+        Submission first = sim.send(2_000);
+        sim.run(10);
+        Submission second = sim.send(2_000);
+        sim.await(first);
+        long answered = sim.now;
+        if (outOfMemory) {
+            sim.dispatcher.stopGathering();
+        }
+        sim.await(second);
+        assertThat(sim.now - answered).isBetween(outOfMemory ? 40L : 120L, outOfMemory ? 60L : 150L);
+    }
+
+    @ParameterizedTest
     @MethodSource("seeds")
     void aRefusedEventIsNeverCountedByATryThatWasHeldUp(int seed) {
         Simulation sim = new Simulation(seed, 3 + seed % 4, 1 + seed % 9, null);
