@@ -19,7 +19,7 @@ default, 570 with `jdk.pollerMode=1`, 415 with one carrier thread, 337 with both
 
 The second version has two to eight selector threads and `SSLEngine`. A sender encrypts and writes on its own thread
 while the socket has room, and handlers run on the selector thread, so a call wakes one thread at each end. Buffers
-belong to threads instead of connections. Handshakes stay on virtual threads, where their cost delays no heartbeat.
+belong to threads instead of connections. Handshakes stay off the selectors, and [have threads of their own](scale.md#a-storm-of-connections).
 
 | `bench/run client`, caller / server | Virtual threads | Selectors |
 |---|---|---|

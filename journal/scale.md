@@ -131,6 +131,36 @@ On a machine of their own, 48 nodes at 96,000 events a second had lags of 0.18 t
 
 No separate machines could be had for these runs, so the predictions for 48 and 800 servers are untested.
 
+## A storm of connections
+
+When 97 nodes joined 3 at once, on real one-core machines, a release came 15.5 s late, and the controller's leader timed out
+four times. On one core, virtual threads have one carrier. TLS handshakes ran on it, and so did every time-out and every call of
+a node to itself: its own rows, report and witness. Those waited behind the handshakes.
+
+The reproduction had three nodes at 30,000 events a second, each on a core slowed to about a third. Two nodes joined just before
+a minute's end, and each old node got 200 new connections within 3 s. Each row is one run.
+
+| | Release lag | Slowest acknowledgement |
+|---|---|---|
+| Before | About 39 s, with the same time-outs | 1.6 s |
+| Handshakes and calls to self on threads of their own | 0.4 s, and 2.4 s with 800 connections | 0.9 s and 1.8 s |
+| Also the pacing below | 0.4 s | 1.2 s |
+
+The real run's acknowledgements of 7 s did not appear here, so their cause is not proved.
+
+A cold start is worse, because every node dials every other. Two fresh JVMs on such cores dialled each other 800 times:
+
+| | Connections of 800 that opened in 50 s |
+|---|---|
+| Before | None: each handshake ran into its 10 s limit and began again |
+| Own threads at high priority, begun handshakes first, then the newest | 7 to 30 |
+| Also 30 s for a begun handshake, and 8 dials at a time | None |
+| The same with 2 dials at a time | 271 to 418, after stalls of 15 s |
+| The same with 4 dials at a time and normal priority (chosen) | 142 to 194, at a steady rate |
+
+A high priority was the wrong guess. It starved the carrier, which passes each begun handshake on, so new ones were started and none
+finished. The chosen form was slower than the best, but is not one step away from a standstill. The compilers took 62% of its CPU time.
+
 ## Ten times the largest size
 
 At 8,000 servers:

@@ -7,7 +7,9 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class Link {
     private static final int MAX_GREETING_BYTES = 1024;
     private static final Duration GREETING_TIME = Duration.ofSeconds(10);
+    /** Once both ends have worked on a handshake, starting again would only add to the load that made it slow. */
+    private static final Duration BEGUN_GREETING_TIME = Duration.ofSeconds(30);
+
     private static final Duration SLOW_FRAME = Duration.ofSeconds(1);
     private static final Duration STALLED_FRAME = Duration.ofSeconds(30);
     private static final int MAX_UNREAD_BYTES = 16 << 20;
@@ -41,7 +46,7 @@ final class Link {
     private final FrameInput input;
     private final FrameOutput output;
     private final CompletableFuture<String> closeCause = new CompletableFuture<>();
-    private volatile FrameInput.Receiver receiver = new Greeting();
+    private volatile FrameInput.@Nullable Receiver receiver;
     private volatile long progressNanos = System.nanoTime();
     private long quietSinceNanos;
 
@@ -85,6 +90,16 @@ final class Link {
         return engine;
     }
 
+    /** For the end that dialled. Blocks until the keys for its first message are made. */
+    void beginHandshake() throws IOException {
+        if (tls != null) {
+            handshake.compute(() -> {
+                tls.beginHandshake();
+                return tls;
+            });
+        }
+    }
+
     /** Blocks until the peer's first frame has come, which must be short and soon. */
     Frame awaitGreeting() throws IOException {
         channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
@@ -92,11 +107,7 @@ final class Link {
         channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true).setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 120);
         Greeting greeting = new Greeting();
         FrameInput.Buffers buffers = new FrameInput.Buffers(FrameInput.RECORD_BYTES);
-        var limit = Timers.after(GREETING_TIME.toNanos(), () -> close("no greeting came in time"));
         try {
-            if (tls != null && !serving) {
-                handshake.compute(() -> begin(tls));
-            }
             flush();
             while (greeting.frame == null) {
                 input.read(buffers, greeting);
@@ -106,22 +117,28 @@ final class Link {
             sendAlert();
             throw e;
         } finally {
-            limit.cancel(false);
+            greeting.limit.cancel(false);
         }
-    }
-
-    /** Makes the keys for the first message. */
-    private static SSLEngine begin(SSLEngine engine) throws SSLException {
-        engine.beginHandshake();
-        return engine;
     }
 
     private final class Greeting implements FrameInput.Receiver {
         private @Nullable Frame frame;
+        private Future<?> limit = closeAfter(GREETING_TIME);
+        private boolean begun;
 
         @Override
         public SSLEngineResult compute(Handshake.Step<SSLEngineResult> step) throws IOException {
-            return handshake.compute(step);
+            SSLEngineResult result = handshake.compute(step);
+            if (!begun && result.bytesConsumed() > 0) {
+                begun = true;
+                limit.cancel(false);
+                limit = closeAfter(BEGUN_GREETING_TIME);
+            }
+            return result;
+        }
+
+        private Future<?> closeAfter(Duration time) {
+            return Timers.after(time.toNanos(), () -> close("no greeting came in time"));
         }
 
         @Override
@@ -245,7 +262,7 @@ final class Link {
         progressNanos = System.nanoTime();
         if ((ready & SelectionKey.OP_READ) != 0) {
             showLifeDuringSlowFrame();
-            input.read(buffers, receiver);
+            input.read(buffers, Objects.requireNonNull(receiver));
         }
         synchronized (this) {
             if (!awaitingRoom) {

@@ -104,9 +104,13 @@ final class RpcSession implements FrameInput.Receiver {
                 throw new IOException("unknown host");
             }
             RpcServer.requireTlsOrLoopback(resolved, tls);
-            SocketChannel channel = SocketChannel.open();
-            dialled = Link.toServer(channel, tls, address);
-            channel.socket().connect(resolved, CONNECT_MILLIS);
+            try (DialTurn turn = DialTurn.await()) {
+                SocketChannel channel = SocketChannel.open();
+                dialled = Link.toServer(channel, tls, address);
+                channel.socket().connect(resolved, CONNECT_MILLIS);
+                turn.connected();
+                dialled.beginHandshake();
+            }
             dialled.enqueue(Frame.of(Frame.HELLO, 0, token));
             Frame reply = dialled.awaitGreeting();
             if (reply.type != Frame.WELCOME) {

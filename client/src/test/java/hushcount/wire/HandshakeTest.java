@@ -3,74 +3,62 @@ package hushcount.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.fixtures.Eventually;
-import java.io.IOException;
+import hushcount.wire.HandshakeQueue.Stage;
 import java.nio.channels.ClosedChannelException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.ThreadPoolExecutor;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HandshakeTest {
-    private final ThreadPoolExecutor threads = Handshake.newThreads(1);
-    private final CompletableFuture<Void> free = new CompletableFuture<>();
-    private final List<String> served = new CopyOnWriteArrayList<>();
+    private final List<Runnable> turns = new ArrayList<>();
+    private final HandshakeQueue queue = new HandshakeQueue(turns::add);
+    private final List<String> served = new ArrayList<>();
 
-    @AfterEach
-    void stop() {
-        free.complete(null);
-        threads.shutdown();
+    @Test
+    void begunOnesGoFirstAndThenOursAndTheCallersTakeTurnsNewestFirst() {
+        add(Stage.BEGUN, "begun 1");
+        List.of("caller 1", "caller 2", "caller 3", "caller 4").forEach(name -> add(Stage.ANSWERING, name));
+        List.of("ours 1", "ours 2").forEach(name -> add(Stage.DIALLING, name));
+        add(Stage.BEGUN, "begun 2");
+
+        turns.forEach(Runnable::run);
+
+        assertThat(served)
+                .containsExactly(
+                        "begun 1", "begun 2", "ours 2", "caller 4", "ours 1", "caller 3", "caller 2", "caller 1");
     }
 
     @Test
-    void ourOwnAndBegunHandshakesGoFirstAndThenTheNewestCaller() throws IOException {
-        Handshake begun = new Handshake(true, threads);
-        begun.compute(() -> true);
-        occupyTheThread();
-        var _ = queue(new Handshake(true, threads), "old caller");
-        var _ = queue(begun, "begun");
-        var _ = queue(new Handshake(true, threads), "new caller");
-        var _ = queue(new Handshake(false, threads), "our own");
+    void aRemovedStepCostsNothing() {
+        Runnable removed = () -> served.add("removed");
+        add(Stage.ANSWERING, "kept");
+        queue.add(Stage.ANSWERING, removed);
 
-        free.complete(null);
+        queue.remove(removed);
+        turns.forEach(Runnable::run);
 
-        Eventually.await("every step", () -> served.size() == 4);
-        assertThat(served).containsExactly("begun", "our own", "new caller", "old caller");
+        assertThat(served).containsExactly("kept");
     }
 
     @Test
-    void anAbandonedHandshakeLeavesTheQueueAndCostsNothingMore() {
-        occupyTheThread();
-        Handshake handshake = new Handshake(true, threads);
-        FutureTask<Boolean> waiting = queue(handshake, "abandoned");
+    void abandoningEndsTheWaitForAStepAndRefusesFurtherOnes() {
+        Handshake handshake = new Handshake(true);
+        CompletableFuture<Void> end = new CompletableFuture<>();
 
-        handshake.abandon();
+        assertThatThrownBy(() -> handshake.compute(() -> {
+                    handshake.abandon();
+                    return end.join();
+                }))
+                .isInstanceOf(ClosedChannelException.class);
+        end.complete(null);
 
-        assertThatThrownBy(waiting::get).hasCauseInstanceOf(ClosedChannelException.class);
         assertThatThrownBy(() -> handshake.compute(() -> true)).isInstanceOf(ClosedChannelException.class);
-        assertThat(threads.getQueue()).isEmpty();
-        assertThat(served).isEmpty();
     }
 
-    private void occupyTheThread() {
-        CompletableFuture<Void> occupied = new CompletableFuture<>();
-        Thread.startVirtualThread(new FutureTask<>(() -> new Handshake(false, threads).compute(() -> {
-            occupied.complete(null);
-            return free.join();
-        })));
-        occupied.join();
-    }
-
-    private FutureTask<Boolean> queue(Handshake handshake, String name) {
-        int before = threads.getQueue().size();
-        FutureTask<Boolean> step = new FutureTask<>(() -> handshake.compute(() -> served.add(name)));
-        Thread.startVirtualThread(step);
-        Eventually.await("a place in the queue", () -> threads.getQueue().size() > before);
-        return step;
+    private void add(Stage stage, String name) {
+        queue.add(stage, () -> served.add(name));
     }
 }
