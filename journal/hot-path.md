@@ -1,8 +1,8 @@
 # Tuning the hot path
 
 Two aims: hold 1.5 million events a second on one 32-core machine, and reach twice Flink's events per CPU-second, which
-was thought to mean 400,000. The first holds in most runs, not all. **The second is missed:** we are level with Flink, at
-about 280,000. Current figures are in [the manual](../docs/performance.md).
+was thought to mean 400,000. The first holds in most runs, not all. **The second is missed:** we are about level with Flink, at
+some 325,000. Current figures are in [the manual](../docs/performance.md).
 
 Profiles came from a machine that other work kept at a load of 50 to 200, so shares mean more than times. "Quiet" runs
 had a virtual machine to themselves, on a host with other tenants. They are single runs of `bench/run main`.
@@ -35,8 +35,8 @@ backlog does not share a request. One producer then catches up at 1.7 to 2.0 mil
 would overlap replicating with applying, but on paper gain only a quarter, so that was not built.
 
 The opposite fault showed at low rates: a lone producer sent a small batch as soon as the last was answered, and the
-leader's pacing took it for a caller who waits. A lane that has more waiting now rests for one more round trip, up to
-125 ms in all. At 500,000 to 600,000 a second the median acknowledgement went from 107 to 168 ms.
+leader's pacing took it for a caller who waits. A lane that has more waiting was made to rest for one more round trip, up to
+125 ms in all ([now longer](#a-third-round)). At 500,000 to 600,000 a second the median acknowledgement went from 107 to 168 ms.
 
 What then stopped the rate for seconds was the disk, which three nodes share. They write 300 bytes for each event, 430 MB
 a second, and much came in bursts: a snapshot, then its sync of the outbox, then the deletion of hundreds of log files on
@@ -107,24 +107,75 @@ faults twice, and the second fault interrupts every core. Tables are now zeroed 
 
 Huge pages for the tables gave no gain that stood out from the noise. The host may back them with small pages.
 
+## A third round
+
+Three runs each of `bench/run main --minutes 1 --quick`, in turn on one quiet machine:
+
+| | Before (9dd6994) | After (e1a2708) |
+|---|---|---|
+| Events per CPU-second | 297,300, 289,800, 279,900 | 324,100, 346,700, 315,400 |
+| Verdicts, millions a second | 1.50, 1.50, 1.50 | **1.48**, **1.47**, 1.50 |
+| Ack p50 | 136, 139, 142 ms | 176, 159, 171 ms |
+| Ack p99 | 0.29, 0.81, 0.27 s | 0.74, **1.2**, 0.35 s |
+| The nodes' memory | 13.7, 13.7, 13.3 GB | 13.3, 13.6, 13.5 GB |
+
+That is 12% at the median, for all the changes together. In the fault checker, acknowledgements waited 1.6 s for a killed node.
+
+Five of the six runs fell behind in their last 20 s, and the new code by more. On a shared machine, a run's third round of
+snapshots came with writes of 1 GB a second, against the usual 0.35. Snapshots that take less CPU are written faster, which may
+have made that worse. This is not proven, and pacing them was not tried. A client whose memory is full no longer rests (439feb8).
+
+Two methods found what the flat profile hid. Variants were loaded into one JVM and given each entry in turn, which shows a
+difference of 2% while the machine's speed swings by 40%. And `perf` samples were laid over the disassembled code, since a Java
+profile charges a stall to whatever comes next. The parts were measured so, mostly in single runs on the shared machine.
+
+| Change to applying | Time an event |
+|---|---|
+| **A short loop for each step, rows added after their block, and the main key not copied** | -7% |
+| **The sums' test for a hit, which branched on a random sign; [hashing in vector lanes](../client/src/main/java/hushcount/wire/SipLanes.java)** | -5% |
+| **A growing sheet's new place is only written, never read** | -4% |
+| **Blocks of 128 events**; of 256 or 512 | -2%; no more |
+| **A sheet's further lines are listed, and then loaded in a loop of their own** | -1 to -3% |
+| **4,096 slots for sums, not 32,768** | About -1%, for 2% more rows of this workload |
+| Rows written straight to their 128 slices, to save a copy | +1 to +6%: the scattered stores wait for memory |
+| Growing full sheets in a pass before the verdicts | +3% |
+| One fused path for the common event | About -3%, but it repeats the cap rule |
+| The index's second line fetched without a branch; `Unsafe`; bare `VarHandle`s | Under 2% |
+
+| Other change | Result |
+|---|---|
+| **Snapshots copy by words, and list and fetch sheets without branches** | 33 to 20 ns an event at 8 events a listener; nothing for longer sheets. The JDK's short copy is a masked load, which waits for the line after the last byte. |
+| **An entry every 160 ms, not 125** | Not measured apart. At 200 ms the work done for each message fell by about 4% of the servers' time, but the median acknowledgement doubled, and heartbeats came between entries. |
+| **Code that runs once a message leaves its profiling form five times sooner** | At ten times, and in more packages, that code took a fifth less, but the first 20 s took a tenth more CPU. It makes no difference to a node that has run for long. |
+| **Time-outs that wake no thread; verdicts copied in runs** | Each was under 1% of the profile. |
+| Counters: vector hashing, a search without branches, loading slices or second lines ahead | Within 3% either way. They wait for memory and fresh pages. |
+| The client | Left alone. No instruction stood out but stores to fresh memory. |
+
+The wrong guess was that an entry costs 2.3 ms. At 500,000 events a second on the shared machine, three nodes spent 0.7 cores on
+some 48 entries a second and their timers, in cold code and thread switches.
+
+| Less memory, weighed on paper | Why not |
+|---|---|
+| 12 bytes an event, with a 56-bit id | A false duplicate once in decades weakens P2. |
+| 13 bytes, with a 29-bit key | 3% of a node's memory, for eight times as many caps that are too tight. |
+
 ## Where the time is now
 
-By thread, on a quiet machine's first run of a7911d9, in ns for each event:
+From a profile of e1a2708 on the shared machine at 750,000 events a second, where messages weigh twice as much as at the full rate:
 
-| Part of a node | |
+| Part | Share |
 |---|---|
-| Applying, with the outbox's rows | 493 |
-| Counters, with minutes' ends | 182 |
-| TLS, sockets, checking and copying batches | 129 |
-| Compiling, in the first 80 s | about 90 |
-| Snapshots | 46 |
-| Writing the log and the outbox | 45 |
-| The feed, the collector, timers and wake-ups | about 80 |
-| **A node** | **1,065** |
-| The client: a third hashing and checking, a third batching, a sixth TLS and sockets | 350 |
+| Applying, with the outbox's rows | 29% |
+| Raft, thread switches and other work for each message | 19% |
+| Counters, with minutes' ends and saving | 17% |
+| TLS, sockets, copies, checks and the disk | 14% |
+| The client | 11% |
+| Compiling and collecting on the nodes, in the first 80 s | 6% |
+| Snapshots | 3% |
 
-**The next bottleneck is applying**, which three nodes repeat. Twice Flink would be 1.75 µs in all, and applying and counting
-alone take 2.0. No tuning of the rest can close that gap.
+**The next bottleneck is still applying**, which three nodes repeat. About a quarter of it waits for memory, and an eighth is
+the kernel clearing fresh pages. Only a prefetch instruction could hide the wait, and Java has none. Twice Flink would be 1.6 µs
+in all, and applying and counting alone take about 1.4. No tuning of the rest can close that gap.
 
 ## A copy that only stores
 
@@ -138,10 +189,19 @@ on one quiet machine whose host was busy:
 | The nodes' memory | 13.8 GB | 11.1 GB |
 | To take over, after 80 s of load | An election | 9.7 to 10.5 s more, to replay 830 MiB |
 
-The guess was an eighth of the CPU. Some of that goes back into sending rows to the node that no longer makes them, and two
-further copies put off their first 56 MiB by mistake; the rest of the shortfall is unexplained. A real version would also
-have to fetch snapshots. Even the full eighth would not reach the aim, and a takeover would break the 5 s allowed after a
-failure, so it is not shipped.
+The guess was an eighth of the CPU. A later run showed a flaw in the prototype: a third copy that happened to lead when the
+load began applied for good, and three of the six did. With that mended, five stored. Side by side at 750,000 events a second on
+the shared machine:
+
+| Shards with a storing copy | Time spent applying | Events per CPU-second | The nodes' memory |
+|---|---|---|---|
+| 3 of 6 | -18% | 305,000 to 322,000 | 8.1 to 7.4 GB |
+| 5 of 6 | -28% | 214,900 to 233,300, under heavier load | 8.1 to 7.0 GB |
+
+So applying falls just as on paper, and all six would gain about a tenth. Sending rows to the node that no longer makes them took
+back a tenth of the saving. Whether the first run had the same flaw is unknown, but a tenth is also less than a machine's first
+and second runs differ by. A real version would have to fetch snapshots too. It would not reach the aim, and a takeover would
+break the 5 s allowed after a failure, so it is not shipped.
 
 | Weighed on paper | Why not |
 |---|---|

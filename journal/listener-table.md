@@ -22,7 +22,7 @@ A C loop over 512 MB of huge pages:
 | Independent loads of 1, 2, 4, 8 and 16 neighbouring lines | 13, 18, 26, 54, 110 |
 
 So a miss that is not overlapped costs a whole event's budget, a new place 13 ns, and each further line about 6. Events are read
-64 at a time, and each link of their chains of loads is fetched for all of them together. Java has no prefetch instruction, so
+128 at a time (64 in these runs), and each link of their chains of loads is fetched for all of them together. Java has no prefetch instruction, so
 that wait cannot overlap with computing. Fresh pages cost another 10 to 60 ns an event, depending on the host; only a smaller
 table lowers that.
 
@@ -118,7 +118,7 @@ cache finds recent ones. A row holds at most 127 events, so that its count stays
 |---|---|---|
 | Exact table | 24.0 | 11.9% |
 | Cache of 16,384 slots | 25.0 | 8.0% |
-| **32,768 slots** | 24.5 | |
+| 32,768 slots ([now **4,096**](hot-path.md#a-third-round)) | 24.5 | |
 | 65,536 slots | 24.2 | |
 
 The gain, about 15 ns, was too small to show in whole runs. Not summing at all would send a quarter more rows to three counters

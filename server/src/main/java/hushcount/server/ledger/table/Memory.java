@@ -131,11 +131,11 @@ final class Memory implements AutoCloseable {
         return sum;
     }
 
-    /** The JDK's copy would wait for the cache line after the last byte. */
+    /** A short run goes by words, since the JDK's copy would wait for the cache line after the last byte. */
     static void copyTo(ByteWriter out, long from, int bytes) {
         int at = out.reserve(bytes);
         byte[] target = out.array();
-        if (bytes < Long.BYTES) {
+        if (bytes < Long.BYTES || bytes > 2 * LINE_BYTES) {
             MemorySegment.copy(ALL, JAVA_BYTE, from & NATIVE_MASK, target, at, bytes);
             return;
         }
