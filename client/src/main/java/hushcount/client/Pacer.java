@@ -2,15 +2,15 @@ package hushcount.client;
 
 /**
  * Rations small requests, which cost a server as much as hundreds of events. An idle client has credit to reach every
- * node at once. A busy one earns a request every 10 ms, so its batches grow instead, or sooner if that would take too long
+ * node at once. A busy one earns a request every 12 ms, so its batches grow instead, or sooner if that would take too long
  * to reach every node.
  */
 final class Pacer {
-    private static final long MOST_MICROS_PER_REQUEST = 10_000;
+    private static final long MOST_MICROS_PER_REQUEST = 12_000;
     private static final int WORTHWHILE_EVENTS = 512;
     private static final int SMALLEST_BURST = 16;
     /** A round of all nodes takes this long at most, and a little longer for each node, up to a limit. */
-    private static final long ROUND_MICROS = 350_000;
+    private static final long ROUND_MICROS = 500_000;
 
     private static final long ROUND_MICROS_PER_NODE = 500;
     private static final long LONGEST_ROUND_MICROS = 750_000;

@@ -9,13 +9,13 @@ import java.time.Duration;
  * @param jitter a factor near 1
  */
 record LogLimit(long snapshotBytes, long leastBytes, double jitter) {
-    /** The most that a replica writes for snapshots that only shorten a restart: 1 to 2% of a core. */
-    private static final long LEISURE_BYTES_PER_SECOND = 2 << 20;
+    /** The most that a replica writes for snapshots that only shorten a restart: under 1% of a core. */
+    private static final long LEISURE_BYTES_PER_SECOND = 512 << 10;
 
     private static final Duration LEISURE_GAP = Duration.ofMinutes(1);
 
     long most() {
-        return (long) (jitter * Math.max(snapshotBytes * 3 / 2, leastBytes));
+        return (long) (jitter * Math.max(snapshotBytes * 3 / 2, 2 * leastBytes));
     }
 
     long after(Duration sinceSnapshot) {
