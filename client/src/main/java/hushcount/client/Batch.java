@@ -88,6 +88,27 @@ final class Batch {
         return rest;
     }
 
+    /** Its events in order, as batches of at most so many. */
+    List<Batch> cut(int events) {
+        List<Batch> pieces = new ArrayList<>(List.of(new Batch(fields, events)));
+        forEach((owner, index) -> {
+            if (pieces.getLast().count() == events) {
+                pieces.add(new Batch(fields, events));
+            }
+            pieces.getLast().add(owner, index);
+        });
+        return pieces;
+    }
+
+    /** Takes over another's events, if both together fit in a batch and are at most so many. */
+    boolean absorb(Batch next, int mostEvents) {
+        boolean fits = count() + next.count() <= mostEvents && writer.size() + next.writer.size() <= FULL_BYTES;
+        if (fits) {
+            next.forEach(this::add);
+        }
+        return fits;
+    }
+
     /** Hands out the verdicts, and passes on the events that have none yet. Returns whether any had one. */
     boolean judge(Verdicts verdicts, ObjIntConsumer<Submission> again) {
         boolean any = false;

@@ -36,7 +36,6 @@ final class Dispatcher {
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
     private static final long SILENCE_BEFORE_PROBE_MILLIS = 600;
-    private static final long PROBE_GAP_MILLIS = 200;
     /** How long an unanswered request holds back the next one to its node. */
     private static final long HOLD_MILLIS = 250;
 
@@ -125,19 +124,23 @@ final class Dispatcher {
         }
         nextScanMillis = now + lanes.all().length / LANES_SCANNED_PER_MILLI;
         watchOldest(now);
-        Map<Node, List<Attempt>> probes = new LinkedHashMap<>();
+        List<Attempt> silent = new ArrayList<>();
         Map<Node, List<ShardLane>> ready = new LinkedHashMap<>();
         for (ShardLane lane : lanes.all()) {
             Attempt attempt = lane.attempt();
             if (attempt != null) {
-                planProbe(attempt, probes, now);
-            } else if (lane.isReady(now) && (lane.failures() > 0 || lane.next().isFull())) {
+                if (now - attempt.sentMillis >= SILENCE_BEFORE_PROBE_MILLIS) {
+                    silent.add(attempt);
+                }
+            } else if (lane.isReady(now) && (lane.failures() > 0 || lane.hasBacklog())) {
                 // A shard in trouble or with a backlog travels alone, so that the others' answers do not wait for it.
                 send(lane.leader(), List.of(lane), false, now);
             } else if (lane.isReady(now) && !isHeld(lane.leader(), now)) {
                 ready.computeIfAbsent(lane.leader(), _ -> new ArrayList<>()).add(lane);
             }
         }
+        Map<Node, List<Attempt>> probes = new LinkedHashMap<>();
+        silent.forEach(attempt -> planProbe(attempt, silent.size(), probes, now));
         probes.forEach(this::probe);
         sendShared(ready, now);
     }
@@ -258,7 +261,7 @@ final class Dispatcher {
             case Ingest.Judged(var verdicts)
             when verdicts.size() == attempt.batch.count() -> lane.finish(attempt, verdicts, clockMillis.getAsLong());
             case Ingest.Judged _ -> retry(attempt, lane.nextReplica(), "the verdicts do not match the batch");
-            case Ingest.Busy _ -> retry(attempt, attempt.node, "it is busy");
+            case Ingest.Busy _ -> retry(attempt, attempt.node, true, "it is busy");
             case Ingest.Fenced(long floor) -> {
                 stamper.reach(floor);
                 retry(attempt, attempt.node, "it does not take the try's number");
@@ -278,16 +281,19 @@ final class Dispatcher {
     }
 
     private void retry(Attempt attempt, Node next, String problem) {
+        retry(attempt, next, false, problem);
+    }
+
+    private void retry(Attempt attempt, Node next, boolean busy, String problem) {
         lastProblem = "shard " + attempt.lane.shard().id() + " on " + attempt.node.id() + ": " + problem;
-        attempt.lane.retryAt(next, clockMillis.getAsLong());
+        attempt.lane.retryAt(next, busy, clockMillis.getAsLong());
         if (attempt.lane.failures() >= FAILURES_TO_DOUBT_ROUTE) {
             routes.doubt();
         }
     }
 
-    private void planProbe(Attempt attempt, Map<Node, List<Attempt>> probes, long now) {
-        if (now - attempt.sentMillis >= SILENCE_BEFORE_PROBE_MILLIS
-                && now - attempt.probedMillis >= PROBE_GAP_MILLIS
+    private void planProbe(Attempt attempt, int silentShards, Map<Node, List<Attempt>> probes, long now) {
+        if (now - attempt.probedMillis >= Pacer.askingGapMillis(now - attempt.sentMillis, silentShards)
                 && attempt.lane.shard().replicas().size() > 1
                 && probePacer.trySpend(now)) {
             attempt.probedMillis = now;

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardLane {
     private static final long FIRST_PAUSE_MILLIS = 10;
-    private static final long LONGEST_PAUSE_MILLIS = 200;
     private static final long ROUTE_WAIT_MILLIS = 50;
     private static final int STREAM_EVENTS = 1_000;
     private static final long STREAM_GAP_MILLIS = 160;
@@ -48,12 +47,14 @@ final class ShardLane {
     private final List<String> fields;
     private final Stamper stamper;
     private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
+    private final Window window = new Window();
     private Shard shard;
     private Node leader;
     private int rotation;
     private int lastBatchEvents;
     private @Nullable Attempt attempt;
     private int failures;
+    private long failingSinceMillis;
     private boolean skippedPause;
     private long notBeforeMillis;
     private long gatherUntilMillis;
@@ -92,7 +93,12 @@ final class ShardLane {
         return attempt == null
                 && !waiting.isEmpty()
                 && now >= notBeforeMillis
-                && (now >= gatherUntilMillis || next().isFull());
+                && (now >= gatherUntilMillis || hasBacklog());
+    }
+
+    /** Whether waiting would not make the next try any larger. There must be a batch. */
+    boolean hasBacklog() {
+        return waiting.size() > 1 || next().isFull() || next().count() > window.events();
     }
 
     void stopGathering() {
@@ -128,8 +134,17 @@ final class ShardLane {
     }
 
     Attempt begin(long now) {
-        lastBatchEvents = next().count();
-        attempt = new Attempt(this, waiting.remove(), now);
+        Batch batch = waiting.remove();
+        if (batch.count() > window.events()) {
+            List<Batch> pieces = batch.cut(window.events());
+            batch = pieces.removeFirst();
+            pieces.reversed().forEach(this::putFirst);
+        }
+        while (!waiting.isEmpty() && batch.absorb(next(), window.events())) {
+            waiting.remove();
+        }
+        lastBatchEvents = batch.count();
+        attempt = new Attempt(this, batch, now);
         return attempt;
     }
 
@@ -143,6 +158,7 @@ final class ShardLane {
                     Math.min(now + 2 * (now - finished.sentMillis), finished.sentMillis + STREAM_GAP_MILLIS);
         }
         if (finished.batch.judge(verdicts, this::add)) {
+            window.judged();
             failures = 0;
             skippedPause = false;
         } else {
@@ -150,8 +166,13 @@ final class ShardLane {
         }
     }
 
-    /** Sends the batch again after a pause that grows with each failure. */
-    void retryAt(Node node, long now) {
+    /** Sends the first of the events again, after a pause that grows with each failure. */
+    void retryAt(Node node, boolean busy, long now) {
+        if (busy) {
+            window.overflowed(lastBatchEvents);
+        } else {
+            window.lostLeader();
+        }
         takeBackAttempt();
         leader = node;
         pause(now);
@@ -172,7 +193,8 @@ final class ShardLane {
 
     private void pause(long now) {
         long pauseMillis = failures == 0 ? 0 : FIRST_PAUSE_MILLIS << Math.min(failures, 10);
-        notBeforeMillis = now + Math.min(pauseMillis, LONGEST_PAUSE_MILLIS);
+        failingSinceMillis = failures == 0 ? now : failingSinceMillis;
+        notBeforeMillis = now + Math.min(pauseMillis, Pacer.askingGapMillis(now - failingSinceMillis, 1));
         failures++;
     }
 

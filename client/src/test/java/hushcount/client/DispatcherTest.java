@@ -159,7 +159,7 @@ class DispatcherTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"48, 3, 400", "800, 2, 900"})
+    @CsvSource({"48, 3, 550", "800, 2, 900"})
     void aBusyClientSendsEachNodeFewRequests(int nodes, int mostPerSecond, int longestWaitMillis) {
         Simulation sim = new Simulation(1, nodes, 2 * nodes, null);
         List<Long> waits = new ArrayList<>();
@@ -187,6 +187,30 @@ class DispatcherTest {
 
             assertThat(sim.await(first)).isLessThan(ELECTION_MILLIS + 500);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardInTroubleIsNotFloodedWithItsBacklog(boolean leaderless) {
+        Simulation sim = new Simulation(1, 3, 1, null);
+        if (leaderless) {
+            sim.killed.add(sim.nodes.getFirst());
+        } else {
+            sim.ledgers.busyShards.add(0);
+        }
+        Submission backlog = sim.send(50_000);
+        sim.run(60_000);
+
+        assertThat(sim.eventsOnTheWire).isLessThan(80_000);
+        assertThat(sim.requests).isLessThan(100);
+
+        sim.killed.clear();
+        sim.ledgers.busyShards.clear();
+        assertThat(sim.await(backlog)).isLessThan(63_000);
+        assertThat(sim.ledgers.counted)
+                .extracting(Counted::timeMillis)
+                .hasSize(50_000)
+                .isSorted();
     }
 
     @Test

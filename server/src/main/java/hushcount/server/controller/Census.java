@@ -26,9 +26,9 @@ final class Census {
     private long nowMillis;
     private long silentAfterMillis;
 
-    /** Heartbeats slow down in a large cluster, so that the leader gets about 200 a second at most. */
+    /** Heartbeats slow down in a large cluster, so that the leader gets 50 a second, or 200 from 800 nodes. */
     static Duration heartbeat(int nodes) {
-        return Duration.ofMillis(Math.max(1000, 5L * nodes));
+        return Duration.ofMillis(Math.clamp(20L * nodes, 1000, 4000));
     }
 
     void advance(long millis, Roster roster) {

@@ -29,12 +29,15 @@ final class Planner {
 
     /** A shard splits when it owns more than this part of one node's even share of the listeners. */
     private static final double WIDEST_SHARE = 2.0 / 3;
+    /** Splits happen as a minute ends, and its release waits for the slowest node. */
+    private static final int MOST_SPLITS = 48;
 
     private final ControllerState state;
     private final Census census;
     private final List<NodeAddress> usable;
     private final int staying;
     private int nextLedgerId;
+    private int splitting;
 
     private Planner(ControllerState state, Census census) {
         this.state = state;
@@ -134,6 +137,7 @@ final class Planner {
             Cargo cargo = cargo(shard);
             mover.count(shard.placement(), cargo);
             if (shard.splitChild() != 0) {
+                splitting++;
                 mover.promise(shard.placement().members(), cargo.bytes() / 2);
             } else if (census.isLed(shard)) {
                 mover.countTraffic(shard.placement(), cargo);
@@ -201,9 +205,11 @@ final class Planner {
         List<String> members = shard.placement().members();
         // Each child's half takes new memory, and for a moment so does the half that stays, of one shard at a time.
         if (cargo.weight() * usable.size() <= WIDEST_SHARE + Loads.TOLERANCE
+                || splitting >= MOST_SPLITS
                 || !members.stream().allMatch(node -> mover.fits(node, cargo.bytes()))) {
             return shard;
         }
+        splitting++;
         mover.promise(members, cargo.bytes() / 2);
         return new LedgerShard(shard.id(), shard.range(), shard.placement(), shard.parent(), nextLedgerId++, null);
     }

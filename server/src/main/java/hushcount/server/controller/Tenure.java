@@ -50,6 +50,8 @@ final class Tenure {
     private static final long RELEASE_FIRST_MILLIS = 2000;
 
     private static final int PLANNING_TIME_DIVISOR = 20;
+    /** About what it takes a small leader to send one node a change and hear back. */
+    private static final long TELLING_MILLIS_PER_NODE = 5;
 
     /** What outlasts a term. */
     record Office(
@@ -66,6 +68,7 @@ final class Tenure {
     private ControllerState state;
     private int witnessedMinute = -1;
     private long planAtMillis;
+    private long listedMillis = steadyMillis();
     /** Whether the state or a report has changed since the last round of planning. */
     private boolean unplannedNews;
 
@@ -116,9 +119,9 @@ final class Tenure {
         if (now.isPresent()) {
             commit(Calendar.freeze(state, now.getAsLong(), () -> DaySecret.generate(new SecureRandom())));
         }
-        commit(Planner.listChildren(state, census));
         boolean releasing =
                 !office.genesis().onTestClock() && lagMillis(now) >= 0 && lagMillis(now) < RELEASE_FIRST_MILLIS;
+        listChildren(releasing ? lagMillis(now) : Long.MAX_VALUE);
         if (steadyMillis() >= planAtMillis && !releasing) {
             plan();
         }
@@ -174,6 +177,16 @@ final class Tenure {
             }
         }
         return new Outcome(200, Json.MAPPER.valueToTree(decision.answer()));
+    }
+
+    /** Producers wait for this, but each change goes to every node, and a flurry of them would hold up the release. */
+    private void listChildren(long releaseAwaitedMillis)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        long gap = TELLING_MILLIS_PER_NODE * state.topology().roster().nodes().size();
+        if (Math.min(releaseAwaitedMillis, steadyMillis() - listedMillis) >= gap
+                && commit(Planner.listChildren(state, census))) {
+            listedMillis = steadyMillis();
+        }
     }
 
     private void plan() throws ExecutionException, InterruptedException, TimeoutException {
