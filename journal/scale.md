@@ -138,13 +138,13 @@ four times. On one core, virtual threads have one carrier. TLS handshakes ran on
 a node to itself: its own rows, report and witness. Those waited behind the handshakes.
 
 The reproduction had three nodes at 30,000 events a second, each on a core slowed to about a third. Two nodes joined just before
-a minute's end, and each old node got 200 new connections within 3 s. Each row is one run.
+a minute's end, and each old node got 200 new connections within 3 s. Each figure is one run.
 
 | | Release lag | Slowest acknowledgement |
 |---|---|---|
 | Before | About 39 s, with the same time-outs | 1.6 s |
 | Handshakes and calls to self on threads of their own | 0.4 s, and 2.4 s with 800 connections | 0.9 s and 1.8 s |
-| Also the pacing below | 0.4 s | 1.2 s |
+| Also the pacing below | 0.4 s, and 0.7 s with the two joining earlier | 1.2 s and 1.5 s |
 
 The real run's acknowledgements of 7 s did not appear here, so their cause is not proved.
 
@@ -157,6 +157,8 @@ A cold start is worse, because every node dials every other. Two fresh JVMs on s
 | Also 30 s for a begun handshake, and 8 dials at a time | None |
 | The same with 2 dials at a time | 271 to 418, after stalls of 15 s |
 | The same with 4 dials at a time and normal priority (chosen) | 142 to 194, at a steady rate |
+
+In 100 s the chosen form opened all 800 in four of four JVMs, after 81 to 89 s. The old code opened 0 and 299.
 
 A high priority was the wrong guess. It starved the carrier, which passes each begun handshake on, so new ones were started and none
 finished. The chosen form was slower than the best, but is not one step away from a standstill. The compilers took 62% of its CPU time.
