@@ -35,7 +35,6 @@ final class Dispatcher {
     private static final System.Logger LOG = System.getLogger(HushcountClient.class.getName());
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
-    private static final long SILENCE_BEFORE_PROBE_MILLIS = 600;
     /** How long an unanswered request holds back the next one to its node. */
     private static final long HOLD_MILLIS = 250;
 
@@ -54,13 +53,11 @@ final class Dispatcher {
     private final Stamper stamper;
     private final Lanes lanes;
     private final Pacer pacer;
-    /** Probes have their own ration, that of a small cluster, so that a slow cluster's cannot crowd out events. */
-    private final Pacer probePacer = new Pacer(1);
-
     private final SequencedSet<Submission> unfinished = new LinkedHashSet<>();
     private final Map<Node, Long> heldSinceMillis = new HashMap<>();
     private RouteTable route;
     private long nextScanMillis;
+    private long probedMillis;
     private long expiredMillis;
     private long warnedMillis;
     private String lastProblem = "no answer yet";
@@ -129,7 +126,7 @@ final class Dispatcher {
         for (ShardLane lane : lanes.all()) {
             Attempt attempt = lane.attempt();
             if (attempt != null) {
-                if (now - attempt.sentMillis >= SILENCE_BEFORE_PROBE_MILLIS) {
+                if (lane.isSilent(now) && lane.shard().replicas().size() > 1) {
                     silent.add(attempt);
                 }
             } else if (lane.isReady(now) && (lane.failures() > 0 || lane.hasBacklog())) {
@@ -139,9 +136,9 @@ final class Dispatcher {
                 ready.computeIfAbsent(lane.leader(), _ -> new ArrayList<>()).add(lane);
             }
         }
-        Map<Node, List<Attempt>> probes = new LinkedHashMap<>();
-        silent.forEach(attempt -> planProbe(attempt, silent.size(), probes, now));
-        probes.forEach(this::probe);
+        if (!silent.isEmpty()) {
+            probeIfDue(silent, now);
+        }
         sendShared(ready, now);
     }
 
@@ -255,6 +252,7 @@ final class Dispatcher {
 
     private void settle(Attempt attempt, Outcome outcome) {
         ShardLane lane = attempt.lane;
+        lane.noteAnswer(clockMillis.getAsLong() - attempt.sentMillis);
         // The other outcomes without verdicts can come from a leader whose entry may still commit.
         attempt.turnedAway = outcome instanceof Ingest.StaleRoute || outcome instanceof Ingest.Fenced;
         switch (outcome) {
@@ -292,13 +290,20 @@ final class Dispatcher {
         }
     }
 
-    private void planProbe(Attempt attempt, int silentShards, Map<Node, List<Attempt>> probes, long now) {
-        if (now - attempt.probedMillis >= Pacer.askingGapMillis(now - attempt.sentMillis, silentShards)
-                && attempt.lane.shard().replicas().size() > 1
-                && probePacer.trySpend(now)) {
-            attempt.probedMillis = now;
-            probes.computeIfAbsent(attempt.lane.nextReplica(), _ -> new ArrayList<>())
-                    .add(attempt);
+    /** All at once, so that a node gets one request for all its shards. */
+    private void probeIfDue(List<Attempt> silent, long now) {
+        long shortestSilence = silent.stream()
+                .mapToLong(attempt -> now - attempt.sentMillis)
+                .min()
+                .orElseThrow();
+        if (now - probedMillis >= Pacer.askingGapMillis(shortestSilence, silent.size())) {
+            probedMillis = now;
+            Map<Node, List<Attempt>> probes = new LinkedHashMap<>();
+            for (Attempt attempt : silent) {
+                probes.computeIfAbsent(attempt.lane.nextReplica(), _ -> new ArrayList<>())
+                        .add(attempt);
+            }
+            probes.forEach(this::probe);
         }
     }
 

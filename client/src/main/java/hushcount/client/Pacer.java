@@ -6,8 +6,9 @@ package hushcount.client;
  * to reach every node.
  */
 final class Pacer {
+    static final int WORTHWHILE_EVENTS = 512;
+
     private static final long MOST_MICROS_PER_REQUEST = 12_000;
-    private static final int WORTHWHILE_EVENTS = 512;
     private static final int SMALLEST_BURST = 16;
     /** A round of all nodes takes this long at most, and a little longer for each node, up to a limit. */
     private static final long ROUND_MICROS = 500_000;
@@ -43,11 +44,11 @@ final class Pacer {
      * widespread is more likely overload than an election.
      */
     static long askingGapMillis(long troubleMillis, int troubledShards) {
-        long gap = Math.max(troubleMillis / 8, troubledShards * ASKING_MILLIS_PER_SHARD);
-        return Math.clamp(gap, SHORTEST_ASKING_GAP_MILLIS, LONGEST_ASKING_GAP_MILLIS);
+        long gap = Math.clamp(troubleMillis / 8, SHORTEST_ASKING_GAP_MILLIS, LONGEST_ASKING_GAP_MILLIS);
+        return Math.max(gap, troubledShards * ASKING_MILLIS_PER_SHARD);
     }
 
-    boolean trySpend(long nowMillis) {
+    private boolean trySpend(long nowMillis) {
         long now = nowMillis * 1000;
         long through = Math.max(spentThroughMicros, now - burstMicros) + microsPerRequest;
         if (through > now) {

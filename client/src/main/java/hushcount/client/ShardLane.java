@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class ShardLane {
     private static final long FIRST_PAUSE_MILLIS = 10;
     private static final long ROUTE_WAIT_MILLIS = 50;
+    private static final long SHORTEST_PATIENCE_MILLIS = 600;
+    private static final int LARGE_TRY_EVENTS = 4_096;
     private static final int STREAM_EVENTS = 1_000;
     private static final long STREAM_GAP_MILLIS = 160;
 
@@ -25,7 +27,6 @@ final class ShardLane {
         final long sentMillis;
         final Batch batch;
         final Stamp stamp;
-        long probedMillis;
         /** Whether the answer proved that this try was not logged, and never will be. */
         boolean turnedAway;
 
@@ -35,7 +36,6 @@ final class ShardLane {
             this.batch = batch;
             stamp = lane.stamper.stamp();
             sentMillis = now;
-            probedMillis = now;
         }
 
         @SuppressWarnings("ReferenceEquality")
@@ -55,6 +55,9 @@ final class ShardLane {
     private @Nullable Attempt attempt;
     private int failures;
     private long failingSinceMillis;
+    /** How long the leader has lately taken to answer. It falls slowly, since asking a slow shard more makes it slower. */
+    private long answerMillis;
+
     private boolean skippedPause;
     private long notBeforeMillis;
     private long gatherUntilMillis;
@@ -96,9 +99,19 @@ final class ShardLane {
                 && (now >= gatherUntilMillis || hasBacklog());
     }
 
-    /** Whether waiting would not make the next try any larger. There must be a batch. */
+    /** Whether the next try is large, and waiting would not make it any larger. There must be a batch. */
     boolean hasBacklog() {
-        return waiting.size() > 1 || next().isFull() || next().count() > window.events();
+        return window.events() >= LARGE_TRY_EVENTS
+                && (waiting.size() > 1 || next().isFull() || next().count() > window.events());
+    }
+
+    /** Whether the try in flight has taken so much longer than usual that the leader may be gone. */
+    boolean isSilent(long now) {
+        return attempt != null && now - attempt.sentMillis >= Math.max(SHORTEST_PATIENCE_MILLIS, 2 * answerMillis);
+    }
+
+    void noteAnswer(long tookMillis) {
+        answerMillis = Math.max(tookMillis, answerMillis * 3 / 4);
     }
 
     void stopGathering() {
@@ -176,6 +189,7 @@ final class ShardLane {
         takeBackAttempt();
         leader = node;
         pause(now);
+        notBeforeMillis += busy ? answerMillis / 2 : 0;
     }
 
     /** For a try that goes to a named leader. Only every other such try is hurried: stale hints can form a circle. */

@@ -5,7 +5,7 @@ package hushcount.client;
  * nodes no time to elect a leader or to apply anything, and the trouble never ends.
  */
 final class Window {
-    static final int LEAST_EVENTS = 64;
+    private static final int QUESTION_EVENTS = 64;
 
     /** More than a batch holds. */
     private static final int MOST_EVENTS = 1 << 20;
@@ -24,12 +24,12 @@ final class Window {
 
     /** The leader had no room for so many. */
     void overflowed(int sentEvents) {
-        safeEvents = Math.max(LEAST_EVENTS, sentEvents / 4);
+        safeEvents = Math.max(Pacer.WORTHWHILE_EVENTS, sentEvents / 4);
         events = safeEvents;
     }
 
     /** Until a leader is found, a try is only a question. */
     void lostLeader() {
-        events = LEAST_EVENTS;
+        events = QUESTION_EVENTS;
     }
 }

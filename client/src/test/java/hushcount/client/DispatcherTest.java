@@ -201,7 +201,7 @@ class DispatcherTest {
         Submission backlog = sim.send(50_000);
         sim.run(60_000);
 
-        assertThat(sim.eventsOnTheWire).isLessThan(80_000);
+        assertThat(sim.eventsOnTheWire).isLessThan(100_000);
         assertThat(sim.requests).isLessThan(100);
 
         sim.killed.clear();
@@ -220,6 +220,17 @@ class DispatcherTest {
         sim.await(sim.send(1000));
 
         assertThat(sim.eventsOnTheWire).isEqualTo(1000);
+    }
+
+    @Test
+    void aShardThatIsAlwaysSlowIsSoonNoLongerAskedWhoLeads() {
+        sim.latencyMillis = _ -> 2000;
+        sim.await(sim.send(600));
+        int before = sim.requests;
+
+        sim.await(sim.send(600));
+
+        assertThat(sim.requests - before).isEqualTo(3);
     }
 
     @Test
