@@ -37,6 +37,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | | [whole-day.md](whole-day.md) | Checking runs on machines that share no files, and what a full day asks of one node |
 | | [scale.md](scale.md) | What grows with the cluster, and the prediction for 800 servers |
 | | [one-core-nodes.md](one-core-nodes.md) | What held back one-core nodes: the compiler, then look-ups behind ingest |
+| | [cold-start.md](cold-start.md) | What the compilers cost a starting node, and why it has no AOT cache |
 | Reviews | [privacy-review.md](privacy-review.md) | An attempt to break the proof and its code |
 | | [safety-review.md](safety-review.md) | A search for lost events, changed answers and stalls |
 | | [library-assumptions.md](library-assumptions.md) | The HTTP server and the Kafka connectors against their libraries' source |

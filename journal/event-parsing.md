@@ -61,3 +61,13 @@ record from its start. A fuzz test holds both to the same result.
 `bench/run peer --cases HUSHCOUNT,HTTP --rate 400k --minutes 1`, once, on ten cores of a shared machine: 135,600 events per
 CPU-second over HTTP and 156,700 with the Java client. That is 1.0 µs more, of which 0.4 are in the sender. In a profile the HTTP
 threads took about 0.6 µs an event, 0.23 of it in the scanner.
+
+## The sender's share
+
+At 1.5 million events a second the ratio to the Java client came out at 0.75 or 0.45, by which case ran first. A profile put much of
+the cost in the benchmark's sender: `java.net.http` copies a body twice into fresh buffers, and fresh pages are dear on a new virtual
+machine. With the JDK's blocking client, reused bodies and no string for each verdict, the sender took 0.30 cores against 0.80 at
+400,000 a second, in one run each. The server did not change.
+
+On an idle machine that was already warm, in the order Java client, HTTP, HTTP, Java client, the two ratios were 0.65 and 0.59. HTTP
+adds 1.8 to 2.1 µs to an event, of which 0.3 are in the sender.

@@ -88,7 +88,7 @@ thread. Writing the log fell from 111 ns an event at 600,000 a second to under 4
 | Thresholds for the optimizing compiler 5 to 20 times as high | Two thirds of its time went to code that runs once a message. Its share fell from 12-17% to 3%. But the code ran unoptimized for longer: side by side at 700,000 a second, 102,000 events per CPU-second against 99,500, and 9.5 cores against 7.7 while warming up. Taken out again after 83fef39. |
 | Scaling our own classes back to the usual thresholds | The ledger took 909 ns an event against 709 and 730, in one run. |
 | **A limit of 3,000 nodes for the optimizing compiler, in code that runs once a message** | Such code falls back to the quick compiler's version without profiling, which the higher thresholds never reached. Compiling fell from 96 to 54 ns an event, and no other thread's share rose much. A later first run showed 71. |
-| An AOT cache with method profiles | **Not measured.** One try at a training run left an empty recording. It would need a loaded cluster at every build. |
+| An AOT cache with method profiles | It saves about a second of a start, and was not adopted: see [starting cold](cold-start.md), which also turns the limit above into a list of what is exempt. |
 | More inlining, no unrolling, no range-check elimination, AVX2 only | 640 to 800 ns against 710 to 780: noise. |
 
 ## Counters

@@ -65,6 +65,11 @@ mostly fresh pages: other runs took up to 78 ns an event. The best pair measured
 buckets. Their event needs three sheets and three lines of the index, and grows two packed lists. Equal time would need tables with
 empty slots, and the 16 bytes leave no room for any.
 
+A second try at them also failed. On paper, cuckoo buckets, an ordered table and a sorted run behind a buffer each come to 500 to
+600 ns, and the first two need over 16 bytes or fingerprints shortened by their place. Handing each part's slot from the prefetcher to
+the search gave 839 ns against 948 in one process, but lost in three pairs of processes (850, 910 and 1,050 against 772, 801 and 979).
+Fetching a key's state ahead only moved the wait. None was kept. The default caps let no listener reach this path.
+
 Rollups gained less, since their keys take a second sheet. With one rollup, sessions went from 732 to 708 ns and from 33.7 to
 36.2 bytes an event; listeners with 30 events went from 744 to 595 ns, at 24 bytes either way.
 

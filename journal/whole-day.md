@@ -95,4 +95,4 @@ the least size. At a real day's pace that always applies, and leaves a node with
 average. In a spike or on a fast test clock it changes little, and catching up misses the target.
 
 Reads need not wait for any of this. One of three nodes with half that state, restarted under full load, served charts
-after 13 s with its peers' help, and had caught up after 44 s. The compilers are the next thing to cut.
+after 13 s with its peers' help, and had caught up after 44 s. [Cutting the compilers' share](cold-start.md) later saved about 6 s.
