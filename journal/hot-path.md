@@ -1,8 +1,8 @@
 # Tuning the hot path
 
 Two aims: hold 1.5 million events a second on one 32-core machine, and reach twice Flink's events per CPU-second, which
-was thought to mean 400,000. The first holds in most runs, not all. **The second is missed:** we are about level with Flink, at
-some 325,000. Current figures are in [the manual](../docs/performance.md).
+was thought to mean 400,000. The first holds in most runs, not all. **The second is missed:** we are about level with Flink, and make
+some 325,000 on a quiet host. Current figures are in [the manual](../docs/performance.md).
 
 Profiles came from a machine that other work kept at a load of 50 to 200, so shares mean more than times. "Quiet" runs
 had a virtual machine to themselves, on a host with other tenants. They are single runs of `bench/run main`.
@@ -231,4 +231,6 @@ mistake, and they ended at 22.8 GB; with that mended they end at 13.2 to 13.6 GB
 | C | `peer`: `hushcount` | 90f9f06 | 1 | 281,000 | 1.50 | 0.3 s | 0.5 s |
 
 Flink's own figure moved from 209,000 to 338,000 between machines and hours, more than any one change of ours. So "level with
-Flink", from run C, was too kind: three runs in turn gave 0.98, 0.85 and 0.89.
+Flink", from run C, was too kind: three runs in turn gave 0.98, 0.85 and 0.89. Those were 281,400, 283,400 and 302,500 (a32ec6f)
+against 287,900, 331,600 and 338,000. After the third round they gave 0.90, 1.03 and 1.03, on a host so busy that both sides lost
+up to two fifths. The comparison has not been repeated on a quiet host.
