@@ -15,18 +15,26 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.exc.InvalidFormatException;
 import tools.jackson.databind.exc.InvalidTypeIdException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.exc.ValueInstantiationException;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -37,6 +45,12 @@ final class OperatorEndpoints {
     private static final Duration FOR_CLOCK = Duration.ofMinutes(2);
 
     private static final int HEAP_PER_BYTE = 32;
+    private static final ObjectReader ADMIN_READER = Json.MAPPER
+            .rebuild()
+            .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+            .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+            .build()
+            .readerFor(AdminRequest.class);
 
     private final Releases releases;
     private final ControllerClient controller;
@@ -144,16 +158,31 @@ final class OperatorEndpoints {
                                         Query.millis("now", members.path("now").asString("")))
                                 .toString());
             }
-            return Json.MAPPER
-                    .readerFor(AdminRequest.class)
-                    .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-                    .readValue(members.put("action", action));
+            return ADMIN_READER.readValue(members.put("action", action));
         } catch (InvalidTypeIdException e) {
             throw new Refusal(404, "There is no such action. /v1/openapi.yaml lists the actions.");
         } catch (JacksonException e) {
-            Throwable cause = e instanceof ValueInstantiationException ? e.getCause() : null;
-            throw new Refusal(
-                    400, "The body is not valid: " + (cause != null ? cause.getMessage() : e.getOriginalMessage()));
+            throw new Refusal(400, "The body is not valid: " + explain(e) + ".");
         }
+    }
+
+    /** Jackson's own messages name Java classes. */
+    private static String explain(JacksonException failure) {
+        String member = failure.getPath().stream()
+                .map(step -> Objects.requireNonNullElse(step.getPropertyName(), String.valueOf(step.getIndex())))
+                .collect(Collectors.joining("."));
+        return switch (failure) {
+            case StreamReadException _ when member.isEmpty() -> "it is not JSON";
+            case ValueInstantiationException _
+            when failure.getCause() instanceof IllegalArgumentException refusal -> String.valueOf(refusal.getMessage());
+            case UnrecognizedPropertyException _ -> member + " is unknown";
+            case InvalidFormatException wrong
+            when wrong.getTargetType().isEnum() ->
+                member + " must be one of "
+                        + Arrays.stream(wrong.getTargetType().getEnumConstants())
+                                .map(choice -> choice.toString().toLowerCase(Locale.ROOT))
+                                .collect(Collectors.joining(", "));
+            default -> (member.isEmpty() ? "a member" : member) + " is missing or malformed";
+        };
     }
 }

@@ -67,7 +67,7 @@ final class Halves {
         }
     }
 
-    /** Must be told of each entry. Does some of the work if it has fallen far behind, and all of it at a split. */
+    /** Must be told of each entry. Does some of the work, so that it cannot fall far behind, and all of it at a split. */
     void follow(byte[] entry, Ledger.Effects effects) throws IOException {
         if (effects.split() != null) {
             split(effects, effects.split());
@@ -81,6 +81,11 @@ final class Halves {
         }
         if (staying != null) {
             staying.follow(entry, effects);
+            // Otherwise a shard whose entries never pause would stay behind for good, and block its node's other
+            // splits.
+            if (staying.hasImage()) {
+                staying.step();
+            }
             while (staying.isOvertaken(mostHeapBytes)) {
                 staying.step();
             }

@@ -169,6 +169,32 @@ class IngestTest extends WithStagedNode {
                 .containsExactly(new AdminRequest.SetClock(now), new AdminRequest.ListTokens());
     }
 
+    @Test
+    void aNewTokensRoleIsSpelledAsOnTheCommandLine() throws Exception {
+        Token token = Token.of("shop", Role.INGEST, "secret");
+        String body = "{\"token\":{\"name\":\"shop\",\"role\":\"%s\",\"sha256\":\"" + token.sha256() + "\"}}";
+        assertThat(admin("create-token", body.formatted("ingest")).status()).isEqualTo(200);
+        assertThat(admin("create-token", body.formatted("INGEST")).status()).isEqualTo(200);
+        assertThat(node.controller.requests).hasSize(2).containsOnly(new AdminRequest.CreateToken(token));
+        assertThat(problemWith("create-token", body.formatted("king")))
+                .isEqualTo("token.role must be one of ingest, analyst, operator.");
+    }
+
+    @Test
+    void aBadAdminBodyIsExplainedByItsOwnMembers() throws Exception {
+        assertThat(problemWith("drain", "{}")).isEqualTo("node is missing or malformed.");
+        assertThat(problemWith("drain", "{\"node\":[]}")).isEqualTo("node is missing or malformed.");
+        assertThat(problemWith("drain", "{\"node\":\"n1\",\"now_\":1}")).isEqualTo("now_ is unknown.");
+        assertThat(problemWith("abandon-day", "{\"day\":\"soon\"}")).isEqualTo("day is missing or malformed.");
+        assertThat(problemWith("drain", "{")).isEqualTo("it is not JSON.");
+    }
+
+    private String problemWith(String action, String body) throws Exception {
+        StagedNode.Answer answer = admin(action, body);
+        assertThat(answer.status()).isEqualTo(400);
+        return answer.json().get("detail").asString().replace("The body is not valid: ", "");
+    }
+
     private StagedNode.Answer admin(String action, String body) throws Exception {
         return node.post("operator", "/v1/admin/" + action, "application/json", body);
     }

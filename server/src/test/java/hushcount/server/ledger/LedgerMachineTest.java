@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerMachineTest implements LedgerMachine.Surroundings {
     private static final long T0 = Minutes.startMillis(NOON);
@@ -81,6 +82,27 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
             while (machine.copySome()) {}
 
             assertThat(machine.listenerBytes()).isLessThan(whole * 3 / 4);
+            assertRemembers(machine, id);
+        }
+    }
+
+    /** A saturated shard's fair lock gives the copying one step for each entry, at best. */
+    @ParameterizedTest(name = "{0} entries for each step")
+    @ValueSource(ints = {1, 4})
+    void aParentWhoseEntriesNeverPauseStillFinishesTidying(int entriesPerStep) throws Exception {
+        try (var machine = machine(1)) {
+            machine.reset();
+            play(machine, 1);
+            split(machine);
+            machine.tidyAfterSplit();
+            int id = 1;
+            do {
+                for (int entry = 0; entry < entriesPerStep; entry++) {
+                    play(machine, ++id);
+                }
+            } while (machine.copySome() && id < 80);
+
+            assertThat(machine.splitPhase()).isEqualTo(Halves.Phase.IDLE);
             assertRemembers(machine, id);
         }
     }
