@@ -16,10 +16,6 @@ final class Pacer {
     private static final long ROUND_MICROS_PER_NODE = 500;
     private static final long LONGEST_ROUND_MICROS = 750_000;
 
-    private static final long SHORTEST_ASKING_GAP_MILLIS = 200;
-    private static final long LONGEST_ASKING_GAP_MILLIS = 2_000;
-    private static final long ASKING_MILLIS_PER_SHARD = 50;
-
     private long microsPerRequest;
     private long burstMicros;
     private long spentThroughMicros = Long.MIN_VALUE;
@@ -37,15 +33,6 @@ final class Pacer {
     /** Offer the requests that have waited longest first. */
     boolean admits(int events, long nowMillis) {
         return events >= WORTHWHILE_EVENTS || trySpend(nowMillis);
-    }
-
-    /**
-     * Between two questions about a shard in trouble, which every other producer is asking too. Trouble that is long or
-     * widespread is more likely overload than an election.
-     */
-    static long askingGapMillis(long troubleMillis, int troubledShards) {
-        long gap = Math.clamp(troubleMillis / 8, SHORTEST_ASKING_GAP_MILLIS, LONGEST_ASKING_GAP_MILLIS);
-        return Math.max(gap, troubledShards * ASKING_MILLIS_PER_SHARD);
     }
 
     private boolean trySpend(long nowMillis) {

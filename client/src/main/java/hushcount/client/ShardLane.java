@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * listener's events in order and lets batches grow with the load.
  */
 final class ShardLane {
-    private static final long FIRST_PAUSE_MILLIS = 10;
-    private static final long ROUTE_WAIT_MILLIS = 50;
-    private static final long SHORTEST_PATIENCE_MILLIS = 600;
     private static final int LARGE_TRY_EVENTS = 4_096;
     private static final int STREAM_EVENTS = 1_000;
     private static final long STREAM_GAP_MILLIS = 160;
@@ -48,18 +45,12 @@ final class ShardLane {
     private final Stamper stamper;
     private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
     private final Window window = new Window();
+    private final Backoff backoff = new Backoff();
     private Shard shard;
     private Node leader;
     private int rotation;
     private int lastBatchEvents;
     private @Nullable Attempt attempt;
-    private int failures;
-    private long failingSinceMillis;
-    /** How long the leader has lately taken to answer. It falls slowly, since asking a slow shard more makes it slower. */
-    private long answerMillis;
-
-    private boolean skippedPause;
-    private long notBeforeMillis;
     private long gatherUntilMillis;
 
     ShardLane(Shard shard, List<String> fields, Stamper stamper) {
@@ -77,14 +68,13 @@ final class ShardLane {
         return leader;
     }
 
+    Backoff backoff() {
+        return backoff;
+    }
+
     @Nullable
     Attempt attempt() {
         return attempt;
-    }
-
-    /** Attempts that failed since the last verdict. */
-    int failures() {
-        return failures;
     }
 
     /** The batch that goes next. There must be one. */
@@ -95,7 +85,7 @@ final class ShardLane {
     boolean isReady(long now) {
         return attempt == null
                 && !waiting.isEmpty()
-                && now >= notBeforeMillis
+                && backoff.isOver(now)
                 && (now >= gatherUntilMillis || hasBacklog());
     }
 
@@ -105,13 +95,8 @@ final class ShardLane {
                 && (waiting.size() > 1 || next().isFull() || next().count() > window.events());
     }
 
-    /** Whether the try in flight has taken so much longer than usual that the leader may be gone. */
     boolean isSilent(long now) {
-        return attempt != null && now - attempt.sentMillis >= Math.max(SHORTEST_PATIENCE_MILLIS, 2 * answerMillis);
-    }
-
-    void noteAnswer(long tookMillis) {
-        answerMillis = Math.max(tookMillis, answerMillis * 3 / 4);
+        return attempt != null && now - attempt.sentMillis >= backoff.patienceMillis();
     }
 
     void stopGathering() {
@@ -172,44 +157,25 @@ final class ShardLane {
         }
         if (finished.batch.judge(verdicts, this::add)) {
             window.judged();
-            failures = 0;
-            skippedPause = false;
+            backoff.succeeded();
         } else {
-            pause(now);
+            backoff.failed(now);
         }
     }
 
-    /** Sends the first of the events again, after a pause that grows with each failure. */
-    void retryAt(Node node, boolean busy, long now) {
-        if (busy) {
-            window.overflowed(lastBatchEvents);
-        } else {
-            window.lostLeader();
-        }
+    /** Sends the first of the events again, to a node that may lead. */
+    void retryAt(Node node, long now) {
+        window.lostLeader();
         takeBackAttempt();
         leader = node;
-        pause(now);
-        notBeforeMillis += busy ? answerMillis / 2 : 0;
+        backoff.failed(now);
     }
 
-    /** For a try that goes to a named leader. Only every other such try is hurried: stale hints can form a circle. */
-    void hurry(long now) {
-        skippedPause = !skippedPause;
-        if (skippedPause) {
-            notBeforeMillis = now;
-        }
-    }
-
-    /** A try that is in flight when a new route comes must be given up, so the route gets a head start. */
-    void awaitRoute(long now) {
-        notBeforeMillis = Math.max(notBeforeMillis, now + ROUTE_WAIT_MILLIS);
-    }
-
-    private void pause(long now) {
-        long pauseMillis = failures == 0 ? 0 : FIRST_PAUSE_MILLIS << Math.min(failures, 10);
-        failingSinceMillis = failures == 0 ? now : failingSinceMillis;
-        notBeforeMillis = now + Math.min(pauseMillis, Pacer.askingGapMillis(now - failingSinceMillis, 1));
-        failures++;
+    /** The same, for a leader that had no room. */
+    void retrySmaller(long now) {
+        window.overflowed(lastBatchEvents);
+        takeBackAttempt();
+        backoff.foundBusy(now);
     }
 
     /** The replicas other than the guessed leader, in turn. Hints do not move the turn, so wrong ones hide nobody. */

@@ -197,7 +197,7 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
                 && !state.progress().halted()) {
             return unchanged(answer);
         }
-        List<NodeAddress> usable = Planner.usable(state, census);
+        List<NodeAddress> usable = new NodePool(state, census).usable();
         if (!overdue || usable.isEmpty()) {
             throw new Refusal(
                     409,

@@ -26,7 +26,7 @@ final class Census {
     private long nowMillis;
     private long silentAfterMillis;
 
-    /** Heartbeats slow down in a large cluster, so that the leader gets 50 a second, or 200 from 800 nodes. */
+    /** Heartbeats slow down in a large cluster, so that the leader gets 50 a second up to 200 nodes, and 200 from 800. */
     static Duration heartbeat(int nodes) {
         return Duration.ofMillis(Math.clamp(20L * nodes, 1000, 4000));
     }

@@ -1,7 +1,6 @@
 package hushcount.server.controller;
 
 import hushcount.server.cluster.LedgerShard;
-import hushcount.server.cluster.NodeReport.CounterCopy;
 import hushcount.server.cluster.NodeReport.LedgerCopy;
 import hushcount.server.cluster.Placement;
 import hushcount.server.cluster.Roster;
@@ -25,7 +24,6 @@ import java.util.stream.Stream;
  */
 final class Planner {
     private static final Throttle LEDGER_MOVES = new Throttle(2, 3);
-    private static final Throttle COUNTER_MOVES = new Throttle(8, 16);
 
     /** A shard splits when it owns more than this part of one node's even share of the listeners. */
     private static final double WIDEST_SHARE = 2.0 / 3;
@@ -34,17 +32,14 @@ final class Planner {
 
     private final ControllerState state;
     private final Census census;
-    private final List<NodeAddress> usable;
-    private final int staying;
+    private final NodePool pool;
     private int nextLedgerId;
     private int splitting;
 
     private Planner(ControllerState state, Census census) {
         this.state = state;
         this.census = census;
-        this.usable = state.topology().roster().withoutSpared(usable(state, census));
-        this.staying = state.topology().roster().nodes().size()
-                - state.policy().draining().size();
+        this.pool = new NodePool(state, census);
         this.nextLedgerId = state.policy().nextLedgerId();
     }
 
@@ -62,26 +57,15 @@ final class Planner {
         List<LedgerShard> ledgers = old.ledgers().stream()
                 .flatMap(shard -> hasSplit(shard, census) ? halves(shard).stream() : Stream.of(shard))
                 .toList();
-        return Optional.of(state.with(
-                new Topology(old.version() + 1, old.roster(), old.origin(), ledgers, old.counters(), old.tokens())));
+        return Optional.of(state.with(old.withLedgers(ledgers)));
     }
 
     /** The shards that should leave a node, and for which none of the nodes that could take them has room. */
     static List<LedgerShard> homeless(ControllerState state, Census census) {
         Planner planner = new Planner(state, census);
-        Mover mover = planner.mover(LEDGER_MOVES);
+        Mover mover = planner.pool.mover(LEDGER_MOVES);
         return state.topology().ledgers().stream()
                 .filter(shard -> mover.waitsForRoom(shard.placement(), planner.cargo(shard)))
-                .toList();
-    }
-
-    /** The nodes that may be given copies. */
-    static List<NodeAddress> usable(ControllerState state, Census census) {
-        return state.topology().roster().nodes().stream()
-                .filter(node -> !state.policy().draining().contains(node.id()))
-                .filter(node -> census.report(node.id())
-                        .filter(report -> !report.diskNearlyFull())
-                        .isPresent())
                 .toList();
     }
 
@@ -97,7 +81,7 @@ final class Planner {
     private Optional<ControllerState> plan(List<String> controllerMembers) {
         Topology old = state.topology();
         List<LedgerShard> ledgers = ledgers();
-        List<Placement> counters = counters();
+        List<Placement> counters = new CounterPlanner(state, census, pool).next();
         Placement controller = controller(controllerMembers);
         Set<String> holders = Stream.of(
                         ledgers.stream().map(LedgerShard::placement), counters.stream(), Stream.of(controller))
@@ -122,13 +106,12 @@ final class Planner {
     }
 
     private Placement controller(List<String> committed) {
-        Mover mover = new Mover(
-                usable(state, census), census, this::leaving, Placements.controllerSize(staying), LEDGER_MOVES);
+        Mover mover = pool.controllerMover(LEDGER_MOVES);
         return mover.repair(settleGroup(state.topology().roster().controller(), committed, mover), Cargo.UNIT);
     }
 
     private List<LedgerShard> ledgers() {
-        Mover mover = mover(LEDGER_MOVES);
+        Mover mover = pool.mover(LEDGER_MOVES);
         List<LedgerShard> shards = new ArrayList<>();
         for (LedgerShard shard : state.topology().ledgers()) {
             shards.addAll(settle(shard, mover));
@@ -161,7 +144,7 @@ final class Planner {
                 .map(LedgerCopy::members)
                 .orElse(List.of());
         Placement placement = settleGroup(shard.placement(), committed, mover);
-        boolean whole = !placement.moving() && placement.members().size() >= Math.min(Placements.COPIES, staying);
+        boolean whole = !placement.moving() && placement.members().size() >= pool.copies();
         return List.of(new LedgerShard(
                 shard.id(),
                 shard.range(),
@@ -204,7 +187,7 @@ final class Planner {
         }
         List<String> members = shard.placement().members();
         // Each child's half takes new memory, and for a moment so does the half that stays, of one shard at a time.
-        if (cargo.weight() * usable.size() <= WIDEST_SHARE + Loads.TOLERANCE
+        if (cargo.weight() * pool.forShards().size() <= WIDEST_SHARE + Loads.TOLERANCE
                 || splitting >= MOST_SPLITS
                 || !members.stream().allMatch(node -> mover.fits(node, cargo.bytes()))) {
             return shard;
@@ -215,7 +198,7 @@ final class Planner {
     }
 
     private void spreadLeaders(List<LedgerShard> shards) {
-        Loads led = new Loads(usable);
+        Loads led = new Loads(pool.forShards());
         shards.forEach(shard -> led.add(shard.placement().target().getFirst(), Placements.weight(shard)));
         shards.replaceAll(shard -> {
             List<String> members = shard.placement().target();
@@ -238,81 +221,9 @@ final class Planner {
                 && shard.rescue() == null
                 && census.isLed(shard)
                 && shard.placement().members().stream()
-                        .allMatch(node -> !unwanted(node)
+                        .allMatch(node -> !pool.isUnwanted(node)
                                 && census.ledger(node, shard.id())
                                         .filter(LedgerCopy::ready)
                                         .isPresent());
-    }
-
-    private List<Placement> counters() {
-        Mover mover = mover(COUNTER_MOVES);
-        List<Placement> placements = new ArrayList<>();
-        for (Placement placement : state.topology().counters()) {
-            if (placement.moving() && mayFinish(placements.size(), placement)) {
-                placements.add(Placement.on(placement.target()));
-            } else {
-                placements.add(mover.stuck(placement) ? Placement.on(placement.members()) : placement);
-            }
-        }
-        for (int shard = 0; shard < placements.size(); shard++) {
-            Placement placement = asIfFinished(shard, placements.get(shard));
-            mover.count(placement, Cargo.UNIT);
-            mover.countTraffic(placement, Cargo.UNIT);
-        }
-        for (int shard = 0; shard < placements.size(); shard++) {
-            Placement placement = placements.get(shard);
-            placements.set(
-                    shard,
-                    new Placement(
-                            placement.members(),
-                            mover.repair(asIfFinished(shard, placement), Cargo.UNIT)
-                                    .target()));
-        }
-        for (int shard = 0; shard < placements.size(); shard++) {
-            Placement placement = placements.get(shard);
-            if (complete(shard, placement.members())) {
-                placements.set(shard, mover.balance(placement, Cargo.UNIT).orElse(placement));
-            }
-        }
-        return List.copyOf(placements);
-    }
-
-    /** A silent node may hold the last copy of a closed day, and may be back soon, so even its drain waits. */
-    private boolean mayFinish(int counterShard, Placement placement) {
-        return complete(counterShard, placement.arriving())
-                || (hasArrived(counterShard, placement)
-                        && placement.members().stream()
-                                .filter(node -> !placement.target().contains(node))
-                                .allMatch(node -> census.up(node)
-                                        ? census.counter(node, counterShard).isPresent()
-                                        : state.isGivenUp(node)));
-    }
-
-    /** A move that waits only for a lost day must not hold up the repairs that the open day needs. */
-    private Placement asIfFinished(int counterShard, Placement placement) {
-        return hasArrived(counterShard, placement) ? Placement.on(placement.target()) : placement;
-    }
-
-    private boolean hasArrived(int counterShard, Placement placement) {
-        return placement.arriving().stream().allMatch(node -> census.caughtUp(state.topology(), counterShard, node));
-    }
-
-    private boolean complete(int counterShard, List<String> nodes) {
-        return nodes.stream()
-                .allMatch(node -> census.counter(node, counterShard)
-                        .filter(CounterCopy::complete)
-                        .isPresent());
-    }
-
-    private Mover mover(Throttle throttle) {
-        return new Mover(usable, census, this::unwanted, Math.min(Placements.COPIES, staying), throttle);
-    }
-
-    private boolean unwanted(String node) {
-        return leaving(node) || state.topology().roster().spares(node);
-    }
-
-    private boolean leaving(String node) {
-        return census.gone(node) || state.policy().draining().contains(node);
     }
 }

@@ -7,14 +7,9 @@ import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;
-import hushcount.server.ledger.state.Rebuild;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.ReplicatedMachine;
-import hushcount.server.store.ChecksummedInput;
-import hushcount.server.store.ChecksummedOutput;
 import hushcount.server.store.Directories;
-import hushcount.server.store.FileFormat;
-import hushcount.server.store.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Joins a {@link Ledger} to Raft and the disk. A snapshot is its image in one file, and links to the outbox's files. */
 final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private static final String IMAGE_FILE = "ledger";
-    static final FileFormat IMAGE_FORMAT = new FileFormat("HCLI", 3);
 
     /** What the machine needs of its node. It holds its lock while it calls these. */
     interface Surroundings {
@@ -106,7 +100,6 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     void callOffSplit() throws IOException {
         try (var _ = takeTurn()) {
             halves.dropLeaving();
-            splitPhase = halves.phase();
         }
     }
 
@@ -120,8 +113,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         try (var _ = takeTurn()) {
             halves.stepStaying().ifPresent(this::replaceLedger);
             boolean stepped = halves.stepLeaving();
-            splitPhase = halves.phase();
-            return stepped || splitPhase == Halves.Phase.COPYING;
+            return stepped || halves.phase() == Halves.Phase.COPYING;
         }
     }
 
@@ -139,7 +131,6 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
                 }
                 publish(current());
                 halves.follow(entry, effects);
-                splitPhase = halves.phase();
             }
             if (effects.forgotDay()) {
                 surroundings.listenersDropped(shard);
@@ -163,11 +154,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     public void restore(Path snapshot) throws IOException {
         try (var _ = takeTurn()) {
             close();
-            Path seed = snapshot.resolve(Seed.FILE);
-            Optional<Ledger> inMemory = Files.exists(seed) ? surroundings.claimFirstState(shard) : Optional.empty();
-            Ledger restored = inMemory.isPresent()
-                    ? inMemory.get()
-                    : read(Files.exists(seed) ? seed : snapshot.resolve(IMAGE_FILE));
+            Ledger restored = load(snapshot);
             ledger = restored;
             outbox.restart(restored.end(), snapshot);
             publish(restored);
@@ -195,7 +182,6 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         try (var _ = takeTurn()) {
             standing = null;
             listenerBytes = 0;
-            splitPhase = Halves.Phase.IDLE;
             dropUnfinished();
             halves.clear();
             if (ledger != null) {
@@ -232,7 +218,6 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         try (var _ = takeTurn()) {
             if (ledger != null) {
                 action.accept(ledger);
-                splitPhase = halves.phase();
             }
         }
     }
@@ -245,23 +230,21 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         surroundings.listenersDropped(shard);
     }
 
-    private Ledger read(Path file) throws IOException {
-        try (var in = new ChecksummedInput(file, IMAGE_FORMAT);
-                var rebuild = new Rebuild(genesis)) {
-            while (in.hasMore()) {
-                rebuild.add(in.readSized());
-            }
-            return rebuild.take();
+    private Ledger load(Path snapshot) throws IOException {
+        Path seed = snapshot.resolve(Seed.FILE);
+        if (!Files.exists(seed)) {
+            return LedgerFile.read(genesis, snapshot.resolve(IMAGE_FILE));
         }
+        Optional<Ledger> inMemory = surroundings.claimFirstState(shard);
+        return inMemory.isPresent() ? inMemory.get() : LedgerFile.read(genesis, seed);
     }
 
     private void write(Image image, Path snapshot) throws IOException {
-        try (var out = new ChecksummedOutput(snapshot.resolve(IMAGE_FILE), IMAGE_FORMAT)) {
+        try (var out = new LedgerFile(snapshot.resolve(IMAGE_FILE))) {
             for (byte[] piece = next(image); piece != null; piece = next(image)) {
-                out.writeSized(piece);
+                out.add(piece);
             }
-            out.commitUnsynced();
-            Manifest.vouch(snapshot.resolve(IMAGE_FILE), out.checksum());
+            out.commit();
         } finally {
             try (var _ = takeTurn()) {
                 image.close();
@@ -282,9 +265,13 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         void close();
     }
 
+    /** The end of a turn shows other threads how far it has taken a split. */
     @SuppressWarnings("LockNotBeforeTry") // The caller's try-with-resources unlocks.
     private Turn takeTurn() {
         lock.lock();
-        return lock::unlock;
+        return () -> {
+            splitPhase = halves.phase();
+            lock.unlock();
+        };
     }
 }

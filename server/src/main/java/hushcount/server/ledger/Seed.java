@@ -2,9 +2,7 @@ package hushcount.server.ledger;
 
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Twin;
-import hushcount.server.store.ChecksummedOutput;
 import hushcount.server.store.Directories;
-import hushcount.server.store.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,14 +13,14 @@ final class Seed implements AutoCloseable {
 
     private final Twin twin;
     private final Path snapshot;
-    private final ChecksummedOutput out;
+    private final LedgerFile out;
 
     /** Takes over the twin. */
     Seed(Twin twin, Path snapshot) throws IOException {
         this.twin = twin;
         this.snapshot = snapshot;
         try {
-            out = new ChecksummedOutput(Files.createDirectories(snapshot).resolve(FILE), LedgerMachine.IMAGE_FORMAT);
+            out = new LedgerFile(Files.createDirectories(snapshot).resolve(FILE));
         } catch (IOException | RuntimeException e) {
             twin.close();
             throw e;
@@ -37,7 +35,7 @@ final class Seed implements AutoCloseable {
     boolean step() throws IOException {
         byte[] record = twin.step();
         if (record != null) {
-            out.writeSized(record);
+            out.add(record);
         }
         return record != null;
     }
@@ -46,8 +44,7 @@ final class Seed implements AutoCloseable {
     Ledger finish(Ledger.Split split) throws IOException {
         twin.become(split);
         while (step()) {}
-        out.commitUnsynced();
-        Manifest.vouch(snapshot.resolve(FILE), out.checksum());
+        out.commit();
         return twin.take();
     }
 

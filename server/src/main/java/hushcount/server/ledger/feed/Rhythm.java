@@ -14,7 +14,7 @@ record Rhythm(int nodes, double phase) {
     static final int SHORTEST_PAUSE_MILLIS = 15;
 
     private static final int LONGEST_PACE_MILLIS = 10_000;
-    /** Keeps a node at about 20 polls a second, however many nodes there are. */
+    /** Keeps a node at about 20 polls a second, until the longest pace is reached. */
     private static final int PACE_MILLIS_PER_NODE = 50;
     /** The last polls before the seal come after the ledgers' last cut, and at about 600 a second at most. */
     private static final int SHORTEST_CLOSING_MILLIS = 350;

@@ -1,0 +1,205 @@
+package hushcount.client;
+
+import hushcount.client.ShardLane.Attempt;
+import hushcount.wire.EventBatch;
+import hushcount.wire.Ingest;
+import hushcount.wire.Ingest.Outcome;
+import hushcount.wire.Ingest.Part;
+import hushcount.wire.MalformedException;
+import hushcount.wire.RouteTable.Node;
+import hushcount.wire.RpcException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the requests that the {@link Dispatcher} decides on, on its thread, and acts on their answers.
+ *
+ * <p>A silent node may be paused or only slow, and resending to a slow one makes it slower. So the batch stays in
+ * flight while the shard's other replicas are asked who leads, and moves only when they name another node.
+ */
+final class Courier {
+    private static final Duration TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+    /** How long an unanswered request holds back the next one to its node. */
+    private static final long HOLD_MILLIS = 250;
+
+    private static final int FAILURES_TO_DOUBT_ROUTE = 4;
+    private static final int FULL_REQUEST_BYTES = 4 << 20;
+
+    private final Transport transport;
+    private final Executor inbox;
+    private final LongSupplier clockMillis;
+    private final RouteKeeper routes;
+    private final Stamper stamper;
+    private final Map<Node, Long> heldSinceMillis = new HashMap<>();
+    private long probedMillis;
+    private String lastProblem = "no answer yet";
+
+    Courier(Transport transport, Executor inbox, LongSupplier clockMillis, RouteKeeper routes, Stamper stamper) {
+        this.transport = transport;
+        this.inbox = inbox;
+        this.clockMillis = clockMillis;
+        this.routes = routes;
+        this.stamper = stamper;
+    }
+
+    String lastProblem() {
+        return lastProblem;
+    }
+
+    boolean isHeld(Node node, long now) {
+        Long since = heldSinceMillis.get(node);
+        return since != null && now - since < HOLD_MILLIS;
+    }
+
+    void sendAlone(ShardLane lane, long now) {
+        send(List.of(lane), false, now);
+    }
+
+    /** For lanes with the same leader, which is then {@link #isHeld held}. Those that do not fit stay ready. */
+    void sendTogether(List<ShardLane> group, long now) {
+        send(group, true, now);
+    }
+
+    /** All at once, so that a node gets one request for all its shards. */
+    void probeIfDue(List<Attempt> silent, List<String> fields, long now) {
+        long shortestSilence = silent.stream()
+                .mapToLong(attempt -> now - attempt.sentMillis)
+                .min()
+                .orElseThrow();
+        if (now - probedMillis >= Backoff.askingGapMillis(shortestSilence, silent.size())) {
+            probedMillis = now;
+            Map<Node, List<Attempt>> probes = new LinkedHashMap<>();
+            for (Attempt attempt : silent) {
+                probes.computeIfAbsent(attempt.lane.nextReplica(), _ -> new ArrayList<>())
+                        .add(attempt);
+            }
+            probes.forEach((node, attempts) -> probe(node, attempts, fields));
+        }
+    }
+
+    private void send(List<ShardLane> group, boolean holdsNode, long now) {
+        Node node = group.getFirst().leader();
+        List<Part> parts = new ArrayList<>();
+        List<Attempt> attempts = new ArrayList<>();
+        int bytes = 0;
+        for (ShardLane lane : group) {
+            if (bytes >= FULL_REQUEST_BYTES || parts.size() == Ingest.MAX_PARTS) {
+                break;
+            }
+            Attempt attempt = lane.begin(now);
+            attempts.add(attempt);
+            parts.add(new Part(lane.shard().id(), attempt.batch.encoded(attempt.stamp)));
+            bytes += parts.getLast().batch().size();
+        }
+        if (holdsNode) {
+            heldSinceMillis.put(node, now);
+        }
+        call(node, parts, TIMEOUT, (outcomes, failure) -> {
+            if (holdsNode) {
+                heldSinceMillis.remove(node, now);
+            }
+            for (int i = 0; i < attempts.size(); i++) {
+                Attempt attempt = attempts.get(i);
+                if (attempt.isCurrent() && failure == null) {
+                    settle(attempt, outcomes.get(i));
+                } else if (attempt.isCurrent()) {
+                    retry(attempt, attempt.lane.nextReplica(), RpcException.describe(failure));
+                }
+            }
+        });
+    }
+
+    private void call(
+            Node node, List<Part> parts, Duration timeout, BiConsumer<List<Outcome>, @Nullable Throwable> then) {
+        int expected = parts.size();
+        var _ = transport
+                .ingest(node, Ingest.encodeRequest(parts), timeout)
+                .thenApply(answer -> {
+                    List<Outcome> outcomes = Ingest.decodeAnswer(answer);
+                    if (outcomes.size() != expected) {
+                        throw new MalformedException("the answer does not match the request");
+                    }
+                    return outcomes;
+                })
+                .whenCompleteAsync(then, inbox);
+    }
+
+    private void settle(Attempt attempt, Outcome outcome) {
+        ShardLane lane = attempt.lane;
+        long now = clockMillis.getAsLong();
+        lane.backoff().noteAnswer(now - attempt.sentMillis);
+        // The other outcomes without verdicts can come from a leader whose entry may still commit.
+        attempt.turnedAway = outcome instanceof Ingest.StaleRoute || outcome instanceof Ingest.Fenced;
+        switch (outcome) {
+            case Ingest.Judged(var verdicts)
+            when verdicts.size() == attempt.batch.count() -> lane.finish(attempt, verdicts, now);
+            case Ingest.Judged _ -> retry(attempt, lane.nextReplica(), "the verdicts do not match the batch");
+            case Ingest.Busy _ -> {
+                lane.retrySmaller(now);
+                noteFailure(attempt, "it is busy");
+            }
+            case Ingest.Fenced(long floor) -> {
+                stamper.reach(floor);
+                retry(attempt, attempt.node, "it does not take the try's number");
+            }
+            case Ingest.NotLeader _, Ingest.StaleRoute _ -> {
+                Node leader = leaderShownBy(outcome, attempt.node, lane);
+                String problem = outcome instanceof Ingest.NotLeader ? "it is not the leader" : "the route is stale";
+                retry(attempt, leader == null ? lane.nextReplica() : leader, problem);
+                if (outcome instanceof Ingest.StaleRoute) {
+                    routes.outdated();
+                    lane.backoff().awaitRoute(now);
+                } else if (leader != null && !leader.equals(attempt.node)) {
+                    lane.backoff().hurry(now);
+                }
+            }
+        }
+    }
+
+    private void retry(Attempt attempt, Node next, String problem) {
+        attempt.lane.retryAt(next, clockMillis.getAsLong());
+        noteFailure(attempt, problem);
+    }
+
+    private void noteFailure(Attempt attempt, String problem) {
+        lastProblem = "shard " + attempt.lane.shard().id() + " on " + attempt.node.id() + ": " + problem;
+        if (attempt.lane.backoff().failures() >= FAILURES_TO_DOUBT_ROUTE) {
+            routes.doubt();
+        }
+    }
+
+    private void probe(Node node, List<Attempt> attempts, List<String> fields) {
+        EventBatch empty = new EventBatch.Writer(fields).finish();
+        List<Part> parts = attempts.stream()
+                .map(attempt -> new Part(attempt.lane.shard().id(), empty))
+                .toList();
+        call(node, parts, PROBE_TIMEOUT, (outcomes, failure) -> {
+            for (int i = 0; failure == null && i < attempts.size(); i++) {
+                Attempt attempt = attempts.get(i);
+                Node leader = leaderShownBy(outcomes.get(i), node, attempt.lane);
+                if (attempt.isCurrent() && leader != null && !leader.equals(attempt.node)) {
+                    retry(attempt, leader, "it is silent");
+                }
+            }
+        });
+    }
+
+    /** Also doubts the route, if the outcome does not fit it. */
+    private @Nullable Node leaderShownBy(Outcome outcome, Node asked, ShardLane lane) {
+        String named = outcome instanceof Ingest.NotLeader(String leader) ? leader : asked.id();
+        Node replica = outcome instanceof Ingest.StaleRoute ? null : lane.replica(named);
+        if (replica == null && named != null) {
+            routes.doubt();
+        }
+        return replica;
+    }
+}

@@ -1,0 +1,50 @@
+package hushcount.server.ledger;
+
+import hushcount.server.config.Genesis;
+import hushcount.server.ledger.state.Ledger;
+import hushcount.server.ledger.state.Rebuild;
+import hushcount.server.store.ChecksummedInput;
+import hushcount.server.store.ChecksummedOutput;
+import hushcount.server.store.FileFormat;
+import hushcount.server.store.Manifest;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The file of a snapshot or a {@link Seed}: the records from which a {@link Rebuild} makes a ledger. */
+final class LedgerFile implements AutoCloseable {
+    private static final FileFormat FORMAT = new FileFormat("HCLI", 3);
+
+    private final Path file;
+    private final ChecksummedOutput out;
+
+    /** Begins to write it. */
+    LedgerFile(Path file) throws IOException {
+        this.file = file;
+        this.out = new ChecksummedOutput(file, FORMAT);
+    }
+
+    static Ledger read(Genesis genesis, Path file) throws IOException {
+        try (var in = new ChecksummedInput(file, FORMAT);
+                var rebuild = new Rebuild(genesis)) {
+            while (in.hasMore()) {
+                rebuild.add(in.readSized());
+            }
+            return rebuild.take();
+        }
+    }
+
+    void add(byte[] record) throws IOException {
+        out.writeSized(record);
+    }
+
+    /** Whoever adopts the snapshot syncs it. */
+    void commit() throws IOException {
+        out.commitUnsynced();
+        Manifest.vouch(file, out.checksum());
+    }
+
+    @Override
+    public void close() throws IOException {
+        out.close();
+    }
+}
