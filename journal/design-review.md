@@ -1,6 +1,6 @@
 # A review of the code's shape and of the manual
 
-These are two reviews, each by a model that wrote none of the code. Neither is an expert's.
+These are three reviews, each by a model that wrote none of the code. None is an expert's.
 
 ## The first review
 
@@ -45,6 +45,23 @@ decision spread over several files.
 
 No stored byte or message changed. None of the moved code runs for each event, so nothing was timed again.
 
+## The third review
+
+It read most changes to the server and the client from commit 8e1b903 to e3b33da: prepared splits, the client's windows,
+paced handshakes, thread priorities and spilled keys. The benchmarks' changes were only searched. No six lines had been
+written twice, and no new member was unused. But fixes made one at a time had given four files a second job.
+
+| Finding | Now |
+|---|---|
+| `Dispatcher` chose what to send, and also sent it and acted on the answers. | `Courier` does the last two. |
+| The waits after a failure were spread over `ShardLane`, `Pacer` and `Dispatcher`, and a flag chose between two kinds of retry. | `Backoff`, and a method for each kind |
+| `Planner` planned ledgers and counters, which share only the choice of nodes. | `CounterPlanner`, `NodePool` |
+| `LedgerMachine` and `Seed` each wrote the ledger's file, and five places published a split's phase. | `LedgerFile`; the lock's release publishes it. |
+| The manual had the old intervals of polls, reports and requests, and nothing on the client's windows or on thread priorities. | Rewritten from the code |
+| The rolling restart waited 5 s for `status` to notice a stopped node. Reports are now rarer, so from 84 nodes on it could have gone on too early. | 15 s |
+
+No stored byte or message changed, and nothing was timed again.
+
 ## Left as it is
 
 | Finding | Why it stays |
@@ -53,7 +70,11 @@ No stored byte or message changed. None of the moved code runs for each event, s
 | A third way to hold memory, `RunBuffers` | Its buffers are of any size and have readers on other threads, so it uses the JDK's checked arenas. |
 | Two extendible hash tables, `SheetIndex` and `Slots` | They share only the doubling of the directory, six lines. One has readers on other threads, and each layout was measured in its own loop. |
 | Three ways to write: `ChecksummedOutput`, `DirectOutput` and `SectionWriter` | The first is built on the second. The third writes files that look-ups read through the page cache, and goes back to fill in headers. [The manual](../docs/architecture.md#the-code) says which to use. |
-| Four loops that try another node: `ClusterRead`, `Pull`, `LeaderCaller` and the client's `Dispatcher` | A read races copies after 3 ms, a pull hedges only an overdue seal, a call to the controller goes round in turn, and the client must never have two tries of a batch open. They have no policy in common. |
+| Four loops that try another node: `ClusterRead`, `Pull`, `LeaderCaller` and the client's `Courier` | A read races copies after 3 ms, a pull hedges only an overdue seal, a call to the controller goes round in turn, and the client must never have two tries of a batch open. They have no policy in common. |
+| `Tenure` also puts the status together. | Half of its fields are the term's own clock and lag. `Diagnosis` has the rest. |
+| Two timer threads, `wire.Timers` and `peer.Deadlines` | The first gives each task a thread, and is private to the client's library. The second fails futures in place, for every message. |
+| The gap of 160 ms between entries stands in `ShardLane` and in `Pace`, and the wire layer sets two priorities without `Urgency`. | The client cannot import the server, and only speed depends on their agreeing. |
+| `SipLanes` repeats the round of `SipHash`. | It is laid out for vector instructions. A test compares the two. |
 | `Capacity` learns of the counters' memory through a setter. | The counters need the ledgers' feed, so they are built second. |
 | The counters' benchmarks `LoneCounter` and `MirrorNode` each play a controller, as the tests' `StagedViews` does. | They share 15 lines. Benchmarks cannot import test code. |
 | The fault checker and the fleet runs each have their own `Nodes`. | The checker must record every failure and its doubt; a fleet run only tries again. |
@@ -64,7 +85,7 @@ No stored byte or message changed. None of the moved code runs for each event, s
 | A day's 1,440 minutes are defined in `privacy`, `server` and the fault checker, and are a literal in `generator`. | `privacy` has no dependencies, and the checker should not share the server's arithmetic. |
 | About 30 class names are used in more than one package. In the server they are `Listings` and `Reply`. | Each is clear in its package, but a search by name finds both. |
 | Many names are figures of speech: `Stamina`, `Steward`, `Tenure`, `Inquest`, `Caretaker`, `Keeper`. | Each class's first line says its job, and the journal uses the names. A newcomer must still open the file. |
-| `bin/node.options` limits the optimizing compiler by package and class name. | It was measured, but nothing notices when a rename takes a class out of a pattern or puts a hot one in. |
+| `bin/node.options` limits the optimizing compiler by package and class name. | It was measured, and `NodeOptionsTest` fails if one of our patterns names no class. Nothing notices a new hot class outside them. |
 | `--format` takes different values from command to command, and `--dir` is a node's folder for `node` and a cluster's elsewhere. | Each is explained in its command's help. |
 
 Three findings that the first review left were mended later: tests share one polling loop and one finder of ports, and
