@@ -36,6 +36,20 @@ a second more for each MiB. The command line still waits only two minutes for th
 - A consumer that is blocked on the cluster for more than `max.poll.interval.ms` loses its partitions and its commit. That
   costs only duplicates.
 
+## Ratis's "available = -4 < 0"
+
+Ratis 3.3.0 logged this once, as a leader stepped down under load. By its source it is harmless. Stepping down closes the
+semaphore of `PendingRequests` by taking its whole limit away, and an entry that is applied at that moment then fails an
+assertion as it gives back its permit.
+
+| What is skipped | Why nothing depends on it |
+|---|---|
+| Ratis's reply to that one proposal | `Proposals` has already answered it from the state machine. |
+| One notice to Ratis's read index | `ReadBarriers` does not use that. |
+| The permit | The next term has a new semaphore. |
+
+The entry is applied once, and `StateMachineUpdater` logs the exception and goes on to the next.
+
 ## Left open
 
 - Jetty has no time limit for a request's headers as a whole, so 4,096 connections that trickle bytes keep others out. A

@@ -136,8 +136,34 @@ Ledgers still sum rows by their bytes. Their 32-bit fingerprints are for one lis
 | Fenced tries at a split | The child starts with no fence, but a try for the parent can no longer count the child's listeners. |
 | Rough listing bars | They are bounds, so step 5 of the proof is unchanged. |
 
+## A third review
+
+Another model read the product's changes after commit 8e1b903: the twins of a split, the judge's blocks, spilled ids, erasure,
+handshakes, the client's window, thread priorities and the slower polls. It found no way to lose or repeat an event, pass a cap,
+or change a published value. Each test below failed before its fix.
+
+| What went wrong | Fix | Test |
+|---|---|---|
+| After a split, the twin of the half that stays got at most one step for each entry of a saturated shard, and so never caught up. While that load lasted, events were judged twice, the child's memory stayed taken, and no other shard of the node could prepare its split. | Once the twin has its image, each entry brings a step with it. | `LedgerMachineTest` |
+| A child that was never listed, as after `abandon-day`, kept its listeners in memory until the node restarted. | A first state is kept only while the view expects its child on this node. | `SplitsTest` |
+| `create-token` over HTTP refused the role `ingest`, and bad admin bodies were explained with Java's class names. | Roles match in any case, and a refusal names the member. | `IngestTest` |
+
+These were found sound, by reading:
+
+| Subject | Why it holds |
+|---|---|
+| Replicas with and without a twin | Listeners share only room. A twin is dropped if either ledger lacked it, and the child takes its tables' weights from the parent. |
+| Rows added at a block's end | Blocks depend only on the entry and the range, so all replicas cut the same chunks. |
+| Keys copied from a batch | Padded lengths are refused before the log, so a key has one encoding. |
+| Cutting and merging a resend | Events keep their order and their doubt, and every piece outranks the try that was given up. |
+| Waiting to dial | A session that waits is not replaced, so there is one waiter for each connection. |
+| A failed write of spilled ids | The counter goes back to its checkpoint. |
+| Priorities without privilege | None is below the normal one, so a thread that cannot be raised loses nothing. |
+
 ## Still open
 
+- On a saturated node, the twin of a child's half may be a sixteenth of the heap behind at the seal, and its shard pauses until
+  it has caught up.
 - A disk that ruins a whole sector when the power fails can ruin acknowledged entries in the log's last one. The other copies cover that.
 
 [moves.md](moves.md#room) has what was done about the review's findings on placement, splits and the disk's reserve.

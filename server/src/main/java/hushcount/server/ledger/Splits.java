@@ -104,20 +104,22 @@ final class Splits implements AutoCloseable {
         }
     }
 
-    /** A copy that replays its log splits again, although the child runs already or has moved on. */
+    /** A replay splits again, although the child runs already or has moved on. And an abandoned day's never starts. */
     private void dropUnwantedStates() {
-        View view = cluster.current();
         for (int child : firstStates.keySet()) {
             Copy copy = copies.get(child);
-            boolean elsewhere = view != null
-                    && view.topology()
-                            .ledger(child)
-                            .filter(listed -> !listed.placement().heldBy(self))
-                            .isPresent();
-            if (elsewhere || (copy != null && copy.machine.standing() != null)) {
+            if (!isExpectedHere(child) || (copy != null && copy.machine.standing() != null)) {
                 dropFirstState(child);
             }
         }
+    }
+
+    private boolean isExpectedHere(int child) {
+        View view = cluster.current();
+        return view == null
+                || view.topology().ledgers().stream()
+                        .filter(shard -> shard.id() == child || shard.splitChild() == child)
+                        .anyMatch(shard -> shard.placement().heldBy(self));
     }
 
     private void dropFirstState(int child) {
