@@ -80,6 +80,7 @@ final class FleetObserver implements Callable<Integer> {
             }
             analyst.readAllAgain();
         } finally {
+            watches.stream().skip(minutes.size()).map(CompletableFuture::join).forEach(minutes::add);
             save(span, minutes, analyst);
         }
         return 0;

@@ -1,6 +1,7 @@
 package hushcount.bench.fleet;
 
 import hushcount.bench.Gauges;
+import hushcount.bench.Latest;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
@@ -27,6 +28,7 @@ final class Nodes {
     private static final ExecutorService THREADS = Executors.newVirtualThreadPerTaskExecutor();
     private static final Duration ONE_TRY = Duration.ofSeconds(5);
     private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final int TRIES_ON_A_LIVE_NODE = 24;
 
     private final List<Api> apis;
     private volatile int current;
@@ -81,7 +83,7 @@ final class Nodes {
     /** Goes round the nodes until one answers with more than "ask again". */
     Api.Response ask(Function<Api, Api.Response> question) {
         Deadline deadline = Deadline.after(PATIENCE);
-        while (true) {
+        for (int tries = 1; ; tries++) {
             int index = current;
             Optional<Api.Response> answer = tryOnce(apis.get(index), question);
             if (answer.filter(given -> given.status() != 503 && given.status() != 429)
@@ -92,7 +94,12 @@ final class Nodes {
                 throw new Failure("no node answered for " + PATIENCE.toMinutes() + " minutes: "
                         + answer.map(Api.Response::body).orElse("no connection"));
             }
-            current = (index + 1) % apis.size();
+            // In a large cluster a node's first wide read waits for hundreds of handshakes, and so would the next
+            // node's.
+            if (tries % TRIES_ON_A_LIVE_NODE == 0
+                    || tryOnce(apis.get(index), Latest::ask).isEmpty()) {
+                current = (index + 1) % apis.size();
+            }
             Deadline.sleep(Duration.ofMillis(100));
         }
     }
