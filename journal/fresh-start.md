@@ -30,7 +30,23 @@ runs, and on the slow side.
 - 168 variants of a CSV, JSON, NDJSON and settings file gave no crash and no silent misreading. Lines that end in a bare
   carriage return are refused in NDJSON and TOML, whose rules forbid them.
 
+## The repeat for the release
+
+Another model followed the examples again at commits d4dc2b7 and e3295a6, on 8 shared cores, from a new clone with an empty
+Maven cache and from the archive as `nobody`. Only dates, addresses and file names were changed, and the generator's run
+at 50,000 events a second was cut to 20 s. No command failed.
+
+- It ran the README, the analysts' guide, the four programs, both Kafka connectors, a test cluster with a backup and a
+  restore, `generate`, `replay` and `plan`. From the clone to the dashboard's address took 31 s.
+- Over TLS at 5,000 events a second, it added three nodes (settled in 37 and 72 s), drained one, replaced one, renewed the
+  certificates and restarted all five. The slowest acknowledgements of the two runs took 0.8 and 1.6 s.
+- A node started by root ranked its threads at -11, -7 and -6. Under `nobody` all were at 0.
+
+It did not repeat the emptied disks, `abandon-day`, the variants of input files or the generator's many producers.
+
 ## What a small user pays
+
+These are from the first time.
 
 | | |
 |---|---|
