@@ -64,7 +64,8 @@ A child's producers wait until it has a leader. Two steps were cut from that wai
 
 ## Three nodes to 100
 
-It was run once, on one machine; [the docs](../docs/faults.md#growth) have the figures. The plan held: once the nodes had
+The first run was on one starved machine (5cfc9a9). It broke no promise, but its lag reached 152 s while the 97 nodes started, and
+acknowledgements waited over 12 s at three splits. [real-machines.md](real-machines.md#growth) has the later ones. The plan held: once the nodes had
 processor time, the shards split at every seal, and the cluster settled 5.5 minutes after the last node had started.
 
 **The first phase measured the scheduler.** Linux's autogroups share the processor equally between process sessions, and `nice`

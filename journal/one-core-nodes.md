@@ -30,12 +30,12 @@ node stays in slow code, which keeps the core saturated. And a cluster is as fas
 led to leaders handing over when they fall behind ([ledger.md](ledger.md)).
 
 At about 12 µs an event, 48 such servers would have been just past saturation at the design size. That led to the changes in
-[hot-path.md](hot-path.md). The run has not been repeated on separate machines.
+[hot-path.md](hot-path.md). [real-machines.md](real-machines.md) has the later runs.
 
 ## Three pinned nodes
 
 Three nodes on a core each, at 280,000 events a second, each take what one server of 48 does.
-[The manual](../docs/performance.md#one-core-for-each-node) has the method, its limits and the current figures. These are
+They shared a disk, talked over loopback and had 2 peers, not 47, so they flattered [the real machines](real-machines.md). These are
 single runs of four minutes on a shared machine.
 
 | By minute | Before (43da09f) | After (85758d5) |

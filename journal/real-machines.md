@@ -1,0 +1,108 @@
+# Runs on separate machines
+
+## The problem
+
+Three pinned nodes on one machine had taken one server's share of the spike at half a core, with a lag of 0.3 s. The prediction
+for 48 real one-core servers was a lag of 0.6 to 1.1 s, with memory as the first limit. Both were wrong. The first real run fell 139
+million events behind in five minutes, and memory never bound.
+
+All machines had one core and 4 GiB. Each row below is one run, so small differences mean nothing: the same build gave lags from
+0.6 to 1.6 s in consecutive minutes. Several runs shared hosts with others of these runs.
+
+## Where a core goes
+
+A server of 48 at 4.5 million events a second, with 20 producers, in percent of its core:
+
+| Applying, and Raft's threads | Counters | Network threads | The rest of Java | The network's tunnels | Steal | Idle |
+|---|---|---|---|---|---|---|
+| 17 to 23 | 4 | 4 to 6 | 10 to 16 | 22 to 28 | 1 to 17 | 0 to 41 |
+
+It received 19 MB a second, sent 14 and wrote 28. A node that led nothing and sent almost nothing paid nearly the same for the
+tunnels, so the cost is in what arrives. An idle server of 48 was 20% busy with 90 calls a second: on these machines a wake-up
+costs as much as hundreds of events. The median server had room, but a producer's batch waits for the slowest of 16 triples.
+
+## Every run of the spike
+
+| Servers, producers | Build | Verdicts, millions a second | Ack p99 | Lag |
+|---|---|---|---|---|
+| 12, 3 | 8e1b903 | None: the producers started before the servers, and gave up | | |
+| 12, 3 | 8e1b903 | 0.75 of 1.125, since one producer crashed on a verdict from before its first minute. The report called the counts wrong, as that producer's events had no verdicts on record. | 0.4 to 1.6 s | 0.4 to 0.7 s |
+| 48, 20 | 7695966 | None, for the first reason again | | |
+| 48, 20 | 7695966 | 4.3, 4.6, then 3.5 to 4.0 | 5 to 42 s | 1.2 to 1.8 s |
+| 48, 20 | d13fb92 | 4.4 to 4.5; stopped early, counts unchecked | 6.5 and 8.9 s | 1.4 s |
+| 48, 20 | Verdicts before followers | 4.5 | 1.8 to 4.2 s | 0.9 to 1.8 s |
+| 48, 20 | And before the compiler | 4.5 | 1.1 to 4.0 s | 0.6 to 1.6 s |
+| 48, 83 | 46055dd, with compiler limits that were then withdrawn | 4.0 to 4.9 | 6.8 to 12 s | 1.9 to 3.9 s |
+| 48, 200 | Fewer polls and snapshots | **None** | | Withheld for minutes |
+| 48, 200 | And a window in the client | 0.4 to 1.7, by one producer's log; counts unchecked | Up to 204 s | 3.5 to 22 s |
+| 48, 200 | And patience (d4194cd) | 4.5 | 2.6 to 7.0 s | 2.0 to 2.8 s |
+| 96, 200 | d4dc2b7 | 4.5, after two bad minutes at 1.5 (p99 64 s) while the producers connected | 1.5 and 2.9 s | 1.9 and 2.6 s |
+
+## Verdicts before followers
+
+A saturated node gave its six applying threads equal shares, so the two that producers waited for fell behind with the four that
+nobody waited for. Now a leader's applying, the log and the controller outrank a follower's applying and its snapshots
+(`Urgency`). That alone turned a growing backlog into a steady one. It is the store-only follower of [hot-path.md](hot-path.md),
+but only while a node is short of CPU.
+
+Traces then showed three inversions:
+
+| What waited | Behind | Now |
+|---|---|---|
+| The release | The compiler, which got new work at each minute's end; the witness's write; a top's scan | All three give way or go first. |
+| A leader's applying, for up to 1.1 s | Its own snapshot, which took up to 33 s at low priority and let its undo notes fill | A leader's snapshot is as urgent as its entries. |
+| The controller's followers | Bulk work | Entries up to 64 KiB are never put off. |
+
+**The price is failover under saturation.** A follower that takes over must first apply what it put off. That is the likely cause of the
+18 s and 7.5 s releases on 48 servers; it was not traced. With half the load on each server they took 6.8 and 4.7 s. A follower that
+lags also holds more heap, and collections reached 0.6 s.
+
+## The retry storm
+
+With 200 producers, a cluster that had just started acknowledged nothing for as long as we watched. A few triples had lost their
+leaders while the producers connected. Each producer then resent its growing backlog for those shards, up to 3 MiB, five times a
+second. One node received 74 MB a second and spent its whole core on it, so no election could finish. No test had more than a
+few producers, and one producer cannot do this.
+
+| Try | Result |
+|---|---|
+| A window: 64 events until a leader answers, a quarter after `busy`, and pauses that grow | The bytes stopped and the storm went on. The same triples now answered "not the leader" 350 to 750 times a second: a slow leader made every producer ask its followers, which made it slower. |
+| Also patience: ask only after twice the shard's recent answer time, for all silent shards in one request | The spike held. |
+| Asking less often from the start, in large clusters | Dropped. It failed `DispatcherTest`'s limit for a failover, 2.0 s against 1.7. |
+
+The second run also had a handshake livelock that was [mended](scale.md#a-storm-of-connections) before the third, so the credit is shared.
+A cold cluster that 200 producers hit at once still takes a minute or two to settle.
+
+A busy producer's round of 48 nodes went from 0.37 to 0.52 s, which saves a third of its requests and raised the median
+acknowledgement by as much. `DispatcherTest`'s limit for that wait went from 400 to 550 ms with it.
+
+## Growth
+
+| Build | Lag as 97 nodes joined | At the splits | Acknowledgements |
+|---|---|---|---|
+| f4ae4bc, with the first priorities | 15.5 s | 0.3, 0.5, 1.6, 1.8 and 5.3 s | Some requests waited 12 s |
+| d4194cd | 0.6 s | 0.3 to 0.6 s | 4.0 s at worst |
+
+The first was [handshakes](scale.md#a-storm-of-connections). For the splits the guess was the controller, which listed each child in a
+change of its own and told 100 nodes each time. It now lists them together, after the release, and at most 48 shards split in a minute. These went in
+together with slower reports, so the guess is not proved. Pacing the handshakes has a price: joining took 2 minutes and not 1, and one
+top waited 39 s for its connections.
+
+## Restarts that never caught up
+
+In the run of 207 faults, three shards had no leader for 100 s after the last one, with all their nodes up. The elected leader was replaying
+15,000 tiny entries for each of seven groups, on the tenth of a core that was left by the compiler, clients' retries and the test clock's
+200 questions a second. A quiet group had never reached its log's limit. Now it takes a snapshot once a minute while that is cheap, the questions
+slow down, and a leader's replay has priority.
+
+## Wrong guesses
+
+- That pinned local nodes stand for small machines. They hide the cost of a message, which turned out to be the limit.
+- That more servers would bring the lag down. 96 were no better than 48, since each hears from every producer.
+- That back-pressure by `busy` was enough. A refusal that costs the server as much as the work is no back-pressure.
+
+## What is next
+
+Cut the messages, not the microseconds. A producer could send one request to each triple, whose node passes the parts on over its open
+links. That would leave a third of the requests for two thirds more ingest bytes. Second, followers should stop taking entries sooner
+when they lag, so that a spike slows producers and not a failover.
