@@ -141,7 +141,8 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
                     ? pull.choose(
                             ranked(pull.ask.from(), unhurried && pull.ask.from().openMinute() > lastOver, now),
                             now,
-                            crowdMillis)
+                            crowdMillis,
+                            view.topology().roster().nodes().size())
                     : null;
             if (node != null) {
                 pull.sentTo(node, now);

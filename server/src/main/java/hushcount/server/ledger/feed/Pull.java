@@ -13,6 +13,8 @@ final class Pull {
     private static final int HEDGE_MILLIS = 250;
 
     private static final int PAUSE_MILLIS = 50;
+    /** Every node asks a stuck shard, whose three nodes need their time to recover. */
+    private static final int LONGEST_PAUSE_MILLIS_PER_NODE = 10;
 
     final Poll.Ask ask;
     final CompletableFuture<DeltaFeed.Outcome> outcome = new CompletableFuture<>();
@@ -25,6 +27,7 @@ final class Pull {
     private long pausedUntil = Long.MIN_VALUE;
     private long hedgeFrom;
     private boolean overdue;
+    private long overdueSince;
 
     Pull(Poll.Ask ask) {
         this.ask = ask;
@@ -34,6 +37,7 @@ final class Pull {
     void fallOverdue(long now) {
         if (!overdue) {
             overdue = true;
+            overdueSince = now;
             hedgeFrom = now;
         }
     }
@@ -51,7 +55,7 @@ final class Pull {
      * can, and otherwise starts again after a pause.
      */
     @Nullable
-    String choose(List<String> replicas, long now, int crowdMillis) {
+    String choose(List<String> replicas, long now, int crowdMillis, int nodes) {
         for (String node : replicas) {
             if (!asking.contains(node) && !unhelpful.contains(node)) {
                 return node;
@@ -62,7 +66,9 @@ final class Pull {
         } else if (asking.isEmpty()) {
             outcome.complete(deadEnd);
         }
-        pausedUntil = now + PAUSE_MILLIS + crowdMillis;
+        long stuckMillis =
+                overdue ? Math.min((now - overdueSince) / 4, (long) nodes * LONGEST_PAUSE_MILLIS_PER_NODE) : 0;
+        pausedUntil = now + PAUSE_MILLIS + crowdMillis + stuckMillis;
         return null;
     }
 
