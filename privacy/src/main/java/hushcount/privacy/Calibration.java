@@ -28,6 +28,9 @@ public record Calibration(
     /** Nearly all keys are then listed at an anchor minute, so those minutes get most of listing's delta. */
     private static final double ANCHOR_DELTA_WITH_ESTIMATES = 0.9;
 
+    /** An exact test has no listener to hide, and its threshold must stay under 100 whatever the caps. */
+    private static final int EXACT_MOST_ON_ONE_KEY = 97;
+
     public Calibration {
         levelShares = List.copyOf(levelShares);
         scales = List.copyOf(scales);
@@ -89,7 +92,7 @@ public record Calibration(
         return floors.get(keyIndex) + mostOnOneKey(keyIndex) + (long) Math.ceil(deviations * stddev(keyIndex, minute));
     }
 
-    /** The most that one listener can add to one key. */
+    /** The most that one listener can add to one key, which listing must allow for. */
     int mostOnOneKey(int keyIndex) {
         Caps caps = parameters.caps();
         long affordable = caps.repeats() == Repeats.SQUARED
@@ -97,7 +100,8 @@ public record Calibration(
                         * KeySpec.UNITS
                         / parameters.keys().get(keyIndex).shareUnits())
                 : caps.points();
-        return (int) Math.min(caps.perKey(), affordable);
+        int most = (int) Math.min(caps.perKey(), affordable);
+        return parameters.epsilon() >= Parameters.EXACT_EPSILON ? Math.min(most, EXACT_MOST_ON_ONE_KEY) : most;
     }
 
     double scale(int keyIndex) {

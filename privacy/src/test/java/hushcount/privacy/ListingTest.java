@@ -52,6 +52,15 @@ class ListingTest {
     }
 
     @Test
+    void onlyAnExactTestListsFromUnder100WhateverTheCaps() {
+        Parameters loose = Parameters.DEFAULT.withCaps(new Caps(1_000_000, 1000, 0));
+        Calibration exact = Calibration.of(loose.withEpsilon(1e7));
+        assertThat(IntStream.range(0, MINUTES).mapToLong(minute -> exact.threshold(0, minute)))
+                .allMatch(threshold -> threshold < 100);
+        assertThat(Calibration.of(loose.withEpsilon(20)).mostOnOneKey(0)).isEqualTo(1000);
+    }
+
+    @Test
     void neitherAKeyBelowTheFloorNorATallyIsListedWhateverItsNoise() {
         Calibration usual = Calibration.of(Parameters.DEFAULT);
         Publisher lax = Fixtures.publisher(
