@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +128,11 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
         if (old.draining().contains(node)) {
             return unchanged(Map.of("draining", node));
         }
-        if (roster.nodes().size() - old.draining().size() <= Placements.COPIES) {
+        Set<String> holders =
+                Placements.holders(state.topology().ledgers(), state.topology().counters(), roster.controller());
+        // A cluster of one or two must be able to take back a node that was added by mistake and never ran.
+        int needed = holders.contains(node) ? Placements.COPIES : Math.min(Placements.COPIES, holders.size());
+        if (roster.nodes().size() - old.draining().size() <= needed) {
             throw new Refusal(409, "Three copies need three nodes. Add a node first.");
         }
         return new Decision(

@@ -11,7 +11,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Where shards go at first: evenly, and with each shard's copies in different zones. */
 final class Placements {
@@ -57,5 +60,13 @@ final class Placements {
     /** The share of all listeners that a shard owns. */
     static double weight(LedgerShard shard) {
         return ((shard.range().last() - shard.range().first()) >>> 1) / 0x1p63;
+    }
+
+    /** The nodes that have a copy of anything, or are getting one. */
+    static Set<String> holders(List<LedgerShard> ledgers, List<Placement> counters, Placement controller) {
+        return Stream.of(ledgers.stream().map(LedgerShard::placement), counters.stream(), Stream.of(controller))
+                .flatMap(placements -> placements)
+                .flatMap(placement -> placement.holders().stream())
+                .collect(Collectors.toSet());
     }
 }

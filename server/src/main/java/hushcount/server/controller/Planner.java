@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -83,11 +82,7 @@ final class Planner {
         List<LedgerShard> ledgers = ledgers();
         List<Placement> counters = new CounterPlanner(state, census, pool).next();
         Placement controller = controller(controllerMembers);
-        Set<String> holders = Stream.of(
-                        ledgers.stream().map(LedgerShard::placement), counters.stream(), Stream.of(controller))
-                .flatMap(placements -> placements)
-                .flatMap(placement -> placement.holders().stream())
-                .collect(Collectors.toSet());
+        Set<String> holders = Placements.holders(ledgers, counters, controller);
         Policy policy = state.policy();
         List<NodeAddress> nodes = old.roster().nodes().stream()
                 .filter(node ->

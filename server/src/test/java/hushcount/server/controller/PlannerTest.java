@@ -178,6 +178,25 @@ class PlannerTest {
     }
 
     @Test
+    void aNodeThatNeverRanCanBeTakenBackUnlessItsPlaceIsNeeded() {
+        PaperCluster small = new PaperCluster(1, 0);
+        small.down.add("n2");
+        small.order(new AdminRequest.AddNode(PaperCluster.node(1, 0)));
+        small.settle();
+        assertThatThrownBy(() -> small.order(new AdminRequest.Drain("n1"))).hasMessageContaining("three nodes");
+        small.order(new AdminRequest.Drain("n2"));
+        small.settle();
+        assertThat(small.state.topology().roster().nodes()).map(NodeAddress::id).containsExactly("n1");
+
+        PaperCluster replacing = new PaperCluster(3, 0);
+        replacing.down.add("n4");
+        replacing.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
+        replacing.order(new AdminRequest.Drain("n1"));
+        replacing.settle();
+        assertThatThrownBy(() -> replacing.order(new AdminRequest.Drain("n4"))).hasMessageContaining("three nodes");
+    }
+
+    @Test
     void oneNodeGrowsToThreeCopies() {
         PaperCluster cluster = new PaperCluster(1, 0);
         cluster.order(new AdminRequest.AddNode(PaperCluster.node(1, 0)));
