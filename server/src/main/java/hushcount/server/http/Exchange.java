@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Token;
+import hushcount.server.ingest.GzipInput;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
@@ -45,7 +46,7 @@ record Exchange(
             if (!encoding.equalsIgnoreCase("gzip")) {
                 throw new Refusal(415, "The only Content-Encoding taken is gzip.");
             }
-            in = new GzipBody(new LimitedBody(this, in, mostMebibytes, 0));
+            in = GzipInput.open(new LimitedBody(this, in, mostMebibytes, 0), 16 << 10);
         }
         return new LimitedBody(this, in, mostMebibytes, heapPerByte);
     }

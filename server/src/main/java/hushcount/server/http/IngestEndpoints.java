@@ -12,7 +12,6 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.MimeTypes;
 
@@ -89,7 +88,7 @@ final class IngestEndpoints {
         if (charset != null && !List.of("utf-8", "utf8", "utf-16", "us-ascii").contains(charset)) {
             throw new Refusal(415, "The body must be UTF-8.");
         }
-        return switch (HttpField.stripParameters(type).strip()) {
+        return switch (type.split(";", 2)[0].strip()) {
             case "application/x-ndjson", "application/ndjson", "application/jsonl" -> EventReader.Format.NDJSON;
             case "application/json" -> EventReader.Format.JSON;
             case "text/csv" -> EventReader.Format.CSV;

@@ -70,10 +70,6 @@ final class LimitedBody extends InputStream {
         return readNBytes(one, 0, 1) == 1 ? one[0] & 0xFF : -1;
     }
 
-    long readBytes() {
-        return readBytes;
-    }
-
     private static Refusal tooSlow() {
         return new Refusal(408, "The body arrived too slowly, and none of it was taken. Send it again.");
     }

@@ -1,5 +1,6 @@
 package hushcount.server.ingest;
 
+import hushcount.server.config.Json;
 import hushcount.server.ingest.ParsedEvent.Value;
 import hushcount.wire.EventRules;
 import java.util.HashMap;
@@ -89,7 +90,7 @@ public final class JsonEventParser {
         } catch (Malformed e) {
             startOver(String.valueOf(e.getMessage()));
         } catch (JacksonException e) {
-            String message = String.valueOf(e.getOriginalMessage()).replaceAll("\\p{Cntrl}", "?");
+            String message = Json.explain(e).replaceAll("\\p{Cntrl}", "?");
             startOver("malformed JSON: " + message.substring(0, Math.min(message.length(), MOST_MESSAGE_CHARS)));
         }
         return event;

@@ -1,6 +1,7 @@
 package hushcount.server.read;
 
 import hushcount.server.cluster.Refusal;
+import hushcount.server.config.Json;
 import hushcount.wire.EventRules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -82,7 +83,7 @@ public final class Catalogue {
         } catch (StreamConstraintsException e) {
             throw new Refusal(400, "The body is nested too deeply, or has text longer than 1,024 bytes.");
         } catch (JacksonException e) {
-            throw new Refusal(400, "The body is not valid JSON: " + e.getOriginalMessage());
+            throw new Refusal(400, "The body is not valid JSON: " + Json.explain(e));
         }
     }
 

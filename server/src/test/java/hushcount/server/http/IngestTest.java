@@ -68,6 +68,23 @@ class IngestTest extends WithStagedNode {
     }
 
     @Test
+    void aBodyWithoutATypeIsToldTheTypes() throws Exception {
+        StagedNode.Answer answer =
+                node.send(node.request("ingest", "/v1/events").POST(BodyPublishers.ofString(event("1"))));
+        assertThat(answer.status()).isEqualTo(415);
+        assertThat(answer.text()).contains(NDJSON);
+    }
+
+    @Test
+    void aReasonNamesNoOptionOfTheParser() throws Exception {
+        for (String value : List.of("NaN", "-Infinity", "+1", "/* none */ 1", "{\"" + "n".repeat(5000) + "\":1}")) {
+            assertThat(post(NDJSON, "{\"length\":" + value + "}").text())
+                    .contains("malformed JSON")
+                    .doesNotContain("Feature", "`");
+        }
+    }
+
+    @Test
     void everyFormatGivesTheSameEvent() throws Exception {
         assertThat(statuses(post("Application/JSON; charset=UTF-8", "[" + event("1") + "]")))
                 .containsExactly("counted");
@@ -244,9 +261,9 @@ class IngestTest extends WithStagedNode {
         }
         byte[] both = members.toByteArray();
         for (int length = first + 1; length < both.length; length++) {
-            assertThat(postCompressed(Arrays.copyOf(both, length)).status())
-                    .as("cut at " + length)
-                    .isEqualTo(400);
+            StagedNode.Answer answer = postCompressed(Arrays.copyOf(both, length));
+            assertThat(answer.status()).as("cut at " + length).isEqualTo(400);
+            assertThat(answer.text()).as("cut at " + length).contains("the gzip data");
         }
         assertThat(postCompressed(Arrays.copyOf(both, both.length + 20)).status())
                 .isEqualTo(400);
