@@ -44,6 +44,34 @@ at 50,000 events a second was cut to 20 s. No command failed.
 
 It did not repeat the emptied disks, `abandon-day`, the variants of input files or the generator's many producers.
 
+## A sweep of the interface
+
+A model went through the interface line by line at commit fb1e22d, on local clusters of one and three nodes, with odd data and
+commands in the wrong order.
+
+| Found | Now |
+|---|---|
+| `send` dropped whatever followed a file's gzip data (appended lines, padding and a second member, a cut header), and exited with 0. Only HTTP checked for that. | Both read through `GzipInput`, as do `replay`, `plan` and catalogues. |
+| `get`, `top`, `status` and `admin` exited with 0 when their output could not be written, even a new token. | They exit with 1. |
+| `POST /v1/events` without a `Content-Type` gave 500 and logged a stack trace. | 415 |
+| At epsilon 1e7 with `per_key = 1000`, keys of 100 events were not listed, although test clusters promise a threshold under 100. | It is held there. |
+| `admin replace` on one node added the new node and then refused the drain. Nothing could remove the new node, so `status --wait` failed from then on. | It refuses first, and a node that holds nothing can be taken back. |
+| `export --out x.csv.gz` wrote plain NDJSON. | Compressed CSV |
+| A test clock could start in a year that no event can have. | Refused |
+| Reasons named the JSON library's options, and a cut gzip body was "damaged: null". | Plain words |
+
+These held:
+
+- 207,000 events over six days, in three formats from six producers, through three restarts and two kills of every node. Each verdict,
+  and each look-up, rollup, change, series and top that was read, matched an independent tally.
+- Four Java clients racing with the same 1.8 million events counted each once.
+- Downloads of 20,000 rows, with keys of up to 2 KiB, had the same bytes from every node, before and after midnight.
+- The limits on requests and one past them; changes of key, lateness and retention; repeated backups and restores.
+- No listener's id was in a node's log or data files.
+
+Left as they are: a key with both the fields `count` and `key_count` shows only one of them in its rows. A `replay` without
+`--from` and `--to` still shows which days had events; choosing them privately would leave a small file with no release.
+
 ## What a small user pays
 
 These are from the first time.

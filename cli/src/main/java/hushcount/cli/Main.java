@@ -82,6 +82,11 @@ public final class Main {
                 }
             }
         }
+        // System.out keeps a full disk to itself, and a script would take a cut-off answer for the whole.
+        if (System.out.checkError()) {
+            System.err.println("hushcount: standard output could not be written in full");
+            code = ExitCode.SOFTWARE;
+        }
         System.exit(code);
     }
 

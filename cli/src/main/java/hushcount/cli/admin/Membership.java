@@ -20,6 +20,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Changes to the set of nodes, made both in the cluster and in its operator's folder. */
 final class Membership {
+    private static final int LEAST_NODES_AFTER_DRAIN = 3;
+
     private final Connection connection;
     private final Api api;
     private final String clusterId;
@@ -78,6 +80,11 @@ final class Membership {
 
     void replace(String old, String host, @Nullable String chosenId) throws IOException {
         member(old);
+        // The drain would be refused, with the new node already added.
+        if (members.size() < LEAST_NODES_AFTER_DRAIN) {
+            throw new Failure(
+                    "a drain must leave three nodes. Use 'admin add-node' until there are four, then 'admin drain'.");
+        }
         add(List.of(host), chosenId);
         drain(old);
     }

@@ -15,6 +15,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches the listed rows of whole releases. A null minute means the latest. */
@@ -59,7 +60,9 @@ public final class Download {
                 "." + file.getFileName() + "." + ProcessHandle.current().pid() + ".part");
         Files.createDirectories(draft.toAbsolutePath().resolveSibling("."));
         try {
-            try (OutputStream body = Files.newOutputStream(draft)) {
+            boolean compress = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
+            try (OutputStream stored = Files.newOutputStream(draft);
+                    OutputStream body = compress ? new GZIPOutputStream(stored, 1 << 16) : stored) {
                 copy(minute, body);
             }
             Directories.sync(draft);

@@ -63,7 +63,8 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--out",
             paramLabel = "PATH",
-            description = "The file, or for a range the folder (default: standard output).")
+            description =
+                    "The file, compressed if it ends in .gz, or for a range the folder (default: standard output).")
     @Nullable
     Path out;
 
@@ -156,7 +157,7 @@ public final class ExportCommand implements Callable<Integer> {
         return format != null
                 ? format
                 : Arrays.stream(RowFormat.values())
-                        .filter(known -> name.endsWith("." + known.extension()))
+                        .filter(known -> name.matches(".*\\." + known.extension() + "(\\.gz)?"))
                         .findAny()
                         .orElse(RowFormat.NDJSON);
     }

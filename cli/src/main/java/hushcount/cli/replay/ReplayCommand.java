@@ -20,6 +20,7 @@ import hushcount.server.config.Minutes;
 import hushcount.server.config.Role;
 import hushcount.server.config.Settings;
 import hushcount.server.read.format.RowFormat;
+import hushcount.wire.EventRules;
 import hushcount.wire.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -113,8 +114,10 @@ public final class ReplayCommand implements Callable<Integer> {
                 throw new Failure("there is no valid event" + (intake.onOtherDays() > 0 ? " on those days" : ""));
             }
             Days days = Days.of(minutes, from, to);
-            if (days.first() < 1 || days.last() - days.first() >= MOST_DAYS) {
-                throw new Failure(days + " must lie after 1970-01-01 and within ten years: check --from and --to");
+            if (EventRules.checkTime(days.firstMinute() * Minutes.MILLIS) != null
+                    || days.last() - days.first() >= MOST_DAYS) {
+                throw new Failure(
+                        days + " must lie in the years 1971 to 2999 and within ten years: check --from and --to");
             }
             Files.createDirectories(out);
             Replay replay = new Replay(spool, minutes, days, settings.privacy().keys());

@@ -3,9 +3,9 @@ package hushcount.cli.send;
 import hushcount.cli.api.Failure;
 import hushcount.server.ingest.EventLayout;
 import hushcount.server.ingest.EventReader;
+import hushcount.server.ingest.GzipInput;
 import hushcount.server.ingest.ParsedEvent;
 import java.io.BufferedInputStream;
-import java.io.EOFException;
 import java.io.FileInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.GZIPInputStream;
 
 /** A file of events, or standard input for the name "-". Either may be compressed with gzip. */
 public record FileSource(Path file) {
@@ -49,8 +48,6 @@ public record FileSource(Path file) {
                 }
                 destination.add(row);
             }
-        } catch (EOFException e) {
-            throw new Failure(name + " is cut short: its gzip stream has no end");
         } catch (IOException e) {
             throw new Failure(name, e);
         }
@@ -84,6 +81,6 @@ public record FileSource(Path file) {
         in.mark(GZIP_MAGIC.length);
         boolean gzip = Arrays.equals(in.readNBytes(GZIP_MAGIC.length), GZIP_MAGIC);
         in.reset();
-        return gzip ? new GZIPInputStream(in, BUFFER_BYTES) : in;
+        return gzip ? GzipInput.open(in, BUFFER_BYTES) : in;
     }
 }

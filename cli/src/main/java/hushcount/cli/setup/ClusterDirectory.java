@@ -12,6 +12,7 @@ import hushcount.server.config.Settings;
 import hushcount.server.config.Token;
 import hushcount.server.store.Directories;
 import hushcount.server.tls.Certificates;
+import hushcount.wire.EventRules;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -71,8 +72,8 @@ public record ClusterDirectory(Path root) {
             throw new Failure(
                     root + " holds a cluster already, and its keys are never overwritten. Give another --dir.");
         }
-        if (testClock != null && !testClock.isAfter(Instant.EPOCH)) {
-            throw new Failure("--test-clock must be after 1970-01-01T00:00:00Z");
+        if (testClock != null && EventRules.checkTime(testClock.toEpochMilli()) != null) {
+            throw new Failure("--test-clock must be in the years 1971 to 2999, as the times of events are");
         }
         Access.Tokens secrets = new Access.Tokens(Token.newSecret(), Token.newSecret(), Token.newSecret());
         List<Token> tokens = Arrays.stream(Role.values())

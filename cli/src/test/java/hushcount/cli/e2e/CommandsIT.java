@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
+import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Eventually;
@@ -13,14 +14,17 @@ import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
 import hushcount.server.store.Directories;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -189,6 +193,41 @@ class CommandsIT {
         analyst.run("export", "--minute", START.plus(ofMinutes(9)), "--out", "none.parquet")
                 .failsWith("not published");
         assertThat(work).isDirectoryNotContaining("glob:**none.parquet*");
+    }
+
+    @Test
+    @Order(5)
+    void sendFailsWhenEventsFollowTheGzipData() throws IOException {
+        Path file = Files.copy(work.resolve("plays.gz"), work.resolve("appended.gz"));
+        Files.writeString(file, new Play("more", "u", "x", "IS", START).json(), StandardOpenOption.APPEND);
+        producer.run("send", file, "--dry-run").failsWith("appended.gz", "follows the gzip data");
+    }
+
+    @Test
+    @Order(5)
+    void exportCompressesAFileThatIsNamedSo() throws IOException {
+        analyst.run("export", "--out", "latest.csv.gz").ok();
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(work.resolve("latest.csv.gz")))) {
+            assertThat(new String(in.readAllBytes(), UTF_8))
+                    .isEqualTo(analyst.run("export", "--format", "csv").ok());
+        }
+    }
+
+    @Test
+    @Order(5)
+    void anAnswerThatCannotBeWrittenFailsItsCommand() {
+        new Cli(Path.of("sh"), work, analyst.environment())
+                .run("-c", "\"$0\" top --format csv >/dev/full", analyst.launcher())
+                .failsWith("standard output");
+    }
+
+    @Test
+    @Order(5)
+    void aReplacementThatCannotFinishAddsNoNode() {
+        Cli.in(work)
+                .run("admin", "replace", "n1", "127.0.0.1:" + FreePorts.find(1), "--dir", "cluster")
+                .failsWith("three nodes");
+        assertThat(cluster.api(Role.OPERATOR).status().nodes()).hasSize(1);
     }
 
     @Test
