@@ -56,6 +56,7 @@ commands in the wrong order.
 | `POST /v1/events` without a `Content-Type` gave 500 and logged a stack trace. | 415 |
 | At epsilon 1e7 with `per_key = 1000`, keys of 100 events were not listed, although test clusters promise a threshold under 100. | It is held there. |
 | `admin replace` on one node added the new node and then refused the drain. Nothing could remove the new node, so `status --wait` failed from then on. | It refuses first, and a node that holds nothing can be taken back. |
+| After a drain, `up` waited in silence for the removed node, whose folder was still there. | It asks the controller, and leaves that node out. |
 | `export --out x.csv.gz` wrote plain NDJSON. | Compressed CSV |
 | A test clock could start in a year that no event can have. | Refused |
 | Reasons named the JSON library's options, and a cut gzip body was "damaged: null". | Plain words |

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /** Changes to the set of nodes, made both in the cluster and in its operator's folder. */
 final class Membership {
@@ -108,10 +107,7 @@ final class Membership {
     private int highestNumber(ClusterDirectory directory) throws IOException {
         Stream<String> folders = directory.nodes().stream()
                 .map(node -> String.valueOf(node.root().getFileName()));
-        Stream<String> removed = api.admin(new AdminRequest.ListRemovedNodes())
-                .required("nodes")
-                .valueStream()
-                .map(JsonNode::asString);
+        Stream<String> removed = api.removedNodes().stream();
         return Stream.of(members.stream().map(NodeAddress::id), folders, removed)
                 .flatMap(ids -> ids)
                 .filter(id -> id.matches("n\\d{1,8}"))

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -201,6 +202,14 @@ public final class Api {
                 .header("Content-Type", "application/octet-stream")
                 .POST(BodyPublishers.ofFile(file));
         return whole(patiently(path, request, ADMIN_PATIENCE)).require();
+    }
+
+    public Set<String> removedNodes() {
+        return admin(new AdminRequest.ListRemovedNodes())
+                .required("nodes")
+                .valueStream()
+                .map(JsonNode::asString)
+                .collect(Collectors.toSet());
     }
 
     public Status status() {

@@ -48,8 +48,8 @@ public final class LocalCluster implements AutoCloseable {
     private final DirectoryLock lock;
     private final Access access;
     private final HttpClient http;
-    private final List<LocalNode> nodes;
     private final Thread stopOnExit = new Thread(this::stopNodes, "stop-nodes");
+    private volatile List<LocalNode> nodes;
     private volatile boolean stopping;
 
     /** The layout of {@code cluster.json}. */
@@ -123,11 +123,12 @@ public final class LocalCluster implements AutoCloseable {
             try {
                 Files.deleteIfExists(listingFile(dir));
                 ClusterDirectory directory = new ClusterDirectory(dir);
-                if (!directory.exists()) {
+                boolean resuming = directory.exists();
+                if (!resuming) {
                     directory.create(addresses(), settings, testClock, !tls);
                 }
                 cluster = new LocalCluster(this, directory, lock);
-                cluster.launch();
+                cluster.launch(resuming);
                 return cluster;
             } catch (IOException | RuntimeException e) {
                 if (cluster != null) {
@@ -174,9 +175,12 @@ public final class LocalCluster implements AutoCloseable {
                 .toList();
     }
 
-    private void launch() throws IOException {
+    private void launch(boolean resuming) throws IOException {
         Runtime.getRuntime().addShutdownHook(stopOnExit);
         startNodes();
+        if (resuming) {
+            dropRemovedNodes();
+        }
         awaitReady();
         // Until its copies have heard from their peers, a cluster cannot spare a node. One that needs its operator
         // never gets that far, and must still be served.
@@ -191,6 +195,30 @@ public final class LocalCluster implements AutoCloseable {
                         node.command()))
                 .toList();
         PrivateFiles.writeJson(file(), new Listing(listed, access.tokens()));
+    }
+
+    /** A drained node's folder may still be here. That node never gets ready, and only the controller knows which it is. */
+    private void dropRemovedNodes() {
+        Deadline.after(patience).await(() -> nodes.stream().anyMatch(node -> !node.isAlive() || isReady(node)));
+        Set<String> removed = nodes.stream()
+                .filter(this::isReady)
+                .findFirst()
+                .map(this::askForRemoved)
+                .orElse(Set.of());
+        nodes.stream().filter(node -> removed.contains(node.id())).forEach(LocalNode::stop);
+        nodes = nodes.stream().filter(node -> !removed.contains(node.id())).toList();
+    }
+
+    private Set<String> askForRemoved(LocalNode node) {
+        try {
+            return api(node, Role.OPERATOR).removedNodes();
+        } catch (Failure unknown) {
+            return Set.of();
+        }
+    }
+
+    private boolean isReady(LocalNode node) {
+        return holds(() -> api(node, Role.ANALYST).get("/readyz").status() == 200);
     }
 
     private static boolean isCaughtUp(Status status) {
@@ -258,10 +286,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void awaitReady(LocalNode node, List<LocalNode> needed) {
-        Api api = api(node, Role.ANALYST);
-        boolean ready = Deadline.after(patience)
-                .await(() -> !needed.stream().allMatch(LocalNode::isAlive)
-                        || holds(() -> api.get("/readyz").status() == 200));
+        boolean ready =
+                Deadline.after(patience).await(() -> !needed.stream().allMatch(LocalNode::isAlive) || isReady(node));
         LocalNode suspect =
                 needed.stream().filter(other -> !other.isAlive()).findFirst().orElse(node);
         if (!ready || !suspect.isAlive()) {

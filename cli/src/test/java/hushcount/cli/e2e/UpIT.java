@@ -79,6 +79,24 @@ class UpIT {
     }
 
     @Test
+    void aDrainedNodeWhoseFolderIsLeftDoesNotHoldUpResuming() throws IOException {
+        Cli cli = Cli.in(work).with("HUSHCOUNT_JAVA_OPTS", LocalCluster.QUICK_START);
+        int port = FreePorts.find(2);
+        try (Cli.Run up = cli.start("up", "--dir", "c", "--nodes", 1, "--port", port)) {
+            up.await(() -> up.out().contains("Serving"));
+            cli.run("admin", "add-node", "127.0.0.1:" + (port + 10), "--dir", "c")
+                    .ok();
+            cli.run("admin", "drain", "n2", "--dir", "c").ok();
+            cli.run("status", "--wait", "100s", "--dir", "c").ok();
+        }
+        try (Cli.Run up = cli.start("up", "--dir", "c")) {
+            up.await(() -> up.out().contains("Serving"));
+            assertThat(read(work.resolve("c/cluster.json")).required("nodes")).hasSize(1);
+            assertThat(FreePorts.areFree(port + 10, 1)).isTrue();
+        }
+    }
+
+    @Test
     void aClusterThatCannotWorkIsNotCreated() throws IOException {
         Cli cli = Cli.in(work);
         int port = FreePorts.find(3);
