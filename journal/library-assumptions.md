@@ -15,7 +15,7 @@ for the token, `Expect`, gzip and `--until-end` were seen to fail with their fix
 | Jetty | A request with `Expect` has sent no body. | The first read sends `100 Continue`. A later refusal then closed on a client that was still sending, which hid the refusal. | The rest is read first. | `aRefusalAfterContinue…` |
 | Jetty | Only downloads are long enough to be cut. | Any answer over 64 KiB ends by closing under HTTP/1.0, such as a top or a series as CSV. | 505 for such CSV and NDJSON. JSON and Parquet show their own end. | `DownloadTest.aDownloadThatBreaks…` |
 | Jetty | 64 threads beyond the lanes are enough. | Selectors and reserved threads grow with the cores. | 1,024 threads | None |
-| JDK | `GZIPInputStream` fails on damage. | After a whole member it takes any error for the end, a time-out included. A body of joined members that was cut or damaged at a joint got 200, with its later events missing. | `GzipBody` accounts for every byte. | `gzipMembersAreAllRead…` |
+| JDK | `GZIPInputStream` fails on damage. | After a whole member it takes any error for the end, a time-out included. A body of joined members that was cut or damaged at a joint got 200, with its later events missing. | `GzipInput` accounts for every byte. | `gzipMembersAreAllRead…` |
 | JDK | `HttpRequest.timeout` covers the answer. | It ends at the headers. A node that paused in a download hung `export --follow` for good, with its Kafka transaction open. | `StallGuard` fails a read after 2 minutes. | `StallGuardTest` |
 | Kafka | An assignment is the member's final share. | Under `group.protocol=consumer` or a cooperative assignor, a member may first get nothing. `--until-end` then succeeded without reading. | It waits for the whole group's offsets. | `KafkaIT.untilEndWaits…` |
 | Kafka | No record is skipped. | If retention passes the group's offset, the client jumps ahead and says so at a log level that was off. | That line is shown. | The same |
