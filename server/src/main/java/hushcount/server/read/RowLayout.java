@@ -61,9 +61,10 @@ final class RowLayout {
         return wanted && columns.addAll(more) ? columns.size() - more.size() : -1;
     }
 
-    /** A key field called {@code count}, say, must not pass for the count. */
+    /** A key field called {@code count}, say, must not pass for the count, nor {@code key_count} for that field. */
     static Column fieldColumn(String field) {
-        return new Column(OWN_NAMES.contains(field) ? "key_" + field : field, Column.Type.TEXT);
+        return new Column(
+                OWN_NAMES.contains(field.replaceFirst("^(key_)+", "")) ? "key_" + field : field, Column.Type.TEXT);
     }
 
     private static List<Column> intervalColumns(String name, String prefix) {

@@ -315,6 +315,18 @@ class ReadTest extends WithStagedNode {
     }
 
     @Test
+    void aRenamedFieldNeverTakesAnotherFieldsColumn() throws Exception {
+        restart(
+                StagedNode.parameters(
+                        List.of("count", "key_count", "key_key_count", "key_minute", "key_id"), List.of()),
+                true);
+        assertThat(node.get("/v1/counts?count=a&key_count=b&key_key_count=c&key_minute=d&key_id=e&format=csv")
+                        .text())
+                .startsWith("minute,key_count,key_key_count,key_key_key_count,key_key_minute,key_id,count,")
+                .contains(",a,b,c,d,e,");
+    }
+
+    @Test
     void theParametersArePublicAndTheSecretIsNot() throws Exception {
         StagedNode.Answer answer = node.get("/v1/privacy");
         assertThat(answer.json().get("day").asString()).isEqualTo("2026-03-06");
