@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** A file of events, or standard input for the name "-". Either may be compressed with gzip. */
 public record FileSource(Path file) {
@@ -63,17 +65,40 @@ public record FileSource(Path file) {
         return isStandardInput() ? System.in : new FileInputStream(file.toFile());
     }
 
-    /** Events from a slow pipe must not wait for their batch to fill. */
+    /** Events from a slow pipe must not wait for their batch to fill, nor their failure for more input. */
     private static InputStream flushingWhenIdle(InputStream raw, Destination destination) {
         return new FilterInputStream(raw) {
             @Override
             public int read(byte[] bytes, int offset, int length) throws IOException {
-                if (available() == 0) {
-                    var _ = destination.flush();
+                if (available() > 0) {
+                    return raw.read(bytes, offset, length);
                 }
-                return super.read(bytes, offset, length);
+                CompletableFuture<?> sent = destination.flush();
+                CompletableFuture<Integer> read = readInBackground(raw, bytes, offset, length);
+                try {
+                    CompletableFuture.anyOf(sent, read).join();
+                    return read.join();
+                } catch (CompletionException e) {
+                    if (e.getCause() instanceof IOException unreadable) {
+                        throw unreadable;
+                    }
+                    throw e;
+                }
             }
         };
+    }
+
+    /** A read of a pipe cannot be interrupted, only left behind. */
+    private static CompletableFuture<Integer> readInBackground(InputStream in, byte[] bytes, int offset, int length) {
+        CompletableFuture<Integer> read = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> {
+            try {
+                read.complete(in.read(bytes, offset, length));
+            } catch (IOException | RuntimeException e) {
+                read.completeExceptionally(e);
+            }
+        });
+        return read;
     }
 
     private static InputStream inflated(InputStream raw) throws IOException {

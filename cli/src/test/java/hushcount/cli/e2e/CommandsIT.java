@@ -269,6 +269,23 @@ class CommandsIT {
     }
 
     @Test
+    @Order(6)
+    void sendFailsOnARevokedTokenWhileItsPipeIsIdle() throws IOException {
+        String secret = operator.run("admin", "token", "create", "pipe", "--role", "ingest")
+                .ok()
+                .strip();
+        try (Cli.Run send = producer.with("HUSHCOUNT_TOKEN", secret).start("send", "-")) {
+            String late = new Play("old", "u", "x", "IS", START.minusSeconds(86_400)).json() + "\n";
+            send.write(late);
+            send.await(() -> send.err().contains("late"));
+            operator.run("admin", "token", "revoke", "pipe").ok();
+            send.write(late);
+            send.await(() -> !send.process().isAlive());
+            send.failsWith("token");
+        }
+    }
+
+    @Test
     @Order(7)
     void aRolledBackDiskWithholdsTheDayUntilTheOperatorAbandonsIt() throws IOException {
         LocalNode node = cluster.nodes().getFirst();
