@@ -15,7 +15,7 @@ runs, and on the slow side.
 | A CSV column `Event ID` was not found. A title row, or NDJSON under a `//` comment, gave only "no column". | | The column and the NDJSON are read. The error says that nothing may stand above the header. |
 | The manual had three dead links in the archive. | They led to `experiments/` and to a source file. | The archive has `experiments/`. |
 | The Java example failed with syntax errors. | The launcher finds a JDK 25 by itself, but `java` on the path was 17. | The page says which `java`. |
-| Replaying the generator's "yesterday" published two days. | Its late events have times before midnight. | The page says so. |
+| Replaying the generator's "yesterday" published two days. | Its late events have times before midnight. | A day that lists no key is left out. |
 
 ## What held
 
@@ -70,8 +70,13 @@ These held:
 - The limits on requests and one past them; changes of key, lateness and retention; repeated backups and restores.
 - No listener's id was in a node's log or data files.
 
-Left as they are: a key with both the fields `count` and `key_count` shows only one of them in its rows. A `replay` without
-`--from` and `--to` still shows which days had events; choosing them privately would leave a small file with no release.
+Three more were fixed afterwards:
+
+| Found | Now |
+|---|---|
+| A `replay` without `--from` and `--to` wrote the days from the first event to the last, so one stray event showed. | An unnamed end is the first or last day that lists a key. The price is that a small file gives no release. A file with a long gap is still refused, which only the operator sees: running through years of empty minutes would take hours. |
+| A key with the fields `count` and `key_count` showed only one of them. So did every other column's name. | `key_count` is renamed too. Refusing such a key would have needed the columns' names in the settings. |
+| `send -` with a revoked token said "waiting for the cluster" until its pipe had more input or closed. | It fails as soon as an event is turned away. |
 
 ## What a small user pays
 

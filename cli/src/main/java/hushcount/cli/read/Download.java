@@ -43,6 +43,14 @@ public final class Download {
         api.copy(question.at("/v1/releases/" + name + "/counts"), out);
     }
 
+    public boolean hasRows(Instant minute) {
+        String top = question.with("format", "json")
+                .with("minute", minute)
+                .with("n", 1)
+                .at("/v1/top");
+        return !api.read(top).require().required("rows").isEmpty();
+    }
+
     /** Returns the file, which is named after the minute. */
     public Path saveIn(Path folder, Instant minute) throws IOException {
         Path file = folder.resolve(FILE_NAME.format(minute) + "." + format.extension());

@@ -3,10 +3,14 @@ package hushcount.cli.replay;
 import hushcount.cli.api.Failure;
 import hushcount.server.config.Minutes;
 import java.time.LocalDate;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The whole UTC days that a replay publishes. To start at the first event would give away that event's time. */
+/** The whole UTC days that a replay runs or writes. To start at the first event would give away that event's time. */
 record Days(int first, int last) {
     private static final int LONGEST_GAP = 7;
 
@@ -28,6 +32,17 @@ record Days(int first, int last) {
         return new Days(
                 from == null ? Minutes.day(minutes.getFirst().number) : (int) from.toEpochDay(),
                 to == null ? Minutes.day(minutes.getLast().number) : (int) to.toEpochDay());
+    }
+
+    /** From the first of these days that is wanted to the last one, if any is. */
+    Optional<Days> trimmedTo(IntPredicate wanted) {
+        IntSummaryStatistics kept =
+                IntStream.rangeClosed(first, last).filter(wanted).summaryStatistics();
+        return kept.getCount() == 0 ? Optional.empty() : Optional.of(new Days(kept.getMin(), kept.getMax()));
+    }
+
+    int lastMinute() {
+        return firstMinute() + minutes() - 1;
     }
 
     int firstMinute() {

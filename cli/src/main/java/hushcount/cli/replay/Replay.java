@@ -20,11 +20,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
-/** Feeds sorted events to a one-node cluster on a test clock, and writes its releases meanwhile. */
+/** Feeds sorted events to a one-node cluster on a test clock, and writes its releases. */
 final class Replay {
     /** An early event counts in its own minute, so the clock need not stop at every minute. */
     private static final Duration EARLINESS = Duration.ofMinutes(30);
@@ -41,9 +42,13 @@ final class Replay {
     private final Days days;
     private final List<KeySpec> keys;
     private final AtomicLong minutesWritten = new AtomicLong();
+    private final CompletableFuture<Optional<Days>> daysToWrite = new CompletableFuture<>();
 
-    /** Where releases go. A release is written if it ends a span of {@code every} minutes since midnight. */
-    record Output(Path folder, RowFormat format, int every) {}
+    /**
+     * Where releases go. A release is written if it ends a span of {@code every} minutes since midnight. The first or
+     * last day that is run is written in any case only if it is kept.
+     */
+    record Output(Path folder, RowFormat format, int every, boolean keepsFirstDay, boolean keepsLastDay) {}
 
     private interface Task {
         void run() throws IOException;
@@ -64,7 +69,8 @@ final class Replay {
         return (events() < EVENTS_WORTH_OPTIMIZING ? builder.javaOptions(LocalCluster.QUICK_START) : builder).start();
     }
 
-    void run(LocalCluster cluster, Uploader uploader, Totals totals, Output output) {
+    /** Returns the days that it wrote. */
+    Optional<Days> run(LocalCluster cluster, Uploader uploader, Totals totals, Output output) {
         long readBefore = totals.read();
         long events = events();
         LocalNode node = cluster.nodes().getFirst();
@@ -74,22 +80,33 @@ final class Replay {
         });
         List<CompletableFuture<?>> tasks = new ArrayList<>();
         tasks.add(inBackground(() -> send(cluster, uploader), failure));
+        tasks.add(inBackground(() -> chooseDays(cluster.api(Role.ANALYST), output), failure));
         IntStream.range(0, WRITERS)
                 .forEach(turn ->
                         tasks.add(inBackground(() -> write(cluster.api(Role.ANALYST), output, turn), failure)));
         try (Progress _ = new Progress(() -> {
             long sent = totals.read() - readBefore;
             long written = minutesWritten.get();
+            int toWrite = daysToWrite.getNow(Optional.empty()).orElse(days).minutes();
             return "%s  %s events, %s of %s minutes"
                     .formatted(
-                            Progress.bar(((double) sent / events + (double) written / days.minutes()) / 2),
+                            Progress.bar(((double) sent / events + (double) written / toWrite) / 2),
                             Totals.grouped(sent),
                             Totals.grouped(written),
-                            Totals.grouped(days.minutes()));
+                            Totals.grouped(toWrite));
         })) {
             CompletableFuture.anyOf(failure, CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new)))
                     .join();
         }
+        return daysToWrite.join();
+    }
+
+    /** A key stays listed until midnight, so the day's last release tells. */
+    boolean listsAKey(Api api, int day) {
+        Instant release = start(new Days(day, day).lastMinute());
+        return keys.stream()
+                .anyMatch(
+                        key -> Download.ofKey(api, key.fields(), RowFormat.JSON).hasRows(release));
     }
 
     private static CompletableFuture<?> inBackground(Task task, CompletableFuture<?> failure) {
@@ -123,9 +140,33 @@ final class Replay {
         cluster.setClock(start(days.firstMinute() + days.minutes()));
     }
 
+    /**
+     * One listener can decide which days are run, so an end that is not kept is cut back to a day that lists a key. A
+     * day without events lists none, so running every day of the calendar would give the same choice. Nothing is
+     * written before it is made, lest the files' times or an interrupted run show the other days.
+     */
+    private void chooseDays(Api api, Output output) throws IOException {
+        if (output.keepsFirstDay() && output.keepsLastDay()) {
+            daysToWrite.complete(Optional.of(days));
+            return;
+        }
+        Instant end = start(days.lastMinute());
+        new ReleaseWalk(
+                        api,
+                        end,
+                        _ -> daysToWrite.complete(days.trimmedTo(day -> (output.keepsFirstDay() && day == days.first())
+                                || (output.keepsLastDay() && day == days.last())
+                                || listsAKey(api, day))))
+                .follow(end);
+    }
+
     /** The writers take turns, since a small release is mostly a wait for the disk. */
     private void write(Api api, Output output, int turn) throws IOException {
-        ReleaseWalk walk = new ReleaseWalk(api, start(days.firstMinute()), release -> {
+        Days chosen = daysToWrite.join().orElse(null);
+        if (chosen == null) {
+            return;
+        }
+        ReleaseWalk walk = new ReleaseWalk(api, start(chosen.firstMinute()), release -> {
             int ends = Minutes.of(release.toEpochMilli()) + 1;
             if (ends % output.every() == 0 && ends / output.every() % WRITERS == turn) {
                 for (int key = 0; key < keys.size(); key++) {
@@ -136,7 +177,7 @@ final class Replay {
                 minutesWritten.addAndGet(output.every());
             }
         });
-        walk.follow(start(days.firstMinute() + days.minutes() - 1));
+        walk.follow(start(chosen.lastMinute()));
     }
 
     private static String rollupFolder(List<String> fields) {

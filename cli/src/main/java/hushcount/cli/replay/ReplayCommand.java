@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,19 +71,21 @@ public final class ReplayCommand implements Callable<Integer> {
             description = "Write only the release that ends each such span, such as 1h or 1d (default: 1m).")
     Duration every = Duration.ofMinutes(1);
 
-    @Option(names = "--from", paramLabel = "DAY", description = "The first UTC day (default: the first event's).")
+    @Option(
+            names = "--from",
+            paramLabel = "DAY",
+            description = "The first UTC day (default: the first that lists a key).")
     @Nullable
     LocalDate from;
 
-    @Option(
-            names = "--to",
-            paramLabel = "DAY",
-            description =
-                    "The last UTC day (default: the last event's). Days that you do not name give away that they had an event.")
+    @Option(names = "--to", paramLabel = "DAY", description = "The last UTC day (default: the last that lists a key).")
     @Nullable
     LocalDate to;
 
-    @Option(names = "--test", description = "Accept an epsilon above 20. The releases are then not private.")
+    @Option(
+            names = "--test",
+            description =
+                    "Accept an epsilon above 20. The releases are then not private, and by default cover every day with events.")
     boolean test;
 
     @Mixin
@@ -119,18 +122,29 @@ public final class ReplayCommand implements Callable<Integer> {
                 throw new Failure(
                         days + " must lie in the years 1971 to 2999 and within ten years: check --from and --to");
             }
-            Files.createDirectories(out);
+            requireCreatable(out.normalize());
+            boolean keepsAllDays = !isPrivate(settings.privacy());
+            Replay.Output output = new Replay.Output(
+                    out, format, (int) every.toMinutes(), keepsAllDays || from != null, keepsAllDays || to != null);
             Replay replay = new Replay(spool, minutes, days, settings.privacy().keys());
             try (LocalCluster cluster = replay.startCluster(settings)) {
                 HushcountClient client = cluster.client().connect();
+                Optional<Days> written;
                 try {
                     Uploader uploader = new Uploader(client, fields, totals, refusals);
-                    replay.run(cluster, uploader, totals, new Replay.Output(out, format, (int) every.toMinutes()));
+                    written = replay.run(cluster, uploader, totals, output);
                 } finally {
                     client.abort();
                 }
                 printTotals(intake.onOtherDays());
-                conclude(cluster.api(Role.ANALYST), days, settings.privacy());
+                Api api = cluster.api(Role.ANALYST);
+                writeManifest(api, written, settings.privacy());
+                explain(
+                        days,
+                        written,
+                        written.isPresent()
+                                && replay.listsAKey(api, written.get().last()),
+                        settings.privacy());
             }
         }
         return totals.of(Verdict.INVALID) > 0 ? SendCommand.SOME_INVALID : 0;
@@ -158,6 +172,13 @@ public final class ReplayCommand implements Callable<Integer> {
         }
     }
 
+    /** Fails early, but leaves no folder whose age would show how long the replay ran. */
+    private static void requireCreatable(Path folder) throws IOException {
+        if (!Files.exists(folder)) {
+            Files.delete(Files.createDirectories(folder));
+        }
+    }
+
     private static boolean isPrivate(Parameters privacy) {
         return privacy.epsilon() <= Parameters.MAX_PRODUCTION_EPSILON;
     }
@@ -177,23 +198,35 @@ public final class ReplayCommand implements Callable<Integer> {
     }
 
     /** The manifest comes last, and so marks the folder as complete. It holds nothing exact. */
-    private void conclude(Api api, Days days, Parameters privacy) throws IOException {
+    private void writeManifest(Api api, Optional<Days> written, Parameters privacy) throws IOException {
         ObjectNode manifest = Json.MAPPER.createObjectNode().put("private", isPrivate(privacy));
         manifest.putArray("days")
-                .addAll(IntStream.rangeClosed(days.first(), days.last())
+                .addAll(written.stream()
+                        .flatMapToInt(days -> IntStream.rangeClosed(days.first(), days.last()))
                         .mapToObj(day -> api.read("/v1/privacy?day=" + Minutes.formatDay(day))
                                 .require())
                         .toList());
-        Files.write(out.resolve("replay.json"), Json.write(manifest));
-        Progress.note("Wrote %s releases of %s to %s."
-                .formatted(Totals.grouped(days.minutes() / every.toMinutes()), days, out));
-        if (api.read("/v1/top?n=1").require().required("rows").isEmpty()) {
-            Progress.note("The last release lists no key: that takes a count of about %s. 'hushcount plan' shows why."
-                    .formatted(Totals.grouped(Calibration.of(privacy).threshold(0, Minutes.PER_DAY - 1))));
+        Files.write(Files.createDirectories(out).resolve("replay.json"), Json.write(manifest));
+    }
+
+    private void explain(Days run, Optional<Days> written, boolean lastListsAKey, Parameters privacy) {
+        Progress.note(written.map(days -> "Wrote %s releases of %s to %s."
+                        .formatted(Totals.grouped(days.minutes() / every.toMinutes()), days, out))
+                .orElse("Wrote no releases to " + out + ", only replay.json."));
+        if (!lastListsAKey) {
+            Progress.note("%s: that takes a count of about %s. 'hushcount plan' shows why."
+                    .formatted(
+                            written.isEmpty() ? "No day lists a key" : "The last release lists no key",
+                            Totals.grouped(Calibration.of(privacy).threshold(0, Minutes.PER_DAY - 1))));
+        }
+        if (!written.equals(Optional.of(run))) {
+            Progress.note(
+                    "The replay ran " + run + ". Days at its ends that list no key were left out, since they would"
+                            + " give away that someone had an event. To get their empty releases, name the days with --from and --to.");
         }
         Progress.note(
                 isPrivate(privacy)
-                        ? ("They spend epsilon %s for each listener and day, on top of any other release of these"
+                        ? ("This replay spends epsilon %s for each listener and day, on top of any other release of these"
                                         + " events. Every replay spends a fresh budget. The totals above are exact, and not private.")
                                 .formatted(privacy.epsilon())
                         : "This was a test: the releases are not private.");

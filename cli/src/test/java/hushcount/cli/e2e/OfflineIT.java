@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -67,6 +68,60 @@ class OfflineIT {
                 .asString()
                 .contains("capped", "fan");
         cli.run("replay", "plays", "--out", "out").failsWith("not empty");
+    }
+
+    @Test
+    void aStrayEventLeavesNoTraceOfItsDay() throws IOException {
+        // The 5th lists a key, and the 7th only a rollup's: each of its regions is too small.
+        List<Play> plays = new ArrayList<>(Play.crowd(8000, "a", "US", EVENING));
+        IntStream.range(0, 8000).forEach(i -> plays.add(new Play("e", "u" + i, "b", "r" + i, EVENING.plus(ofDays(2)))));
+        plays.add(new Play("before", "stray", "a", "US", EVENING.minus(ofDays(1))));
+        plays.add(new Play("after", "stray", "a", "US", EVENING.plus(ofDays(3))));
+        Files.writeString(work.resolve("plays"), Play.ndjson(plays));
+        Files.writeString(work.resolve("rollup.toml"), "rollups = [{key = ['track'], share = 0.5}]");
+
+        Cli.Run run = replayDays("out", "--config", "rollup.toml");
+
+        assertThat(run.err()).contains("2026-03-04 to 2026-03-08", "--from");
+        assertWritten("out", "2026-03-05", "2026-03-06", "2026-03-07");
+        assertThat(work.resolve("out/by-track").toFile().list()).hasSize(3);
+        assertThat(counts("2026-03-07T2359Z")).isEmpty();
+        assertThat(counts("by-track/2026-03-07T2359Z")).hasSize(1);
+    }
+
+    @Test
+    void aReplayThatListsNoKeyWritesOnlyNamedDaysUnlessItIsNotPrivate() throws IOException {
+        Files.writeString(work.resolve("plays"), Play.ndjson(Play.crowd(1, "a", "US", EVENING)));
+        Files.writeString(work.resolve("exact.toml"), "privacy.epsilon = 1e7");
+
+        assertThat(replayDays("unnamed", "--test").err()).contains("No day lists a key", "--from and --to");
+        assertThat(work.resolve("unnamed").toFile().list()).containsExactly("replay.json");
+        assertWritten("unnamed");
+        replayDays("from", "--from", "2026-03-04");
+        assertWritten("from", "2026-03-04");
+        replayDays("to", "--to", "2026-03-06");
+        assertWritten("to", "2026-03-06");
+        replayDays("exact", "--test", "--config", "exact.toml");
+        assertWritten("exact", "2026-03-05");
+    }
+
+    private Cli.Run replayDays(String out, String... options) {
+        Cli.Run run = Cli.in(work)
+                .run(Stream.concat(Stream.of("replay", "plays", "--every", "1d", "--out", out), Stream.of(options))
+                        .toArray());
+        run.ok();
+        return run;
+    }
+
+    private void assertWritten(String out, String... days) throws IOException {
+        assertThat(work.resolve(out).toFile().list((_, name) -> name.endsWith(".ndjson")))
+                .containsExactlyInAnyOrderElementsOf(
+                        Stream.of(days).map(day -> day + "T2359Z.ndjson").toList());
+        JsonNode manifest = Json.MAPPER.readTree(Files.readString(work.resolve(out + "/replay.json")));
+        assertThat(manifest.required("days")
+                        .valueStream()
+                        .map(day -> day.required("day").asString()))
+                .containsExactly(days);
     }
 
     private List<Long> counts(String release) throws IOException {
