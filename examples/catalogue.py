@@ -3,11 +3,13 @@
 
 The catalogue is CSV. Its header names the fields of a key or rollup, and the column to group by.
 Usage: HUSHCOUNT_URL=... HUSHCOUNT_TOKEN=... examples/catalogue.py FILE COLUMN [SINCE]
+For HTTPS, set HUSHCOUNT_CA to the cluster's ca.pem.
 """
 
 import csv
 import json
 import os
+import ssl
 import sys
 import urllib.error
 import urllib.request
@@ -23,8 +25,9 @@ def main(file: str, column: str, since: str | None = None) -> None:
         data=json.dumps(question).encode(),
         headers={"Authorization": "Bearer " + os.environ["HUSHCOUNT_TOKEN"], "Content-Type": "application/json"},
     )
+    trust = ssl.create_default_context(cafile=os.environ.get("HUSHCOUNT_CA"))
     try:
-        with urllib.request.urlopen(request, timeout=120) as answer:
+        with urllib.request.urlopen(request, timeout=120, context=trust) as answer:
             sys.stdout.buffer.write(answer.read())
     except urllib.error.HTTPError as error:
         sys.exit(f"{error.code}: {json.load(error)['detail']}")
