@@ -44,6 +44,38 @@ once as there are processors. With that and the new options, the node of [a whol
 and 42, and on a busier machine after 55 to 63 s against 59 to 68. Of the 35 s, replaying the log took 10, counters 8, the compilers 7 and
 loading listeners 6. The kernel's part in those was 7 s.
 
+## The same on a quieter machine
+
+The guess was that the miss came from the overloaded machine. It did only in part. At a load average of 3 to 14, a lone node (fb1e22d)
+with 1.6 GB of log still took 35 to 39 s. [The manual](../docs/fleet-runs.md#restarting-with-a-days-state) has the runs. One folder took
+26 s and, 40 minutes later, 34 to 36 s, with no steal on its core. So only runs made in turn can be compared.
+
+| The 26 s, with 1.2 GB of log | CPU-seconds |
+|---|---|
+| Replaying, mostly cache misses in the listener table | 7.4 to 8.2 |
+| The compilers | 4.0 to 4.4 |
+| Restoring and auditing counters | 3.7 to 3.9 |
+| Checking and loading snapshots, and checking the log | 2.5 to 3.8 |
+| The main thread | 1.1 to 2.0 |
+
+A fifth of the whole is the kernel clearing fresh pages. A snapshot is read twice and the log three times, which looked like the waste to
+remove. But the spare reads take about a second from the page cache, and cold runs were no slower than the noise. On a machine that cannot
+cache them they will cost more, which was not measured.
+
+That leaves the log's length. A node's logs grow in step, so they may near their limits together. **Halving each limit while their sum is
+over 1 GiB for each core** cuts off those peaks. Three pairs of days ran side by side, on one node with two ledger shards.
+
+| | As it is | Halved |
+|---|---|---|
+| The most log on disk, GB | 1.32, 1.37, 1.51 | 1.20, 1.22, 1.19 |
+| Snapshots written, GB | 3.5, 3.5, 3.2 | 4.0, 3.9, 4.1 |
+| The node's CPU-seconds for the day | 144, 175, 160 | 143, 178, 161 |
+| Restarting from one folder with 1.2 GB of log, in turn, s | 36, 38, 34 | 39, 40, 35 |
+
+It was not kept. By the cost of replaying it saves 1 to 3 s, only at a peak, and a log at the new bound still misses the aim. A replay that
+crosses the bound also starts a snapshot. Meeting the aim in the slow spells takes a bound near 0.5 GB, which would about double the
+snapshots just when a spike leaves [no CPU to spare](../docs/performance.md#on-one-core-machines). Only a node without peers would serve sooner for it.
+
 ## The AOT cache
 
 JDK 25 can save loaded classes and method profiles from a training run. Each cache here was trained on the very work that it was then
