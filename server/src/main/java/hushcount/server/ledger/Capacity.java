@@ -1,6 +1,7 @@
 package hushcount.server.ledger;
 
 import hushcount.server.store.DiskGuard;
+import hushcount.server.store.Footprint;
 import hushcount.server.store.MemoryShares;
 import java.util.LongSummaryStatistics;
 import java.util.function.BooleanSupplier;
@@ -11,12 +12,16 @@ final class Capacity {
     private static final long MOST_BYTES = MemoryShares.THIS_MACHINE.listenersAndCounters();
     /** A copy's snapshot and log take up to this many times its memory. */
     private static final int DISK_PER_MEMORY = 3;
+    /** The smallest events take about twice as many bytes in a log as in a table. */
+    private static final int LOG_PER_MEMORY = 2;
 
     private final DiskGuard disk;
+    private final Footprint footprint = new Footprint();
     private volatile LongSupplier counterBytes = () -> 0;
     private volatile BooleanSupplier countersHaveRoom = () -> true;
     private volatile long listenerBytes;
     private volatile long largestCopyBytes;
+    private volatile long spareFootprint = Long.MAX_VALUE;
     private volatile boolean hasDisk = true;
 
     Capacity(DiskGuard disk) {
@@ -28,8 +33,9 @@ final class Capacity {
         this.countersHaveRoom = countersHaveRoom;
     }
 
-    /** Takes note of the memory of each ledger copy, and looks at the disk. */
-    void measure(LongSummaryStatistics copyBytes) {
+    /** Takes note of each ledger copy's memory and of what their logs will add to it, and looks at the disk. */
+    void measure(LongSummaryStatistics copyBytes, long unappliedBytes) {
+        spareFootprint = footprint.spareBytes(unappliedBytes / LOG_PER_MEMORY, System.nanoTime());
         long largest = Math.max(0, copyBytes.getMax());
         listenerBytes = copyBytes.getSum();
         largestCopyBytes = largest;
@@ -57,6 +63,6 @@ final class Capacity {
     }
 
     private long spareMemory() {
-        return MOST_BYTES - listenerBytes - counterBytes.getAsLong();
+        return Math.min(spareFootprint, MOST_BYTES - listenerBytes - counterBytes.getAsLong());
     }
 }

@@ -214,9 +214,13 @@ public final class LedgerService implements AutoCloseable {
     }
 
     private void measure() {
-        capacity.measure(copies.values().stream()
-                .mapToLong(copy -> copy.machine.listenerBytes())
-                .summaryStatistics());
+        capacity.measure(
+                copies.values().stream()
+                        .mapToLong(copy -> copy.machine.listenerBytes())
+                        .summaryStatistics(),
+                copies.values().stream()
+                        .mapToLong(copy -> copy.replica.unappliedBytes())
+                        .sum());
         if (capacity.needsShortLogs()) {
             copies.values().forEach(copy -> copy.replica.shortenLog());
         }

@@ -121,11 +121,15 @@ final class Inbox {
                 .build();
     }
 
+    long unappliedWeight() {
+        return arrears.weightAfter(division.getInfo().getLastAppliedIndex());
+    }
+
     /** A slow follower falls behind and later copies a snapshot. With nothing committed to apply, it must take more. */
     private boolean isTooFarBehind() {
-        long applied = division.getInfo().getLastAppliedIndex();
-        return arrears.weightAfter(applied) > 2 * parts.snapshotter().weightLimit()
-                && applied < division.getRaftLog().getLastCommittedIndex();
+        return unappliedWeight() > 2 * parts.snapshotter().weightLimit()
+                && division.getInfo().getLastAppliedIndex()
+                        < division.getRaftLog().getLastCommittedIndex();
     }
 
     private void admit(AppendEntriesRequestProto request) throws IOException {

@@ -100,6 +100,11 @@ final class RatisReplica implements Replica {
     }
 
     @Override
+    public long unappliedBytes() {
+        return supervisor.run().map(run -> run.inbox().unappliedWeight()).orElse(0L);
+    }
+
+    @Override
     public ReplicaStatus status() {
         long snapshot = parts.files().snapshotLabel().position().getIndex();
         return supervisor

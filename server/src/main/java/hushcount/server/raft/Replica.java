@@ -54,5 +54,8 @@ public interface Replica {
      */
     CompletableFuture<Void> continueAlone();
 
+    /** About how much a follower has taken from leaders and not yet applied. */
+    long unappliedBytes();
+
     ReplicaStatus status();
 }

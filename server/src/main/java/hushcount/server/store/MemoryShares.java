@@ -27,4 +27,9 @@ public record MemoryShares(long machine) {
     public long listenersAndCounters() {
         return machine / 3 * 2;
     }
+
+    /** The same for all that the node uses. The system and the node's own mapped code need the rest. */
+    public long wholeNode() {
+        return machine / 8 * 7;
+    }
 }
