@@ -74,7 +74,7 @@ over 1 GiB for each core** cuts off those peaks. Three pairs of days ran side by
 
 It was not kept. By the cost of replaying it saves 1 to 3 s, only at a peak, and a log at the new bound still misses the aim. A replay that
 crosses the bound also starts a snapshot. Meeting the aim in the slow spells takes a bound near 0.5 GB, which would about double the
-snapshots just when a spike leaves [no CPU to spare](../docs/performance.md#on-one-core-machines). Only a node without peers would serve sooner for it.
+snapshots just when a spike leaves [no CPU to spare](../docs/performance.md#on-separate-machines). Only a node without peers would serve sooner for it.
 
 ## The AOT cache
 
