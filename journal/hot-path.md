@@ -233,4 +233,4 @@ mistake, and they ended at 22.8 GB; with that mended they end at 13.2 to 13.6 GB
 Flink's own figure moved from 209,000 to 338,000 between machines and hours, more than any one change of ours. So "level with
 Flink", from run C, was too kind: three runs in turn gave 0.98, 0.85 and 0.89. Those were 281,400, 283,400 and 302,500 (a32ec6f)
 against 287,900, 331,600 and 338,000. After the third round they gave 0.90, 1.03 and 1.03, on a host so busy that both sides lost
-up to two fifths. The comparison has not been repeated on a quiet host.
+up to two fifths. On a quiet host, the release (c4296f6) gave 1.01, 1.10 and 1.05.

@@ -4,10 +4,11 @@
 
 Three pinned nodes on one machine had taken one server's share of the spike at half a core, with a lag of 0.3 s. The prediction
 for 48 real one-core servers was a lag of 0.6 to 1.1 s, with memory as the first limit. Both were wrong. The first real run fell 139
-million events behind in five minutes, and memory never bound.
+million events behind in five minutes, and memory did not bind at that size.
 
-All machines had one core and 4 GiB. Each row below is one run, so small differences mean nothing: the same build gave lags from
-0.6 to 1.6 s in consecutive minutes. Several runs shared hosts with others of these runs.
+Machines had one core and 4 GiB unless a row says otherwise. Each row below is one run, so small differences mean nothing: the same
+build gave lags from 0.6 to 1.6 s in consecutive minutes. The first day's runs overlapped, with up to 1,000 machines at once, and
+may have crowded each other's hosts. The second day's had at most 61 machines, but for the last.
 
 ## Where a core goes
 
@@ -37,6 +38,48 @@ costs as much as hundreds of events. The median server had room, but a producer'
 | 48, 200 | And a window in the client | 0.4 to 1.7, by one producer's log; counts unchecked | Up to 204 s | 3.5 to 22 s |
 | 48, 200 | And patience (d4194cd) | 4.5 | 2.6 to 7.0 s | 2.0 to 2.8 s |
 | 96, 200 | d4dc2b7 | 4.5, after two bad minutes at 1.5 (p99 64 s) while the producers connected | 1.5 and 2.9 s | 1.9 and 2.6 s |
+| The second day, with the producers on four-core machines: | | | | |
+| 24 of four cores, 200 | fb1e22d | 4.5 | 0.47 s | 0.11 to 0.16 s |
+| 48, 200 | fb1e22d | 4.5 | 1.2 to 2.2 s | 0.57 to 0.90 s |
+| 48, 200 | 2eb8679, with tracing | 4.5 | 1.5 to 3.4 s | 0.77 to 0.99 s |
+| 48, 200 | [A sluggish leader gives way](#slow-machines) | 3.8, 5.1 and 4.5, by one producer's log; stopped early, counts unchecked | 3.5 to 10 s | 1.3 and 1.4 s |
+| 33, 200 | fb1e22d | 4.4 to 4.6, then [the nodes died](#out-of-memory) | 1.5 to 22 s | 1.3 to 2.8 s |
+
+Between d4194cd and fb1e22d nothing changed on the events' path, yet the median server of 48 went from 97% busy to 55%, and its steal
+to 1%. **So the gain is the machines', not the code's**, or else it comes from 200 producers sharing 11 machines. These two were not
+tried apart. The manual gives both days.
+
+## Slow machines
+
+To find what kept the p99 of acknowledgements above 1 s, producers logged each request of over 420 ms, and servers their slow entries,
+snapshots and pauses. Six of the 48 servers caused nine tenths of the excess time, and each was in a different triple. Their
+entries took 250 to 900 ms for seconds on end, mostly during a snapshot or at a minute's end. Collections were not the cause: the longest
+took 255 ms. The [rule for a slow leader](ledger.md#a-slow-leader) did not help, as it waits for 5 s without one prompt verdict.
+
+So [a leader was made to give way](../experiments/sluggish-leader) when its entries averaged over 80 ms and another member's under half that.
+The p99 rose to 3.5 to 10 s. After three minutes only three of the 16 triples still shared their shards evenly, and in seven one node led all six.
+Every node is sluggish now and then, and the one that was left holding everything could not hand back, since the others still remembered
+their own bad spell. A limit of three shards for a node would stop that, and was not tried. The other 42 servers' slow spells already
+add up to about 2% of the time, so even perfect relief would probably miss 1 s.
+
+## Out of memory
+
+The run on 33 servers, and a rising load on 12 beside it, both ended with nodes that froze for over a minute and then vanished, at 3.7 to 3.8 GiB
+of anonymous memory. The kernel's log was not kept, but nothing else fits. Releases stopped, which is safe, but overload must give `retry` and never a crash.
+
+A node refused events when its tables filled two thirds of the machine. The heap may take another quarter, and the JVM and its buffers about 300 MB. On
+4 GiB that is everything. It had passed because a node that keeps up stays at its first 512 MiB of heap: such a node stopped at 3.4 GiB, as planned. The
+ones that died had lagging followers, whose waiting entries made the heap grow, and whose own tables understated what they had already accepted.
+
+| Option | |
+|---|---|
+| A smaller share for the tables | About 55% would be safe on 4 GiB, and would take a sixth from every node that keeps up. |
+| The machine's available memory | Depends on other programs, and knows nothing of a container's limit. |
+| **The process's anonymous memory, plus half the bytes of unapplied entries, against seven eighths of the machine** | Chosen. At the limit it collects first, since the heap keeps garbage until it is at its largest. |
+
+The same rising load on 12 fresh servers (c4296f6) then ended with all 12 up, at 3.3 to 3.5 GiB, refusing events and publishing 0.4 s after the
+minute. Its report called the last minute's count too high by 1.2 million. The producers had given up on 5.0 million events, a third of them on the
+hot key, and a batch has no verdicts while any of its shards refuses. So that excess is within what may have been counted, but the count is unchecked.
 
 ## Verdicts before followers
 
@@ -76,6 +119,30 @@ A cold cluster that 200 producers hit at once still takes a minute or two to set
 A busy producer's round of 48 nodes went from 0.37 to 0.52 s, which saves a third of its requests and raised the median
 acknowledgement by as much. `DispatcherTest`'s limit for that wait went from 400 to 550 ms with it.
 
+## Rising loads
+
+*Held* means that the p99 of acknowledgements was at most 1 s. The second day's runs are in [the manual](../docs/scale.md#on-separate-machines).
+
+| Servers, producers | Build | Held, millions a second | The most taken | For each server | Lag |
+|---|---|---|---|---|---|
+| 12, 4 | d4194cd | 1.2 | 1.81, at a p99 of 3.5 s | 151,000 | 0.8 to 1.0 s |
+| 48, 16 | d4194cd | 3.6 | 5.83 | 122,000 | 0.86 s while held, and 1.25 s at 4.75 million |
+| 192, 56 | d4194cd | None; 14.2 at a p99 of 2.1 s | 16.9; the observer died, so the counts are unchecked | 88,000 | 1.4 to 2.8 s |
+| 192, 60 | e3295a6, while 447 other machines started | None; 9.5 at a p99 of 1.75 s | 16.5 of 16.8, with a large backlog | 86,000 | 2.3 to 3.0 s |
+
+## 997 machines
+
+800 servers and 196 producers (e3295a6) were to rise from 5 to 45 million events a second. **The run failed, and measured no rate.**
+
+- The first launch died of a mistake in copying the files. At the second, all 800 servers were up in about a minute, and an idle one was 22% busy.
+- One triple never elected a leader. Every other node asked it for rows and every producer for a verdict, about 1,500 packets a second, which took
+  all of its cores. Releases were withheld for over two minutes. About 15 machines also lacked links in the test network, which may have been the first cause.
+- Cutting that triple off for 25 s let it recover, and one minute was published, with a lag of 13.6 s. The next was withheld for at least 48 s.
+- The machine that drove the run then went down, before any producer's record was fetched.
+
+It is the retry storm again, this time from the counters. A pull that is overdue now pauses for a quarter of the time that it has been stuck, up to 10 ms for each node
+in the cluster, so 800 nodes end at 100 questions a second. That has a unit test, and has not met 800 nodes: a second run could not be afforded.
+
 ## Growth
 
 | Build | Lag as 97 nodes joined | At the splits | Acknowledgements |
@@ -98,6 +165,8 @@ slow down, and a leader's replay has priority.
 ## Wrong guesses
 
 - That pinned local nodes stand for small machines. They hide the cost of a message, which turned out to be the limit.
+- That the tables' share bounded a node's memory.
+- That moving the lead off slow machines could only help.
 - That more servers would bring the lag down. 96 were no better than 48, since each hears from every producer.
 - That back-pressure by `busy` was enough. A refusal that costs the server as much as the work is no back-pressure.
 
@@ -105,4 +174,4 @@ slow down, and a leader's replay has priority.
 
 Cut the messages, not the microseconds. A producer could send one request to each triple, whose node passes the parts on over its open
 links. That would leave a third of the requests for two thirds more ingest bytes. Second, followers should stop taking entries sooner
-when they lag, so that a spike slows producers and not a failover.
+when they lag, so that a spike slows producers and not a failover. Third, pace snapshots on a node that is short of CPU.

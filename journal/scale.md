@@ -129,7 +129,8 @@ nodes at 4.5 million events a second the prediction is 0.6 to 1.1 s: 0.2 to 0.4 
 On a machine of their own, 48 nodes at 96,000 events a second had lags of 0.18 to 0.31 s in six minutes. The slowest seal came at
 0.12 to 0.15 s, closing added about 0.01 s, and publishing 0.04 s. So the long lags before were the other work's.
 
-No separate machines could be had for these runs, so the predictions for 48 and 800 servers are untested.
+[On separate machines](real-machines.md), 48 servers had lags of 0.57 to 0.90 s on one day, as predicted, and of 2.0 to 2.8 s on another, when they
+were saturated. The prediction for 800 is still untested, as that run failed.
 
 ## A storm of connections
 
@@ -165,7 +166,15 @@ finished. The chosen form was slower than the best, but is not one step away fro
 
 ## Ten times the largest size
 
-At 8,000 servers:
+At 2,000 servers, ten times the largest cluster that carried a load:
+
+- The first thing to break would be a shard in trouble. Every node and producer asks its three nodes, and at 800 that
+  [kept one triple from electing a leader](real-machines.md#997-machines). Pulls now slow down with the cluster's size, but
+  nothing rations new connections to a node that restarts.
+- A cold start would be 4,000 handshakes for each node, which is some minutes on one small core. A node's first wide read would open 2,000 more.
+- Every batch and release waits for the slowest triple, and among 670 some would always be slow. Shards would need sizes that follow their machines' speed.
+
+At 8,000, ten times the largest that started:
 
 - A node would hold 16,000 connections, past the server's limit of 8,192, and its seal round would take 0.4 to 2 s. That
   is where two hops win.
