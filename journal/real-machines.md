@@ -45,7 +45,7 @@ costs as much as hundreds of events. The median server had room, but a producer'
 | 48, 200 | [A sluggish leader gives way](#slow-machines) | 3.8, 5.1 and 4.5, by one producer's log; stopped early, counts unchecked | 3.5 to 10 s | 1.3 and 1.4 s |
 | 33, 200 | fb1e22d | 4.4 to 4.6, then [the nodes died](#out-of-memory) | 1.5 to 22 s | 1.3 to 2.8 s |
 
-Between d4194cd and fb1e22d nothing changed on the events' path, yet the median server of 48 went from 97% busy to 55%, and its steal
+Between d4194cd and fb1e22d nothing was tuned, yet the median server of 48 went from 97% busy to 55%, and its steal
 to 1%. **So the gain is the machines', not the code's**, or else it comes from 200 producers sharing 11 machines. These two were not
 tried apart. The manual gives both days.
 
@@ -57,14 +57,14 @@ entries took 250 to 900 ms for seconds on end, mostly during a snapshot or at a 
 took 255 ms. The [rule for a slow leader](ledger.md#a-slow-leader) did not help, as it waits for 5 s without one prompt verdict.
 
 So [a leader was made to give way](../experiments/sluggish-leader) when its entries averaged over 80 ms and another member's under half that.
-The p99 rose to 3.5 to 10 s. After three minutes only three of the 16 triples still shared their shards evenly, and in seven one node led all six.
+The p99 rose to 3.5 to 10 s. After three minutes only three of the 16 triples still shared their shards evenly, and in six one node led everything.
 Every node is sluggish now and then, and the one that was left holding everything could not hand back, since the others still remembered
 their own bad spell. A limit of three shards for a node would stop that, and was not tried. The other 42 servers' slow spells already
-add up to about 2% of the time, so even perfect relief would probably miss 1 s.
+add up to nearly 3% of the time, so even perfect relief would probably miss 1 s.
 
 ## Out of memory
 
-The run on 33 servers, and a rising load on 12 beside it, both ended with nodes that froze for over a minute and then vanished, at 3.7 to 3.8 GiB
+The run on 33 servers, and a rising load on 12 beside it, both ended with nodes that froze, some for over a minute, and then vanished, at about 3.7 GiB
 of anonymous memory. The kernel's log was not kept, but nothing else fits. Releases stopped, which is safe, but overload must give `retry` and never a crash.
 
 A node refused events when its tables filled two thirds of the machine. The heap may take another quarter, and the JVM and its buffers about 300 MB. On
@@ -77,7 +77,7 @@ ones that died had lagging followers, whose waiting entries made the heap grow, 
 | The machine's available memory | Depends on other programs, and knows nothing of a container's limit. |
 | **The process's anonymous memory, plus half the bytes of unapplied entries, against seven eighths of the machine** | Chosen. At the limit it collects first, since the heap keeps garbage until it is at its largest. |
 
-The same rising load on 12 fresh servers (c4296f6) then ended with all 12 up, at 3.3 to 3.5 GiB, refusing events and publishing 0.4 s after the
+The same rising load on 12 fresh servers (c4296f6) then ended with all 12 up, at 3.2 to 3.4 GiB, refusing events and publishing 0.4 s after the
 minute. Its report called the last minute's count too high by 1.2 million. The producers had given up on 5.0 million events, a third of them on the
 hot key, and a batch has no verdicts while any of its shards refuses. So that excess is within what may have been counted, but the count is unchecked.
 
