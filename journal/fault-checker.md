@@ -143,6 +143,41 @@ The checker's own weaknesses, found by reading its logs:
 - A test clock moves only once every ledger has a leader, so after a kill at a random time the next minute ends after
   the failover, and its lag flatters. The faults timed at a minute's end are the honest measure.
 
+## The check before the release
+
+A model that had not read the product's code listed the claims in the design, the README and the docs, and checked commit 6db6255
+against them. [The docs](../docs/faults.md#on-separate-machines) have the two runs' figures. The second run was added because the first one's
+faults began a minute late and missed its split. Nothing was repeated. Beside the checker, a throw-away script probed every node
+a few times a second. The counts below are over both runs.
+
+| Claim | Checked by | Result |
+|---|---|---|
+| P1 to P5, safe resends, justified refusals, the stream, both Kafka connectors, recovery | The checker | No violation. Counts only to 8 standard deviations. |
+| Verdict totals lose two seconds at most | The checker | Three losses, which were the two emptied disks and the old one |
+| `retry` comes within 8 s | The checker | **Missed** 7 times, by nodes that were starting |
+| Acknowledgements resume within 3 s | The checker | **Missed**; see below |
+| Every node gives the same bytes, also when restarted, emptied, old or damaged | Hashes of downloads in four formats, tops, series and look-ups | 21,579 answers to 248 questions agreed. All else was 429, 503 or no answer, never 404. |
+| No minute is served before its end, and `latest` never goes back | 6,720 and 20,170 probes | Held |
+| Analysts see nothing exact | 6,714 requests with a wrong role or none; 9,928 look-ups of unplayed keys; every error's text | All were refused; all had noise of the stated size; no error named a shard, node or count. |
+| A revoked token stays revoked, and the audit log keeps every change | 194 changes of tokens, 20,655 uses of revoked ones | Held. The documented exception for a cut-off node was not met. |
+| 401 means no valid token | 20,311 uses of valid ones | **Two got 401**, from nodes cut off since before the token was made. A third overlapped its own revocation. |
+| `status` gives the minute, the lag and why a release is withheld | 6,656 readings | Minute and lag held. **One of 18** readings of a release over 10 s late had no reason, as a new leader began. |
+| `status` shows a full disk and a silent node | Its record beside the faults | It did. It never named a wrong clock, which the docs do not promise. |
+| Published minutes are read without the controller, and `latest` gives 503 | Three of five nodes paused | Three reads, all right. `latest` gave 503 twice, and no answer within 4 s eight times. |
+| `export --follow` goes on through outages | Its files | No gap, and all 31 that were compared equal the downloads. |
+| One wrong clock costs nothing | +7 s, −8 s, and a day each way twice; two on the controller's leader, two with a restart | Those minutes were published within 0.2 s. |
+| A lost machine's copies are rebuilt unasked | `status` | Within 70 s of its loss; the drain then took 4 s. |
+| SIGTERM costs producers no election | One restart | No wait of over a second then |
+
+Not checked: midnight, erasure, retention, backups and changes of settings, which need a day's end; rollbacks of every disk, lost
+majorities and the operator's ways out, which end the run; full memory and overload; disagreeing copies; certificates' renewal; a broker
+that fails; the time that look-ups take.
+
+**The longest wait for one node** was 9.9 s. The controller's leader was paused for 10 s, just as `status` first showed another node as up,
+27 s after its restart. Shards that the paused node did not hold, but the restarted one did, then had no leader for a moment, twice.
+Such moments, and waits of 1 to 3 s, followed many restarts with no other fault. The likely cause is that leads go back to a node whose
+code is still cold; this was not traced. Three other waits of 3.2 to 5.5 s began in such a time, 1 to 2 s before their fault.
+
 ## Earlier runs
 
 All were on one shared 32-core machine, and none of the judged ones had a violation. [The docs](../docs/faults.md#results) have the latest.
