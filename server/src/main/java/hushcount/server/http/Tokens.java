@@ -4,16 +4,18 @@ import hushcount.server.cluster.ControllerClient;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Token;
 import hushcount.server.read.Releases;
+import hushcount.server.read.Waiting;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Checks bearer tokens. */
 final class Tokens {
     private static final String SCHEME = "Bearer ";
-    private static final long FOR_FRESH_VIEW_MILLIS = 500;
+    private static final Duration FOR_FRESH_VIEW = Duration.ofSeconds(3);
+    private static final String UNSURE = "This node cannot check the token just now. Try again, or ask another node.";
 
     private final Releases releases;
     private final ControllerClient controller;
@@ -46,18 +48,18 @@ final class Tokens {
         return token;
     }
 
-    /** A token made through another node a moment ago may not be in this node's view yet. */
+    /**
+     * A token made through another node may not be in this node's view yet. Clients give up on a 401, so only the
+     * newest view may cause one.
+     */
     private Optional<Token> justCreated(String secret) {
         if (!secondLooks.tryAcquire()) {
-            return Optional.empty();
+            throw new Refusal(503, UNSURE);
         }
         try {
-            return controller
-                    .freshView()
-                    .handle((view, failure) ->
-                            failure == null ? view.topology().authenticate(secret) : Optional.<Token>empty())
-                    .completeOnTimeout(Optional.empty(), FOR_FRESH_VIEW_MILLIS, TimeUnit.MILLISECONDS)
-                    .join();
+            return Waiting.await(controller.freshView(), FOR_FRESH_VIEW, UNSURE)
+                    .topology()
+                    .authenticate(secret);
         } finally {
             secondLooks.release();
         }

@@ -55,6 +55,13 @@ class ReadTest extends WithStagedNode {
     }
 
     @Test
+    void aNodeThatIsCutOffDoesNotCallAnUnknownTokenInvalid() throws Exception {
+        assertThat(node.send(node.request("newer", "/v1/privacy")).status()).isEqualTo(401);
+        node.controller.reachable = false;
+        assertThat(node.send(node.request("newer", "/v1/privacy")).refusal()).matches("503 .*check the token.*");
+    }
+
+    @Test
     void aPublishedMinuteNeedsNoControllerAndAnyOtherDoes() throws Exception {
         node.controller.published = LATEST + 1;
         assertThat(row("2026-03-06T05:01:00Z", HIT).has("count")).isTrue();
