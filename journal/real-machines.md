@@ -130,6 +130,10 @@ acknowledgement by as much. `DispatcherTest`'s limit for that wait went from 400
 | 192, 56 | d4194cd | None; 14.2 at a p99 of 2.1 s | 16.9; the observer died, so the counts are unchecked | 88,000 | 1.4 to 2.8 s |
 | 192, 60 | e3295a6, while 447 other machines started | None; 9.5 at a p99 of 1.75 s | 16.5 of 16.8, with a large backlog | 86,000 | 2.3 to 3.0 s |
 
+On the second day 12 servers did a quarter to a half better by the p99, and 192 hardly better at all. The 205 machines of that run were
+already 6% in steal at their first step, against 1 or 2% for 12 and 48. So a large run may crowd its own hosts, and part of the missed 80% may
+be the test's. That was not measured.
+
 ## 997 machines
 
 800 servers and 196 producers (e3295a6) were to rise from 5 to 45 million events a second. **The run failed, and measured no rate.**

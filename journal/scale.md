@@ -130,7 +130,7 @@ On a machine of their own, 48 nodes at 96,000 events a second had lags of 0.18 t
 0.12 to 0.15 s, closing added about 0.01 s, and publishing 0.04 s. So the long lags before were the other work's.
 
 [On separate machines](real-machines.md), 48 servers had lags of 0.57 to 0.90 s on one day, as predicted, and of 2.0 to 2.8 s on another, when they
-were saturated. The prediction for 800 is still untested, as that run failed.
+were saturated. The prediction for 800 is untested, as that run failed, but it was too hopeful: 192 servers already took 2.2 to 4.3 s.
 
 ## A storm of connections
 
