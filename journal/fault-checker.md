@@ -178,6 +178,14 @@ that fails; the time that look-ups take.
 Such moments, and waits of 1 to 3 s, followed many restarts with no other fault. The likely cause is that leads go back to a node whose
 code is still cold; this was not traced. Three other waits of 3.2 to 5.5 s began in such a time, 1 to 2 s before their fault.
 
+**The check was repeated once at commit b890a1c**, which mends the 401, by another model that had not read the code: 20 faults, among
+them a power loss 2 s before the first split and a kill at the second, gave no violation, and the 50,218 side probes found nothing. Two nodes
+were cut off for 20 s while a token was created; they answered it with 503 all 71 times, within 3.2 s, and with 200 within 2.1 s of the heal,
+while healthy nodes gave a wrong token 401 all 60 times. No request to the three watched nodes was held over 10 s (the longest took 9.8 s),
+and the only verdict totals lost were the emptied disk's. Beside the 43 s stall after power loss on all, **five waits missed the 3 s target**:
+8.2 s with a node cut off while six new ones took their copies, 4.6 s with a slow disk, 3.2 s with no new fault 21 s after an emptied node's
+restart, and 5.8 s and 3.3 s that each began 2 s before a cut or a kill.
+
 ## Earlier runs
 
 All were on one shared 32-core machine, and none of the judged ones had a violation. [The docs](../docs/faults.md#results) have the latest.
