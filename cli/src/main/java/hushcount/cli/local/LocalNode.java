@@ -99,7 +99,10 @@ public final class LocalNode {
 
     /** SIGKILL. Returns once the process is gone. */
     public void kill() {
-        started().destroyForcibly().onExit().join();
+        // For a process that ended long ago, onExit would wait for whichever has its pid now.
+        if (started().isAlive()) {
+            started().destroyForcibly().onExit().join();
+        }
     }
 
     /** SIGTERM, then SIGKILL if need be. Returns once the process is gone. */
