@@ -197,6 +197,10 @@ All were on one shared 32-core machine, and none of the judged ones had a violat
 | An early `bench/network-faults` | 1 | 27 | 209,000 | |
 | Default caps, two rollups | 2 | 45 | 668,000 | 11 faults: 2.1 s and 2.4 s |
 | Commit f372604, default caps, two rollups; two runs across the faulty network | 7 | 183 | 2.0 million | 36 faults: 2.0 s and 1.6 s |
+| Commit afb64b3, side by side at a load average of 90 to 390: four exact runs, two noisy, two on the real clock and two across the faulty network; four with Kafka | 10 | 220 | 3.1 million | 44 faults: 2.7 s and 2.7 s |
+
+Run 941 hung after its last check, in killing a node that had been dead for minutes. `Process.onExit` waits on the bare pid, which
+a thread of another node had by then. It reported once that node was killed, and a dead node is no longer waited for.
 
 **Six more runs at f372604 died unjudged**, after 48 faults, each as it copied a volume whose power had been cut. `bench/network-faults`
 ran beside them, and `ip netns exec` copies the mounts that exist when a node starts. The shut-down file system thus stayed alive, and
