@@ -42,7 +42,7 @@ record Days(int first, int last) {
     }
 
     int lastMinute() {
-        return firstMinute() + minutes() - 1;
+        return Minutes.lastOf(last);
     }
 
     int firstMinute() {

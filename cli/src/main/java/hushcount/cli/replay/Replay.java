@@ -103,7 +103,7 @@ final class Replay {
 
     /** A key stays listed until midnight, so the day's last release tells. */
     boolean listsAKey(Api api, int day) {
-        Instant release = start(new Days(day, day).lastMinute());
+        Instant release = start(Minutes.lastOf(day));
         return keys.stream()
                 .anyMatch(
                         key -> Download.ofKey(api, key.fields(), RowFormat.JSON).hasRows(release));
@@ -137,7 +137,7 @@ final class Replay {
             spool.sendTo(uploader, minute);
         }
         uploader.flush().join();
-        cluster.setClock(start(days.firstMinute() + days.minutes()));
+        cluster.setClock(start(days.lastMinute() + 1));
     }
 
     /**

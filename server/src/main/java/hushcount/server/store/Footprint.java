@@ -31,12 +31,14 @@ public final class Footprint {
 
     /** What is left once {@code promisedBytes} more are in use. It is negative beyond the limit. */
     public long spareBytes(long promisedBytes, long nowNanos) {
+        long used = usedBytes.getAsLong();
         // The collector keeps garbage until the heap is at its largest, which is no reason to refuse events.
-        if (usedBytes.getAsLong() + promisedBytes >= limit && nowNanos - nextCollectionNanos >= 0) {
+        if (used + promisedBytes >= limit && nowNanos - nextCollectionNanos >= 0) {
             nextCollectionNanos = nowNanos + COLLECTION_GAP.toNanos();
             shrinkHeap.run();
+            used = usedBytes.getAsLong();
         }
-        return limit - usedBytes.getAsLong() - promisedBytes;
+        return limit - used - promisedBytes;
     }
 
     static long anonymousBytes() {
