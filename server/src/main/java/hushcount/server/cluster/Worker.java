@@ -1,6 +1,6 @@
 package hushcount.server.cluster;
 
-import hushcount.server.config.Urgency;
+import hushcount.env.Urgency;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package hushcount.server.controller;
 
+import hushcount.env.Urgency;
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.ControllerClient;
@@ -9,7 +10,6 @@ import hushcount.server.cluster.Status;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.Worker;
 import hushcount.server.config.Json;
-import hushcount.server.config.Urgency;
 import hushcount.server.controller.Protocol.Heartbeat;
 import hushcount.server.controller.Protocol.Order;
 import hushcount.server.controller.Protocol.Outcome;

@@ -1,11 +1,11 @@
 package hushcount.server.controller;
 
+import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.Roster;
 import hushcount.server.cluster.Worker;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.Json;
-import hushcount.server.config.Urgency;
 import hushcount.server.controller.Protocol.Heartbeat;
 import hushcount.server.controller.Protocol.Order;
 import hushcount.server.peer.PeerMethod;

@@ -1,9 +1,9 @@
 package hushcount.server.counter;
 
+import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.Worker;
-import hushcount.server.config.Urgency;
 import hushcount.server.counter.Pulls.Arrival;
 import hushcount.server.counter.copy.PeerFiles;
 import hushcount.server.counter.copy.ShardCopy;

@@ -1,10 +1,10 @@
 package hushcount.server.http;
 
+import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.ControllerClient;
 import hushcount.server.cluster.DayBackups;
 import hushcount.server.config.NodeConfig;
-import hushcount.server.config.Urgency;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.read.Releases;

@@ -1,8 +1,8 @@
 package hushcount.server.http;
 
+import hushcount.env.Urgency;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Token;
-import hushcount.server.config.Urgency;
 import hushcount.server.ingest.BadInputException;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

@@ -1,12 +1,12 @@
 package hushcount.server.ledger;
 
+import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.Worker;
 import hushcount.server.config.Genesis;
-import hushcount.server.config.Urgency;
 import hushcount.server.ledger.feed.DeltaFeed;
 import hushcount.server.ledger.feed.FeedServer;
 import hushcount.server.ledger.feed.PeerFeed;

@@ -1,7 +1,7 @@
 package hushcount.server.peer;
 
+import hushcount.env.Urgency;
 import hushcount.server.config.NodeAddress;
-import hushcount.server.config.Urgency;
 import hushcount.wire.RpcConnection;
 import hushcount.wire.RpcException;
 import hushcount.wire.RpcHandler;

@@ -1,6 +1,6 @@
 package hushcount.server.raft;
 
-import hushcount.server.config.Urgency;
+import hushcount.env.Urgency;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,6 +1,6 @@
 package hushcount.server.raft;
 
-import hushcount.server.config.Urgency;
+import hushcount.env.Urgency;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;

@@ -1,6 +1,6 @@
 package hushcount.server.raft;
 
-import hushcount.server.config.Urgency;
+import hushcount.env.Urgency;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.wire.RpcException;

@@ -1,6 +1,6 @@
 package hushcount.server.store;
 
-import hushcount.server.config.Urgency;
+import hushcount.env.Urgency;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;

@@ -1,9 +1,9 @@
 package hushcount.server.counter.serve;
 
+import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
-import hushcount.server.config.Urgency;
 import hushcount.server.counter.copy.ShardStore;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyHasher;

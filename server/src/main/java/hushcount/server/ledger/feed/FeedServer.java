@@ -1,7 +1,7 @@
 package hushcount.server.ledger.feed;
 
+import hushcount.env.Urgency;
 import hushcount.server.cluster.Worker;
-import hushcount.server.config.Urgency;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.peer.PeerMethod;

@@ -1,11 +1,11 @@
 package hushcount.server.ledger.feed;
 
+import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.Worker;
 import hushcount.server.config.Minutes;
-import hushcount.server.config.Urgency;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.peer.PeerMethod;

@@ -1,4 +1,4 @@
-package hushcount.server.config;
+package hushcount.env;
 
 /** Which threads go first on a busy core, if bin/node.options may set priorities. A new thread inherits its maker's. */
 @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.

@@ -1,0 +1,91 @@
+package hushcount.env;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeoutException;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a process gets from its machine, besides files and connections. Code that waits without a time limit may use any
+ * lock, queue or future of the JDK. Every wait with a limit goes through here, since the JDK's own follow the real clock.
+ */
+public interface Environment extends Clock {
+    Environment SYSTEM = new SystemEnvironment();
+
+    /** A task that is yet to run. */
+    interface Alarm {
+        void cancel();
+    }
+
+    /** Makes daemon threads for lasting work. */
+    ThreadFactory threads(String name, Urgency urgency);
+
+    /** Runs a task that may block, on a light thread of its own. */
+    void spawn(Runnable task);
+
+    /** Runs a task after a delay, on a thread that all alarms share, so it must not block. */
+    Alarm schedule(Duration delay, Runnable task);
+
+    /** As {@link java.util.concurrent.locks.LockSupport#parkNanos(long)}. */
+    void parkNanos(long nanos);
+
+    /** For choices that need not be secret. Ask anew on each thread. */
+    RandomGenerator random();
+
+    SecureRandom secureRandom();
+
+    int processors();
+
+    long maxHeapBytes();
+
+    /** A fixed number of threads with an unbounded queue. */
+    default ExecutorService pool(String name, Urgency urgency, int threads) {
+        return Executors.newFixedThreadPool(threads, threads(name, urgency));
+    }
+
+    /** Runs each task after the delay, on a light thread of its own. */
+    default Executor after(Duration delay) {
+        return task -> schedule(delay, () -> spawn(task));
+    }
+
+    /** Returns the future, which fails with a {@link TimeoutException} unless it completes in time. */
+    default <T extends @Nullable Object> CompletableFuture<T> within(Duration time, CompletableFuture<T> future) {
+        return unlessDone(future, schedule(time, () -> future.completeExceptionally(new TimeoutException())));
+    }
+
+    /** Returns the future, which gets the fallback unless it completes in time. */
+    default <T extends @Nullable Object> CompletableFuture<T> within(
+            Duration time, CompletableFuture<T> future, T fallback) {
+        return unlessDone(future, schedule(time, () -> future.complete(fallback)));
+    }
+
+    default void sleep(Duration time) throws InterruptedException {
+        new Signal(this).await(time);
+    }
+
+    /** Waits for a future, and leaves it as it is if the time runs out. */
+    default <T extends @Nullable Object> T await(CompletableFuture<T> future, Duration time)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        if (!future.isDone()) {
+            Signal done = new Signal(this);
+            var _ = future.whenComplete((_, _) -> done.raise());
+            if (!done.await(time)) {
+                throw new TimeoutException();
+            }
+        }
+        return future.get();
+    }
+
+    private static <T extends @Nullable Object> CompletableFuture<T> unlessDone(
+            CompletableFuture<T> future, Alarm alarm) {
+        var _ = future.whenComplete((_, _) -> alarm.cancel());
+        return future;
+    }
+}

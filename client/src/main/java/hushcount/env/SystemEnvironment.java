@@ -1,0 +1,78 @@
+package hushcount.env;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+
+/** The real machine. */
+final class SystemEnvironment implements Environment {
+    /** Apart, so that a program that sets no alarm has no thread for them. */
+    private static final class Timer {
+        static final ScheduledThreadPoolExecutor THREAD = new ScheduledThreadPoolExecutor(
+                1, Urgency.RELEASE.daemons().name("alarms").factory());
+
+        static {
+            THREAD.setRemoveOnCancelPolicy(true);
+            // The thread is woken only for a task that comes before all others. This one keeps it asleep through the
+            // time-outs that are set and cancelled for every message.
+            var _ = THREAD.scheduleWithFixedDelay(() -> {}, 0, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long currentTimeMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public ThreadFactory threads(String name, Urgency urgency) {
+        return urgency.daemons().name(name).factory();
+    }
+
+    @Override
+    public void spawn(Runnable task) {
+        Thread.startVirtualThread(task);
+    }
+
+    @Override
+    public Alarm schedule(Duration delay, Runnable task) {
+        Future<?> scheduled = Timer.THREAD.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+        return () -> scheduled.cancel(false);
+    }
+
+    @Override
+    public void parkNanos(long nanos) {
+        LockSupport.parkNanos(nanos);
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return ThreadLocalRandom.current();
+    }
+
+    @Override
+    public SecureRandom secureRandom() {
+        return new SecureRandom();
+    }
+
+    @Override
+    public int processors() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
+    @Override
+    public long maxHeapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+}
