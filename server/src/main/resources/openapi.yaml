@@ -444,6 +444,8 @@ components:
             share: {description: Of the budget. It is 0 on a day without estimates., type: number}
             by: {type: array, items: {type: string}}
         rollups: {type: array, items: {$ref: "#/components/schemas/KeyNoise"}}
+        cap_rule_version: {description: A day keeps the rules that it began with., type: integer}
+        estimator_version: {type: integer}
         lateness_seconds: {type: integer}
         earliness_seconds: {type: integer}
     Budget:

@@ -12,6 +12,7 @@ import java.util.Objects;
  * @param anchorZ the same for the minutes that end a span of 32
  * @param scales the noise that a single release would have: for each of the parameters' keys, then for any tallies
  * @param floors for each of the parameters' keys, the least exact count at which it can be listed
+ * @param versions a plan of stored format 1 names none, and has the first
  */
 public record Calibration(
         Parameters parameters,
@@ -19,7 +20,8 @@ public record Calibration(
         double z,
         double anchorZ,
         List<Double> scales,
-        List<Long> floors) {
+        List<Long> floors,
+        RuleVersions versions) {
     private static final double HUNTED_KEYS = 0x1p48;
 
     /** Estimates start from the anchor minutes, whose noise has none of the finest levels, so those get less. */
@@ -32,6 +34,7 @@ public record Calibration(
     private static final int EXACT_MOST_ON_ONE_KEY = 97;
 
     public Calibration {
+        versions = Objects.requireNonNullElse(versions, RuleVersions.FIRST);
         levelShares = List.copyOf(levelShares);
         scales = List.copyOf(scales);
         floors = List.copyOf(floors);
@@ -46,6 +49,10 @@ public record Calibration(
     }
 
     public static Calibration of(Parameters parameters) {
+        return of(parameters, RuleVersions.NEWEST);
+    }
+
+    public static Calibration of(Parameters parameters, RuleVersions versions) {
         int keys = parameters.keys().size();
         double keysAtRisk = parameters.lookups() == Lookups.ANY
                 ? HUNTED_KEYS
@@ -64,7 +71,8 @@ public record Calibration(
                 scales.stream()
                         .limit(keys)
                         .map(scale -> (long) Math.ceil(scale))
-                        .toList());
+                        .toList(),
+                versions);
     }
 
     /** The standard deviation of a key's noise. */

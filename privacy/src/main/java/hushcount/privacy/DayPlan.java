@@ -32,6 +32,11 @@ public record DayPlan(int day, Calibration calibration, DaySecret secret) {
                 .estimation()
                 .by()
                 .forEach(field -> names.append('/').append(parameters.fields().indexOf(field)));
+        // Stored digests of format 1 cover fingerprints without versions.
+        if (!calibration.versions().equals(RuleVersions.FIRST)) {
+            numbers.putInt(calibration.versions().capRule())
+                    .putInt(calibration.versions().estimator());
+        }
         Mac mac = secret.mac();
         mac.update(numbers.flip());
         return ByteBuffer.wrap(mac.doFinal(names.toString().getBytes(StandardCharsets.UTF_8)))

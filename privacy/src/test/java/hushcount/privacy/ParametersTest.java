@@ -27,7 +27,8 @@ class ParametersTest {
         Calibration good = Calibration.of(Fixtures.plain());
         assertRefused(
                 "scale",
-                () -> new Calibration(good.parameters(), good.levelShares(), 9, 9, List.of(value), good.floors()));
+                () -> new Calibration(
+                        good.parameters(), good.levelShares(), 9, 9, List.of(value), good.floors(), good.versions()));
     }
 
     @Test

@@ -34,6 +34,7 @@ enum Bug {
                 right.scales().stream()
                         .map(scale -> this == SMALL_NOISE ? 0.7 * scale : scale)
                         .toList(),
-                right.floors());
+                right.floors(),
+                right.versions());
     }
 }

@@ -54,6 +54,8 @@ public final class PrivacyReport {
                 IntStream.range(1, parameters.keys().size())
                         .mapToObj(index -> describe(calibration, index))
                         .toList());
+        report.put("cap_rule_version", calibration.versions().capRule());
+        report.put("estimator_version", calibration.versions().estimator());
         report.put("lateness_seconds", day.lateness().toSeconds());
         report.put("earliness_seconds", day.earliness().toSeconds());
         return report;

@@ -1,0 +1,31 @@
+package hushcount.privacy;
+
+/**
+ * Which rules a day runs under. They are frozen in its plan, so a later program judges the rest of an open day as it
+ * began, and gives the estimates that were published. A change to either rule needs a new version.
+ *
+ * @param capRule how events are charged, refused and tallied
+ * @param estimator how estimates follow from published values
+ */
+public record RuleVersions(int capRule, int estimator) {
+    private static final int NEWEST_CAP_RULE = 1;
+    private static final int NEWEST_ESTIMATOR = 1;
+
+    /** The rules of a plan that names none. */
+    public static final RuleVersions FIRST = new RuleVersions(1, 1);
+
+    /** The rules of new plans. */
+    public static final RuleVersions NEWEST = new RuleVersions(NEWEST_CAP_RULE, NEWEST_ESTIMATOR);
+
+    public RuleVersions {
+        requireKnown("cap rule", capRule, NEWEST_CAP_RULE);
+        requireKnown("estimator", estimator, NEWEST_ESTIMATOR);
+    }
+
+    private static void requireKnown(String rule, int version, int newest) {
+        Require.that(
+                version >= 1 && version <= newest,
+                "a day's plan needs version " + version + " of the " + rule + ", and this hushcount has none past "
+                        + newest + ": upgrade it");
+    }
+}
