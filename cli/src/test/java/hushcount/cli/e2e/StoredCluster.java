@@ -1,5 +1,8 @@
 package hushcount.cli.e2e;
 
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
+import java.io.Closeable;
 import hushcount.cli.api.Access;
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
@@ -20,8 +23,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** The folder of a one-node test cluster, kept as a zip file. Certificates expire, so it has none. */
+/** The folder of a test cluster, kept as a zip file. Certificates expire, so it has none. */
 final class StoredCluster {
+    /** Below the ports that other tests choose from. */
+    static final int FIXED_PORT = 19_410;
+
     private static final Set<String> LEFT_OUT =
             Set.of("ca.key", "ca.pem", "node.key", "node.pem", "node.log", "lock", "cluster.json");
 
@@ -33,22 +39,37 @@ final class StoredCluster {
         }
     }
 
-    /** Unpacks the folder, and gives its node a certificate and free ports. */
+    /** Unpacks the folder, and gives its nodes certificates. A node that has no peers also gets free ports. */
     static LocalCluster.Builder unpack(Path zip, Path folder) throws IOException {
         try (FileSystem stored = FileSystems.newFileSystem(zip)) {
             copy(stored.getPath("/"), folder);
         }
         ClusterDirectory cluster = new ClusterDirectory(folder);
-        NodeDirectory node = cluster.nodes().getFirst();
+        if (cluster.nodes().size() == 1) {
+            moveToFreePorts(cluster.nodes().getFirst(), folder);
+        }
+        Certificates.create(cluster.template().genesis().clusterId()).save(cluster.admin());
+        for (NodeDirectory node : cluster.nodes()) {
+            cluster.renewCertificate(ClusterDirectory.readConfig(node.config()).self());
+        }
+        return LocalCluster.builder(folder).javaOptions(LocalCluster.QUICK_START);
+    }
+
+    /** Nodes store each other's addresses, so tests on one machine take turns with the ports from {@link #FIXED_PORT}. */
+    static Closeable reserveFixedPorts() throws IOException {
+        Path turn = Path.of(System.getProperty("java.io.tmpdir"), "hushcount-ports-" + FIXED_PORT + ".lock");
+        FileChannel channel = FileChannel.open(turn, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        channel.lock();
+        return channel;
+    }
+
+    private static void moveToFreePorts(NodeDirectory node, Path folder) throws IOException {
         NodeConfig config = ClusterDirectory.readConfig(node.config());
         NodeAddress self = new NodeAddress(config.self().id(), Hosts.LOOPBACK, FreePorts.find(1), "");
         PrivateFiles.writeJson(node.config(), new NodeConfig(self, List.of(self), true, config.genesis()));
-        Certificates.create(config.genesis().clusterId()).save(cluster.admin());
-        cluster.renewCertificate(self);
         PrivateFiles.writeJson(
                 Access.file(folder),
                 new Access(List.of(Hosts.url(self, true)), Access.read(folder).tokens()));
-        return LocalCluster.builder(folder).javaOptions(LocalCluster.QUICK_START);
     }
 
     private static void copy(Path from, Path to) throws IOException {

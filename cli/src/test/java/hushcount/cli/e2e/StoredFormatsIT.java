@@ -1,5 +1,7 @@
 package hushcount.cli.e2e;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.io.Closeable;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,7 +26,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,11 +34,12 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * What each released format stored must open and read the same. Never change or delete a zip file: when a format changes,
- * add one with {@code -Dformats.add=v2}.
+ * add a pair with {@code -Dformats.add=v2}.
  */
 class StoredFormatsIT {
     private static final Path FORMATS = Cli.ROOT.resolve("cli/src/test/formats");
     private static final String RECORD = "record.json";
+    private static final String THREE_NODES = "-three-nodes.zip";
     private static final String BACKUP = "backup";
     private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
     /** Past the first day's lateness, so the ledgers have forgotten that day and written snapshots. */
@@ -70,10 +72,15 @@ class StoredFormatsIT {
         return Directories.list(FORMATS);
     }
 
+    static Stream<Path> releasesOnOneNode() throws IOException {
+        return releases().stream().filter(zip -> !zip.toString().endsWith(THREE_NODES));
+    }
+
     @ParameterizedTest
     @MethodSource("releases")
     void aDataDirectoryGoesOnWhereItStopped(Path zip) throws IOException {
-        try (LocalCluster cluster = StoredCluster.unpack(zip, folder()).start()) {
+        try (Closeable _ = StoredCluster.reserveFixedPorts();
+                LocalCluster cluster = StoredCluster.unpack(zip, folder()).start()) {
             Answers answers = answers();
             assertReads(cluster, answers.closedDay());
             assertReads(cluster, answers.openDay());
@@ -82,11 +89,13 @@ class StoredFormatsIT {
                     .isEqualTo(answers.resent());
             publishUntil(cluster, OPEN_MINUTE.plus(ofMinutes(1)));
             assertReads(cluster, answers.nextRelease());
+            cluster.awaitSettled();
+            assertThat(cluster.api(Role.OPERATOR).status().problems()).isEmpty();
         }
     }
 
     @ParameterizedTest
-    @MethodSource("releases")
+    @MethodSource("releasesOnOneNode")
     void aBackupRestoresItsDayOntoAnEmptyDisk(Path zip) throws IOException {
         try (LocalCluster cluster = StoredCluster.unpack(zip, folder()).start()) {
             LocalNode node = cluster.nodes().getFirst();
@@ -105,14 +114,17 @@ class StoredFormatsIT {
         }
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
     @EnabledIfSystemProperty(named = "formats.add", matches = "v\\d+")
-    void addTodaysFormat() throws IOException {
-        Path zip = Files.createDirectories(FORMATS).resolve(System.getProperty("formats.add") + ".zip");
+    void addTodaysFormat(int nodes) throws IOException {
+        Path zip = FORMATS.resolve(System.getProperty("formats.add") + (nodes == 1 ? ".zip" : THREE_NODES));
         assertThat(zip).doesNotExist();
         Instant start = MIDNIGHT.minus(ofMinutes(2));
-        try (LocalCluster cluster = LocalCluster.builder(folder())
-                .nodes(1)
+        try (Closeable _ = StoredCluster.reserveFixedPorts();
+                LocalCluster cluster = LocalCluster.builder(folder())
+                .nodes(nodes)
+                .port(StoredCluster.FIXED_PORT)
                 .settings(SettingsToml.parse(SETTINGS))
                 .testClock(start)
                 .start()) {
@@ -123,18 +135,20 @@ class StoredFormatsIT {
             }
             publishUntil(cluster, OPEN_MINUTE);
             admin("backup", folder().resolve(BACKUP));
-            Api operator = cluster.api(Role.OPERATOR);
-            assertThat(Eventually.holdsWithin(
+            for (LocalNode node : cluster.nodes()) {
+                Api operator = cluster.api(node, Role.OPERATOR);
+                assertThat(Eventually.holdsWithin(
                             Cli.PATIENCE, () -> operator.get("/metrics").text().contains("counter_unsaved_bytes 0")))
                     .isTrue();
+            }
             send(cluster, plays(OPEN_MINUTE));
             Map<String, JsonNode> closedDay = read(cluster, MIDNIGHT.minus(ofMinutes(1)));
             Map<String, JsonNode> openDay = read(cluster, OPEN_MINUTE.minus(ofMinutes(1)));
 
-            LocalNode node = cluster.nodes().getFirst();
-            node.stop();
+            // Stopping takes no snapshot, so the open minute's events are in the logs alone.
+            cluster.nodes().forEach(LocalNode::stop);
             StoredCluster.save(folder(), zip);
-            node.start();
+            cluster.nodes().forEach(LocalNode::start);
             cluster.awaitReady();
 
             List<Play> plays =
