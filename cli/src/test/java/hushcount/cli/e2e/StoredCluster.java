@@ -1,8 +1,5 @@
 package hushcount.cli.e2e;
 
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
-import java.io.Closeable;
 import hushcount.cli.api.Access;
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
@@ -13,11 +10,14 @@ import hushcount.server.config.NodeAddress;
 import hushcount.server.config.NodeConfig;
 import hushcount.server.config.NodeDirectory;
 import hushcount.server.tls.Certificates;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

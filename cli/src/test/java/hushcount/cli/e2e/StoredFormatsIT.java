@@ -1,7 +1,5 @@
 package hushcount.cli.e2e;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.Closeable;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +13,7 @@ import hushcount.server.config.Json;
 import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
 import hushcount.server.store.Directories;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -123,11 +123,11 @@ class StoredFormatsIT {
         Instant start = MIDNIGHT.minus(ofMinutes(2));
         try (Closeable _ = StoredCluster.reserveFixedPorts();
                 LocalCluster cluster = LocalCluster.builder(folder())
-                .nodes(nodes)
-                .port(StoredCluster.FIXED_PORT)
-                .settings(SettingsToml.parse(SETTINGS))
-                .testClock(start)
-                .start()) {
+                        .nodes(nodes)
+                        .port(StoredCluster.FIXED_PORT)
+                        .settings(SettingsToml.parse(SETTINGS))
+                        .testClock(start)
+                        .start()) {
             Instant late = OPEN_MINUTE.minus(ofMinutes(15));
             for (Instant minute : List.of(start, start.plus(ofMinutes(1)), MIDNIGHT, late)) {
                 cluster.setClock(minute);
@@ -138,8 +138,9 @@ class StoredFormatsIT {
             for (LocalNode node : cluster.nodes()) {
                 Api operator = cluster.api(node, Role.OPERATOR);
                 assertThat(Eventually.holdsWithin(
-                            Cli.PATIENCE, () -> operator.get("/metrics").text().contains("counter_unsaved_bytes 0")))
-                    .isTrue();
+                                Cli.PATIENCE,
+                                () -> operator.get("/metrics").text().contains("counter_unsaved_bytes 0")))
+                        .isTrue();
             }
             send(cluster, plays(OPEN_MINUTE));
             Map<String, JsonNode> closedDay = read(cluster, MIDNIGHT.minus(ofMinutes(1)));
