@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * lock, queue or future of the JDK. Every wait with a limit goes through here, since the JDK's own follow the real clock.
  */
 public interface Environment extends Clock {
+    @SuppressWarnings("ClassInitializationDeadlock") // Nothing else names that class, so it is never initialized first.
     Environment SYSTEM = new SystemEnvironment();
 
     /** A task that is yet to run. */
