@@ -231,7 +231,7 @@ paths:
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}
                 day: {description: abandon-day, type: string, format: date}
-                token: {description: "create-token: its name, its role (ingest, analyst or operator) and the sha256 of its secret.", type: object}
+                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator) and the sha256 of its secret.", type: object}
                 name: {description: revoke-token, type: string}
                 settings: {description: "apply-config: as show-config gives them.", type: object}
             example: {now: "2026-03-06T05:01:00Z"}
@@ -272,7 +272,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
-      summary: This node's metrics (role operator)
+      summary: This node's metrics (role monitor)
       responses:
         "200": {description: Prometheus's text format., content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Problem"}

@@ -28,7 +28,7 @@ final class TokenCommand {
                             names = "--role",
                             required = true,
                             paramLabel = "ROLE",
-                            description = "ingest, analyst or operator.")
+                            description = "ingest, analyst, monitor (for /metrics) or operator.")
                     Role role)
             throws IOException {
         String secret = Token.newSecret();

@@ -16,7 +16,7 @@ public record Access(List<URI> urls, Tokens tokens) {
             return switch (role) {
                 case INGEST -> ingest;
                 case ANALYST -> analyst;
-                case OPERATOR -> operator;
+                case MONITOR, OPERATOR -> operator;
             };
         }
 

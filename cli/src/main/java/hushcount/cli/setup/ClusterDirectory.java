@@ -18,10 +18,10 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -76,7 +76,7 @@ public record ClusterDirectory(Path root) {
             throw new Failure("--test-clock must be in the years 1971 to 2999, as the times of events are");
         }
         Access.Tokens secrets = new Access.Tokens(Token.newSecret(), Token.newSecret(), Token.newSecret());
-        List<Token> tokens = Arrays.stream(Role.values())
+        List<Token> tokens = Stream.of(Role.INGEST, Role.ANALYST, Role.OPERATOR)
                 .map(role -> Token.of(role.name().toLowerCase(Locale.ROOT), role, secrets.of(role)))
                 .toList();
         Genesis genesis = Genesis.create(nodes, settings, tokens, testClock == null ? null : testClock.toEpochMilli());

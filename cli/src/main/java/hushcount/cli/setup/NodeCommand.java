@@ -40,6 +40,7 @@ public final class NodeCommand implements Callable<Integer> {
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, error) -> log.error("Thread {} died", thread.getName(), error));
         try (DirectoryLock _ = DirectoryLock.acquire(dir)) {
+            PrivateFiles.makePrivate(directory.data());
             AutoCloseable node = Node.start(directory);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log), "shutdown"));
             Thread.currentThread().join();

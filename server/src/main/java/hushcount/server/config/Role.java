@@ -1,8 +1,10 @@
 package hushcount.server.config;
 
-/** What a token may do. An operator may also read. */
+/** What a token may do. An operator may also do what an analyst or a monitor may. */
 public enum Role {
     INGEST,
     ANALYST,
+    /** May read {@code /metrics}, and nothing else. */
+    MONITOR,
     OPERATOR
 }

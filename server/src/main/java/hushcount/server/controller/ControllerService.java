@@ -267,9 +267,9 @@ public final class ControllerService implements AutoCloseable {
             // A log that begins again from nothing is a rollback like any other, which the witnesses then show.
             Replica local = raft.open(GROUP, roster.controller().members(), true, machine);
             replica = local;
-            // The controller shrinks to one member only by the operator's order.
-            if (roster.controller().holders().size() == 1 && roster.nodes().size() > 1 && !local.isLeader()) {
+            if (rosters.isOrderedAlone(roster)) {
                 continueAlone(local);
+                rosters.forgetOrder();
             }
         } else {
             replica = null;

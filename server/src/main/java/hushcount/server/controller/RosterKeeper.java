@@ -9,6 +9,7 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +35,7 @@ public final class RosterKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(RosterKeeper.class);
     private static final FileFormat FORMAT = new FileFormat("HCRO", 1);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final FileFormat ORDER_FORMAT = new FileFormat("HCCL", 1);
     /** Asking another node opens a connection, so a large cluster does it only every so many rounds. */
     private static final int NODES_PER_ROUND_WITHOUT_OTHER = 32;
 
@@ -80,10 +82,24 @@ public final class RosterKeeper {
                     + String.join(", ", old.controller().holders()));
         }
         // Higher than any roster that the lost members made after this node last heard from them.
-        AtomicFile.write(
-                file,
-                FORMAT,
-                Json.write(new Roster(old.version() + (1L << 31), old.nodes(), Placement.on(List.of(self)))));
+        Roster alone = new Roster(old.version() + (1L << 31), old.nodes(), Placement.on(List.of(self)));
+        AtomicFile.write(orderFile(file), ORDER_FORMAT, Json.write(alone.version()));
+        AtomicFile.write(file, FORMAT, Json.write(alone));
+    }
+
+    /** Whether {@link #declareControllerLost} made that roster on this node, and has yet to be obeyed. */
+    boolean isOrderedAlone(Roster roster) throws IOException {
+        Path order = orderFile(file);
+        return Files.exists(order) && Json.read(AtomicFile.read(order, ORDER_FORMAT), Long.class) == roster.version();
+    }
+
+    /** Obeying twice would drop the members that have joined since, with what only they hold. */
+    void forgetOrder() throws IOException {
+        Directories.deleteTree(orderFile(file));
+    }
+
+    private static Path orderFile(Path rosterFile) {
+        return rosterFile.resolveSibling("controller-lost");
     }
 
     private static Roster load(NodeConfig config, Path file) throws IOException {

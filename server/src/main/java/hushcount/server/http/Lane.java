@@ -7,6 +7,7 @@ enum Lane {
     INGEST(Role.INGEST, 512, 8),
     READ(Role.ANALYST, 128, 8),
     STREAM(Role.ANALYST, 64, 16),
+    MONITOR(Role.MONITOR, 8, 32),
     OPERATE(Role.OPERATOR, 32, 32);
 
     private final Role role;
@@ -24,7 +25,7 @@ enum Lane {
     }
 
     boolean admits(Role caller) {
-        return caller == role || (caller == Role.OPERATOR && role == Role.ANALYST);
+        return caller == role || (caller == Role.OPERATOR && role != Role.INGEST);
     }
 
     Admission newAdmission() {

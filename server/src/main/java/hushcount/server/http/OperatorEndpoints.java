@@ -79,7 +79,7 @@ final class OperatorEndpoints {
                 Route.get("/v1/status", Lane.OPERATE, this::status),
                 Route.get("/v1/verdicts", Lane.OPERATE, this::verdicts),
                 Route.post("/v1/admin/{action}", Lane.OPERATE, this::admin),
-                Route.get("/metrics", Lane.OPERATE, this::metrics),
+                Route.get("/metrics", Lane.MONITOR, this::metrics),
                 Route.get("/healthz", null, exchange -> exchange.reply().json(Map.of("status", "ok"))),
                 Route.get("/readyz", null, this::ready));
     }

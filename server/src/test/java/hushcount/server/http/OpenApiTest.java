@@ -45,11 +45,11 @@ class OpenApiTest extends WithStagedNode {
         for (Route route : node.api.routes()) {
             JsonNode operation = operation(route);
             JsonNode body = operation.at("/requestBody/content/application~1json/example");
-            for (String token : Arrays.asList("ingest", "analyst", "operator", "stranger", null)) {
+            for (String token : Arrays.asList("ingest", "analyst", "monitor", "operator", "stranger", null)) {
                 String summary = operation.get("summary").asString();
                 boolean allowed = operation.has("security")
                         || summary.contains("(role " + token)
-                        || ("operator".equals(token) && summary.contains("(role analyst"));
+                        || ("operator".equals(token) && summary.matches(".*\\(role (analyst|monitor).*"));
                 StagedNode.Answer answer = node.send(node.request(token, exampleOf(route))
                         .header("Content-Type", "application/json")
                         .method(
