@@ -11,7 +11,9 @@ import java.lang.foreign.MemorySegment;
 public final class HugePages implements AutoCloseable {
     public static final int BYTES = 2 << 20;
 
+    private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_NOHUGEPAGE = 15;
 
     private final long mapped;
     private final MemorySegment memory;
@@ -20,8 +22,18 @@ public final class HugePages implements AutoCloseable {
     public HugePages(long bytes) {
         mapped = NativeMemory.map(bytes + BYTES);
         memory = NativeMemory.ALL.asSlice(Math.ceilDiv(mapped, BYTES) * BYTES, bytes);
-        // A system without huge pages refuses this, and uses small ones.
-        NativeMemory.advise(memory.address(), bytes / BYTES * BYTES, MADV_HUGEPAGE);
+        preferHugePages();
+    }
+
+    /** A system without huge pages refuses this, and uses small ones. */
+    public void preferHugePages() {
+        NativeMemory.advise(memory.address(), memory.byteSize() / BYTES * BYTES, MADV_HUGEPAGE);
+    }
+
+    /** Gives a part back to the system until it is written again. The rest has small pages, or the system would fill the gap. */
+    public void discard(long offset, long bytes) {
+        NativeMemory.advise(memory.address(), memory.byteSize(), MADV_NOHUGEPAGE);
+        NativeMemory.advise(memory.asSlice(offset, bytes).address(), bytes, MADV_DONTNEED);
     }
 
     public MemorySegment memory() {

@@ -6,12 +6,15 @@ import hushcount.server.store.HugePages;
 import hushcount.server.store.MemoryShares;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
 
 /**
- * The memory of a node's open days, as equal pages of zeros that never move. Pages that may be paged out come from a
+ * The memory of a node's open days, as equal pages that never move. Pages that may be paged out come from a
  * scratch file once memory is short, and the others are refused at last: see {@link MemoryShares}.
  */
 public final class Pages {
@@ -22,24 +25,99 @@ public final class Pages {
 
     private final Path directory;
     private final MemoryShares shares;
-    private @Nullable Region inMemory;
-    private @Nullable Region inFile;
+    /** The regions that have a free page. The oldest is filled first, so that gaps close before memory grows. */
+    private final SequencedSet<Region> memoryWithRoom = new LinkedHashSet<>();
+
+    private final SequencedSet<Region> filesWithRoom = new LinkedHashSet<>();
     private volatile long residentBytes;
 
-    /** A mapping that hands out its pages in turn, and ends when they have all come back. */
-    private static final class Region {
+    /** A mapping whose pages go to any shards. It ends when they have all come back. */
+    private abstract static class Region {
         final MemorySegment memory;
-        final Runnable unmap;
-        int taken;
-        int held;
+        final Set<Region> withRoom;
+        final BitSet taken = new BitSet();
 
-        Region(MemorySegment memory, Runnable unmap) {
+        Region(MemorySegment memory, Set<Region> withRoom) {
             this.memory = memory;
-            this.unmap = unmap;
+            this.withRoom = withRoom;
+            withRoom.add(this);
         }
 
-        boolean hasRoom() {
-            return held > 0 && (long) taken * BYTES < memory.byteSize();
+        int take() {
+            int page = taken.nextClearBit(0);
+            taken.set(page);
+            if (taken.cardinality() == memory.byteSize() / BYTES) {
+                withRoom.remove(this);
+            }
+            return page;
+        }
+
+        void giveBack(BitSet pages) {
+            taken.andNot(pages);
+            if (taken.isEmpty()) {
+                withRoom.remove(this);
+                unmap();
+            } else {
+                withRoom.add(this);
+            }
+        }
+
+        abstract void unmap();
+    }
+
+    /** Shards grow side by side and so share every region. One that leaves must free its pages, not wait for the rest. */
+    private final class MemoryRegion extends Region {
+        private final HugePages mapping;
+        private final BitSet discarded = new BitSet();
+
+        MemoryRegion(HugePages mapping) {
+            super(mapping.memory(), memoryWithRoom);
+            this.mapping = mapping;
+            addResident(memory.byteSize());
+        }
+
+        @Override
+        int take() {
+            int page = taken.nextClearBit(0);
+            if (discarded.get(page)) {
+                requireMemory();
+                discarded.clear(page);
+                addResident(BYTES);
+                if (discarded.isEmpty()) {
+                    mapping.preferHugePages();
+                }
+            }
+            return super.take();
+        }
+
+        @Override
+        void giveBack(BitSet pages) {
+            super.giveBack(pages);
+            if (!taken.isEmpty()) {
+                pages.stream().forEach(page -> mapping.discard((long) page * BYTES, BYTES));
+                discarded.or(pages);
+                addResident(-(long) pages.cardinality() * BYTES);
+            }
+        }
+
+        @Override
+        void unmap() {
+            mapping.close();
+            addResident((long) discarded.cardinality() * BYTES - memory.byteSize());
+        }
+    }
+
+    private final class FileRegion extends Region {
+        private final ScratchFile file;
+
+        FileRegion(ScratchFile file) {
+            super(file.memory(), filesWithRoom);
+            this.file = file;
+        }
+
+        @Override
+        void unmap() {
+            file.close();
         }
     }
 
@@ -69,35 +147,39 @@ public final class Pages {
 
     /** Pages that are given back together. Nothing stops a read of them after that. */
     public final class Lease implements AutoCloseable {
-        private final List<Region> sources = new ArrayList<>();
+        private final Map<Region, BitSet> held = new LinkedHashMap<>();
+        private long bytes;
         private boolean hasFilePages;
 
         private Lease() {}
 
-        /** Returns the address of a page that stays in memory. */
+        /** Returns the address of a page of zeros that stays in memory. */
         public long resident() {
             synchronized (Pages.this) {
-                if (inMemory == null || !inMemory.hasRoom()) {
-                    inMemory = mapMemory();
+                if (memoryWithRoom.isEmpty()) {
+                    requireMemory();
                 }
-                long page = take(inMemory);
+                long page = take(
+                        memoryWithRoom.isEmpty()
+                                ? new MemoryRegion(new HugePages(MEMORY_REGION_BYTES))
+                                : memoryWithRoom.getFirst());
                 // Read before it is written, a fresh page faults twice, and interrupts every core.
                 ALL.asSlice(page, BYTES).fill((byte) 0);
                 return page;
             }
         }
 
-        /** Returns the address of a page that may lie on the disk, where it may be damaged. */
+        /** Returns the address of a page, perhaps a used one, that may lie on the disk, where it may be damaged. */
         public long pageable() {
             synchronized (Pages.this) {
                 if (residentBytes < shares.countersBeforeSpilling()) {
                     return resident();
                 }
-                if (inFile == null || !inFile.hasRoom()) {
-                    inFile = mapFile();
-                }
+                Region region = filesWithRoom.isEmpty()
+                        ? new FileRegion(scratchFile(FILE_REGION_BYTES))
+                        : filesWithRoom.getFirst();
                 hasFilePages = true;
-                return take(inFile);
+                return take(region);
             }
         }
 
@@ -111,46 +193,33 @@ public final class Pages {
         }
 
         public long bytes() {
-            return (long) sources.size() * BYTES;
+            return bytes;
         }
 
         @Override
         public void close() {
             synchronized (Pages.this) {
-                for (Region region : sources) {
-                    if (--region.held == 0) {
-                        region.unmap.run();
-                    }
-                }
-                sources.clear();
+                held.forEach(Region::giveBack);
+                held.clear();
+                bytes = 0;
             }
         }
 
         private long take(Region region) {
-            sources.add(region);
-            region.held++;
-            return region.memory.address() + (long) region.taken++ * BYTES;
+            int page = region.take();
+            held.computeIfAbsent(region, _ -> new BitSet()).set(page);
+            bytes += BYTES;
+            return region.memory.address() + (long) page * BYTES;
         }
     }
 
-    private Region mapMemory() {
+    private void requireMemory() {
         if (residentBytes >= shares.countersAtMost()) {
             throw new OutOfMemoryError("the day's keys fill the memory that counters may use; add nodes");
         }
-        HugePages pages = new HugePages(MEMORY_REGION_BYTES);
-        addResident(MEMORY_REGION_BYTES);
-        return new Region(pages.memory(), () -> {
-            pages.close();
-            addResident(-MEMORY_REGION_BYTES);
-        });
     }
 
     private synchronized void addResident(long bytes) {
         residentBytes += bytes;
-    }
-
-    private Region mapFile() {
-        ScratchFile file = new ScratchFile(directory, FILE_REGION_BYTES);
-        return new Region(file.memory(), file::close);
     }
 }
