@@ -21,7 +21,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Holds the counters' polls until they are worth answering, and answers them from this node's outboxes. */
+/**
+ * Holds the counters' polls until they are worth answering, and answers them from this node's outboxes. Polls that need
+ * the disk have a thread of their own, so that a counter that is catching up delays no seal for the others.
+ */
 public final class FeedServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FeedServer.class);
 
@@ -45,8 +48,10 @@ public final class FeedServer implements AutoCloseable {
     private final Map<Integer, ? extends Source> sources;
     private final BlockingQueue<Held> arrivals = new LinkedBlockingQueue<>(MOST_POLLS);
     private final List<Held> held = new ArrayList<>();
-    private final ByteWriter answer = new ByteWriter();
+    private final ByteWriter buffer = new ByteWriter();
     private final Worker worker = new Worker("ledger-feed-server", Urgency.RELEASE, this::step);
+    private final BlockingQueue<Held> forDisk = new LinkedBlockingQueue<>(MOST_POLLS);
+    private final Worker diskWorker = new Worker("ledger-feed-disk", Urgency.RELEASE, this::answerFromDisk);
     private final AtomicBoolean grown = new AtomicBoolean();
 
     /** Serves the replicas that the map holds, by shard, at the time of each poll. */
@@ -54,6 +59,7 @@ public final class FeedServer implements AutoCloseable {
         this.sources = sources;
         peers.register(PeerMethod.POLL_ROWS, this::receive);
         worker.start();
+        diskWorker.start();
     }
 
     /** To be called when an outbox has grown. */
@@ -65,6 +71,7 @@ public final class FeedServer implements AutoCloseable {
     @Override
     public void close() {
         worker.close();
+        diskWorker.close();
     }
 
     private CompletableFuture<byte[]> receive(byte[] request) {
@@ -85,28 +92,44 @@ public final class FeedServer implements AutoCloseable {
         long rest = TimeUnit.SECONDS.toNanos(1);
         for (Held poll : held) {
             long untilDue = poll.dueNanos - now;
-            if (untilDue <= 0) {
-                answer(poll);
-            } else {
+            if (untilDue > 0) {
                 rest = Math.min(rest, untilDue);
+            } else if (poll.asks.stream().noneMatch(this::isOnDisk)) {
+                answer(poll, buffer);
+            } else if (forDisk.offer(poll)) {
+                diskWorker.wake();
+            } else {
+                poll.answer.completeExceptionally(new IllegalStateException("too many polls wait for its disk"));
             }
         }
-        held.removeIf(poll -> poll.answer.isDone());
+        held.removeIf(poll -> poll.dueNanos - now <= 0);
         return Duration.ofNanos(now + rest - System.nanoTime());
     }
 
-    private void answer(Held poll) {
+    private Duration answerFromDisk() {
+        for (Held poll = forDisk.poll(); poll != null; poll = forDisk.poll()) {
+            answer(poll, new ByteWriter());
+        }
+        return Duration.ofMinutes(1);
+    }
+
+    private boolean isOnDisk(Poll.Ask ask) {
+        Source source = sources.get(ask.from().shard());
+        return source != null && source.outbox().isOnDisk(ask.from());
+    }
+
+    private void answer(Held poll, ByteWriter answer) {
         answer.clear();
         answer.writeByte(Poll.VERSION);
         try {
-            poll.asks.forEach(this::reply);
+            poll.asks.forEach(ask -> reply(ask, answer));
             poll.answer.complete(answer.toByteArray());
         } catch (RuntimeException e) {
             poll.answer.completeExceptionally(e);
         }
     }
 
-    private void reply(Poll.Ask ask) {
+    private void reply(Poll.Ask ask, ByteWriter answer) {
         Source source = sources.get(ask.from().shard());
         int start = answer.size();
         if (source == null || source.outbox().end() == null) {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A file of consecutive chunks. It is filled and first read in memory, and then saved whole. Until a snapshot holds it,
- * the Raft log can make it again. Its outbox guards it.
+ * the Raft log can make it again. One thread at a time changes it, while any may read. Its lock is never held
+ * while the disk is waited for.
  *
  * <pre>chunk: header length (4) | header checksum (4) | version (1), header | slices</pre>
  */
@@ -41,6 +43,7 @@ final class ChunkSegment implements AutoCloseable {
 
     private static final int VERSION = 1;
     private static final int PREFIX_BYTES = 2 * Integer.BYTES;
+    private static final int CACHED_HEADERS = 16;
 
     private static final Executor SAVERS = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("outbox-saver-", 0).factory());
@@ -50,7 +53,9 @@ final class ChunkSegment implements AutoCloseable {
 
     private final Path file;
     private @Nullable HugePages memory;
+    private final Stored[] recent = new Stored[CACHED_HEADERS];
     private @Nullable FileChannel channel;
+    private boolean closed;
     private long[] positions = new long[16];
     private int count;
     private long firstSeq;
@@ -107,7 +112,11 @@ final class ChunkSegment implements AutoCloseable {
         return lastMinute;
     }
 
-    long bytes() {
+    synchronized boolean isInMemory() {
+        return memory != null;
+    }
+
+    synchronized long bytes() {
         return bytes;
     }
 
@@ -122,7 +131,20 @@ final class ChunkSegment implements AutoCloseable {
     }
 
     Stored read(long seq) throws IOException {
-        return readAt(positions[Math.toIntExact(seq - firstSeq)], bytes);
+        int index = Math.toIntExact(seq - firstSeq);
+        long position;
+        synchronized (this) {
+            Stored cached = recent[index % CACHED_HEADERS];
+            if (cached != null && cached.header().from().seq() == seq) {
+                return cached;
+            }
+            position = positions[index];
+        }
+        Stored chunk = readAt(position, bytes());
+        synchronized (this) {
+            recent[index % CACHED_HEADERS] = chunk;
+        }
+        return chunk;
     }
 
     /** Appends one slice's bytes. */
@@ -145,9 +167,12 @@ final class ChunkSegment implements AutoCloseable {
     /** Waits until the file is saved, and hands the memory on. Later reads go to the file. */
     HugePages leaveMemory() throws IOException {
         awaitSaved();
-        HugePages left = Objects.requireNonNull(memory);
-        memory = null;
-        return left;
+        synchronized (this) {
+            HugePages left = Objects.requireNonNull(memory);
+            memory = null;
+            Arrays.fill(recent, null);
+            return left;
+        }
     }
 
     /** The segment must no longer be filling. */
@@ -169,9 +194,16 @@ final class ChunkSegment implements AutoCloseable {
         if (saving != null) {
             saving.exceptionally(_ -> 0).join();
         }
-        try (var _ = memory;
-                var _ = channel) {
-            memory = null;
+        FileChannel opened;
+        synchronized (this) {
+            closed = true;
+            opened = channel;
+            try (var _ = memory) {
+                memory = null;
+            }
+        }
+        if (opened != null) {
+            opened.close();
         }
     }
 
@@ -198,7 +230,7 @@ final class ChunkSegment implements AutoCloseable {
         return Objects.requireNonNull(memory).memory();
     }
 
-    private void index(Stored chunk) {
+    private synchronized void index(Stored chunk) {
         if (count == 0) {
             firstSeq = chunk.header().from().seq();
         } else if (count == positions.length) {
@@ -227,15 +259,38 @@ final class ChunkSegment implements AutoCloseable {
     }
 
     private void read(long position, byte[] target, int offset, int length) throws IOException {
+        if (!readMemory(position, target, offset, length)
+                && !FileChannels.readFully(channel(), ByteBuffer.wrap(target, offset, length), position)) {
+            throw new DamagedFileException(file, "it ends early");
+        }
+    }
+
+    private synchronized boolean readMemory(long position, byte[] target, int offset, int length) {
         if (memory != null) {
             MemorySegment.copy(memory.memory(), JAVA_BYTE, position, target, offset, length);
-            return;
         }
-        if (channel == null) {
-            channel = FileChannel.open(file);
+        return memory != null;
+    }
+
+    private FileChannel channel() throws IOException {
+        synchronized (this) {
+            if (channel != null) {
+                return channel;
+            }
         }
-        if (!FileChannels.readFully(channel, ByteBuffer.wrap(target, offset, length), position)) {
-            throw new DamagedFileException(file, "it ends early");
+        FileChannel opened = FileChannel.open(file);
+        synchronized (this) {
+            if (channel == null && !closed) {
+                channel = opened;
+                return opened;
+            }
+        }
+        opened.close();
+        synchronized (this) {
+            if (channel == null) {
+                throw new ClosedChannelException();
+            }
+            return channel;
         }
     }
 }

@@ -8,21 +8,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's chunks, kept until the counters hold them durably. The latest two segments are in memory, where counters
- * that keep up read them. The directory is scratch space: every start fills it from a snapshot and the log. Thread-safe.
+ * that keep up read them. The directory is scratch space: every start fills it from a snapshot and the log.
+ *
+ * <p>Thread-safe. Changes hold the outbox's lock, and may wait for the disk with it. Reads never take it.
  */
 public final class Outbox implements AutoCloseable {
     private static final int SEGMENT_BYTES = 8 << 20;
-    private static final int CACHED_HEADERS = 64;
 
     /** How a reader's cursor relates to this replica's chain. */
     public enum Relation {
@@ -45,14 +45,51 @@ public final class Outbox implements AutoCloseable {
     public record Reading(Relation relation, Cursor next, int child) {}
 
     private final Path directory;
-    private final TreeMap<Long, ChunkSegment> segments = new TreeMap<>();
-    private final LinkedHashMap<Long, ChunkSegment.Stored> headers = new LinkedHashMap<>();
     private @Nullable ChunkSegment writing;
     /** The segments that still have their memory, oldest first. */
     private final Deque<ChunkSegment> inMemory = new ArrayDeque<>();
 
-    private volatile @Nullable Cursor end;
-    private @Nullable DamagedFileException damage;
+    private volatile Chain chain = new Chain(new TreeMap<>(), null);
+    private volatile @Nullable DamagedFileException damage;
+
+    /** What a read works from, so that a trim or a restart meanwhile can fail it but not mislead it. Never changed. */
+    private record Chain(
+            NavigableMap<Long, ChunkSegment> segments,
+            @Nullable Cursor end) {
+        Relation relationOf(Cursor cursor) throws IOException {
+            if (end == null || end.equals(cursor)) {
+                return end == null ? Relation.AHEAD : Relation.AT_END;
+            }
+            if (cursor.seq() >= end.seq()) {
+                boolean mayGetThere = cursor.seq() > end.seq() && cursor.sealedMinute() >= end.sealedMinute();
+                return mayGetThere ? Relation.AHEAD : Relation.DIVERGED;
+            }
+            Map.Entry<Long, ChunkSegment> holder = segments.floorEntry(cursor.seq());
+            if (holder == null) {
+                return Relation.TRIMMED;
+            }
+            return holder.getValue().read(cursor.seq()).header().from().equals(cursor)
+                    ? Relation.BEHIND
+                    : Relation.DIVERGED;
+        }
+
+        Reading copy(Cursor from, int[] counterShards, int enoughBytes, ByteWriter out) throws IOException {
+            int limit = out.size() + enoughBytes;
+            for (long seq = from.seq(); ; seq++) {
+                ChunkSegment segment = segments.floorEntry(seq).getValue();
+                ChunkSegment.Stored chunk = segment.read(seq);
+                Chunk.Header header = chunk.header();
+                for (int shard : counterShards) {
+                    if (header.length(shard) > 0) {
+                        segment.copySlice(chunk, shard, out.writeVarint(shard).writeVarint(header.length(shard)));
+                    }
+                }
+                if (header.isSeal() || header.next().equals(end) || out.size() >= limit) {
+                    return new Reading(Relation.BEHIND, header.next(), header.child());
+                }
+            }
+        }
+    }
 
     public Outbox(Path directory) {
         this.directory = directory;
@@ -62,22 +99,29 @@ public final class Outbox implements AutoCloseable {
     public synchronized void restart(Cursor at, @Nullable Path snapshot) throws IOException {
         close();
         Files.createDirectories(directory);
-        for (Path file : snapshot == null ? List.<Path>of() : Directories.list(snapshot)) {
-            if (file.toString().endsWith(ChunkSegment.SUFFIX)) {
-                ChunkSegment segment = ChunkSegment.open(Files.createLink(directory.resolve(file.getFileName()), file));
-                segments.put(segment.firstSeq(), segment);
+        NavigableMap<Long, ChunkSegment> segments = new TreeMap<>();
+        try {
+            for (Path file : snapshot == null ? List.<Path>of() : Directories.list(snapshot)) {
+                if (file.toString().endsWith(ChunkSegment.SUFFIX)) {
+                    ChunkSegment segment =
+                            ChunkSegment.open(Files.createLink(directory.resolve(file.getFileName()), file));
+                    segments.put(segment.firstSeq(), segment);
+                }
             }
+        } finally {
+            // So that closing finds them after a failure too.
+            chain = new Chain(segments, null);
         }
-        end = at;
+        chain = new Chain(segments, at);
     }
 
-    /** The cursor after the last chunk; null while the outbox is closed. Never waits. */
+    /** The cursor after the last chunk; null while the outbox is closed. */
     public @Nullable Cursor end() {
-        return end;
+        return chain.end();
     }
 
-    public synchronized long bytes() {
-        return segments.values().stream().mapToLong(ChunkSegment::bytes).sum();
+    public long bytes() {
+        return chain.segments().values().stream().mapToLong(ChunkSegment::bytes).sum();
     }
 
     /** Also fails once a reader has found damage, so that the replica starts again and makes or fetches the file anew. */
@@ -85,49 +129,61 @@ public final class Outbox implements AutoCloseable {
         throwIfDamaged();
         byte[] head = ChunkSegment.headOf(chunk);
         int length = head.length + chunk.body().length;
+        NavigableMap<Long, ChunkSegment> segments = chain.segments();
         if (writing == null || !writing.hasRoomFor(length)) {
             endSegment();
             writing =
                     ChunkSegment.create(directory, chunk.header().from().seq()).fillingIn(memoryFor(length));
-            segments.put(chunk.header().from().seq(), writing);
             inMemory.add(writing);
+            segments = new TreeMap<>(segments);
+            segments.put(chunk.header().from().seq(), writing);
         }
         writing.append(head, chunk);
-        end = chunk.header().next();
+        chain = new Chain(segments, chunk.header().next());
     }
 
     /** Hard-links every chunk into a snapshot. Those files never change again. */
     public synchronized void linkInto(Path snapshot) throws IOException {
         throwIfDamaged();
         endSegment();
-        for (ChunkSegment segment : segments.values()) {
+        for (ChunkSegment segment : chain.segments().values()) {
             segment.linkInto(snapshot);
         }
     }
 
     /** Deletes the files that hold no rows after that minute. */
     public synchronized void trimThrough(int minute) throws IOException {
-        while (!segments.isEmpty()) {
-            ChunkSegment oldest = segments.firstEntry().getValue();
+        for (Map.Entry<Long, ChunkSegment> entry : chain.segments().entrySet()) {
+            ChunkSegment oldest = entry.getValue();
             if (oldest.lastMinute() > minute || oldest.equals(writing)) {
                 return;
             }
-            segments.pollFirstEntry();
+            chain = new Chain(new TreeMap<>(chain.segments().tailMap(entry.getKey(), false)), chain.end());
             inMemory.remove(oldest);
             oldest.delete();
         }
+    }
+
+    /** Whether a read from this cursor would wait for the disk. */
+    public boolean isOnDisk(Cursor from) {
+        Chain known = chain;
+        Map.Entry<Long, ChunkSegment> holder = known.segments().floorEntry(from.seq());
+        return holder != null
+                && known.end() != null
+                && from.seq() < known.end().seq()
+                && !holder.getValue().isInMemory();
     }
 
     /**
      * Appends the wanted slices of the chunks after a cursor, each as its counter shard, its length and its bytes. Stops
      * after a seal, at the end, or once it has written {@code enoughBytes}.
      */
-    public synchronized Reading read(Cursor from, int[] counterShards, int enoughBytes, ByteWriter out)
-            throws IOException {
+    public Reading read(Cursor from, int[] counterShards, int enoughBytes, ByteWriter out) throws IOException {
+        Chain known = chain;
         try {
-            Relation relation = relationOf(from);
+            Relation relation = known.relationOf(from);
             return relation == Relation.BEHIND
-                    ? copy(from, counterShards, enoughBytes, out)
+                    ? known.copy(from, counterShards, enoughBytes, out)
                     : new Reading(relation, from, 0);
         } catch (DamagedFileException e) {
             damage = e;
@@ -135,54 +191,21 @@ public final class Outbox implements AutoCloseable {
         }
     }
 
-    public synchronized Relation relationOf(Cursor cursor) throws IOException {
-        Cursor last = end;
-        if (last == null || last.equals(cursor)) {
-            return last == null ? Relation.AHEAD : Relation.AT_END;
-        }
-        if (cursor.seq() >= last.seq()) {
-            boolean mayGetThere = cursor.seq() > last.seq() && cursor.sealedMinute() >= last.sealedMinute();
-            return mayGetThere ? Relation.AHEAD : Relation.DIVERGED;
-        }
-        Map.Entry<Long, ChunkSegment> holder = segments.floorEntry(cursor.seq());
-        if (holder == null) {
-            return Relation.TRIMMED;
-        }
-        return stored(holder.getValue(), cursor.seq()).header().from().equals(cursor)
-                ? Relation.BEHIND
-                : Relation.DIVERGED;
-    }
-
-    private Reading copy(Cursor from, int[] counterShards, int enoughBytes, ByteWriter out) throws IOException {
-        int limit = out.size() + enoughBytes;
-        for (long seq = from.seq(); ; seq++) {
-            ChunkSegment segment = segments.floorEntry(seq).getValue();
-            ChunkSegment.Stored chunk = stored(segment, seq);
-            Chunk.Header header = chunk.header();
-            for (int shard : counterShards) {
-                if (header.length(shard) > 0) {
-                    segment.copySlice(chunk, shard, out.writeVarint(shard).writeVarint(header.length(shard)));
-                }
-            }
-            if (header.isSeal() || header.next().equals(end) || out.size() >= limit) {
-                return new Reading(Relation.BEHIND, header.next(), header.child());
-            }
-        }
+    public Relation relationOf(Cursor cursor) throws IOException {
+        return chain.relationOf(cursor);
     }
 
     /** Deletes the files too. */
     @Override
     public synchronized void close() throws IOException {
-        end = null;
+        Chain closed = chain;
+        chain = new Chain(new TreeMap<>(), null);
         writing = null;
-        damage = null;
-        headers.clear();
         inMemory.clear();
-        List<ChunkSegment> open = new ArrayList<>(segments.values());
-        segments.clear();
-        for (ChunkSegment segment : open) {
+        for (ChunkSegment segment : closed.segments().values()) {
             segment.close();
         }
+        damage = null;
         Directories.deleteTree(directory);
     }
 
@@ -205,21 +228,10 @@ public final class Outbox implements AutoCloseable {
         return new HugePages(Math.ceilDiv(length, SEGMENT_BYTES) * (long) SEGMENT_BYTES);
     }
 
-    private ChunkSegment.Stored stored(ChunkSegment segment, long seq) throws IOException {
-        ChunkSegment.Stored chunk = headers.get(seq);
-        if (chunk == null) {
-            chunk = segment.read(seq);
-            headers.put(seq, chunk);
-            if (headers.size() > CACHED_HEADERS) {
-                headers.pollFirstEntry();
-            }
-        }
-        return chunk;
-    }
-
     private void throwIfDamaged() throws DamagedFileException {
-        if (damage != null) {
-            throw damage;
+        DamagedFileException found = damage;
+        if (found != null) {
+            throw found;
         }
     }
 }
