@@ -10,6 +10,9 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.Publisher;
+import hushcount.server.counter.file.Run;
+import hushcount.server.counter.file.Section;
+import hushcount.server.counter.tally.NewestMinute;
 import org.junit.jupiter.api.Test;
 
 class PublishedOnlyTest {
@@ -25,5 +28,15 @@ class PublishedOnlyTest {
                 .check(new ClassFileImporter()
                         .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
                         .importPackages("hushcount.server.read", "hushcount.server.http"));
+    }
+
+    @Test
+    void theCodeThatAnswersPeersHoldsExactCountsOnlyInTheTypeThatHidesThem() {
+        noClasses()
+                .should()
+                .dependOnClassesThat(belongToAnyOf(Run.class, Section.class, NewestMinute.class))
+                .check(new ClassFileImporter()
+                        .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+                        .importPackages("hushcount.server.counter.serve", "hushcount.server.counter.query"));
     }
 }

@@ -23,8 +23,15 @@ import org.jspecify.annotations.Nullable;
  * is written with ordinary writes, read through a mapping, and keeps no file descriptor between checkpoints.
  */
 public final class DayLog implements AutoCloseable {
-    /** Runs are merged into these spans, so that a key's whole history lies in at most 9 + 11 + 11 runs. */
-    private static final List<Integer> SPANS = List.of(144, 12);
+    /** Runs are merged into spans of this many minutes, and no run crosses the end of one. */
+    public static final int LONG_SPAN = 144;
+
+    private static final int SHORT_SPAN = 12;
+
+    /** Of a long span, while the log keeps up with the releases: its short spans but the last, and that one's minutes. */
+    public static final int MOST_RUNS_IN_SPAN = LONG_SPAN / SHORT_SPAN - 1 + SHORT_SPAN;
+
+    private static final List<Integer> SPANS = List.of(LONG_SPAN, SHORT_SPAN);
 
     private static final long FIRST_MAPPING_BYTES = 1L << 28;
     private static final int MAPPING_GROWTH = 8;

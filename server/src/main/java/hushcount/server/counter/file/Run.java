@@ -15,6 +15,9 @@ public final class Run {
     /** The ordinal after the last key. */
     public static final int END = Integer.MAX_VALUE;
 
+    /** A run without points. */
+    public static final Section EMPTY = new OfMinute(0, 0, new BitSet()).finish();
+
     private final TableCursor table;
     private final int first;
     private final int minuteBits;

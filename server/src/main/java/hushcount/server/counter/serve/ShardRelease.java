@@ -1,21 +1,19 @@
 package hushcount.server.counter.serve;
 
 import hushcount.privacy.Estimator;
-import hushcount.privacy.KeyCodec;
+import hushcount.privacy.ExactCounts;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
-import hushcount.server.counter.file.Listings;
-import hushcount.server.counter.file.Run;
-import hushcount.server.counter.file.Section;
-import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.counter.query.Row;
 import hushcount.server.counter.tally.History;
+import hushcount.server.counter.tally.ListedKeys;
 import hushcount.server.counter.tally.Plan;
+import hushcount.server.counter.tally.SpanTotals;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.List;
 import java.util.PriorityQueue;
 
@@ -23,8 +21,6 @@ import java.util.PriorityQueue;
 final class ShardRelease {
     /** Keeps a shard's answer small when keys are long. The caller asks again. */
     private static final int ROW_BYTES = 64;
-
-    private static final long HIDDEN = -1;
 
     private final Plan plan;
     private final byte[] keys;
@@ -34,40 +30,37 @@ final class ShardRelease {
     /** Empty unless this is for risers. */
     private final long[] earlier;
 
-    /** Exact, since few rows are sent and noise is most of the cost. Empty on a day without estimates. */
-    private final long[] exactAtAnchor;
+    /** Not published yet, since few rows are sent and noise is most of the cost. */
+    private final ExactCounts atAnchor;
 
-    @SuppressWarnings("ArrayRecordComponent") // Never compared for equality.
-    private record Listed(int ordinal, int minute, byte[] key) {}
+    /** The rows whose count at the anchor may be shown. None on a day without estimates. */
+    private final BitSet anchored = new BitSet();
 
-    ShardRelease(History history, Scan scan) {
+    ShardRelease(int shard, History history, Scan scan, SpanTotals totals) {
         plan = history.plan();
-        List<Listed> listed = listed(history, scan);
+        Parameters parameters = plan.calibration().parameters();
+        boolean anyKey = parameters.lookups() == Lookups.ANY;
+        int listedBy = anyKey || scan.since() == Scan.NO_MINUTE ? scan.minute() : scan.since();
+        ListedKeys listed = new ListedKeys(shard, history, scan.filter().keyIndex(), listedBy, totals);
         ByteWriter bytes = new ByteWriter();
         starts = new int[listed.size() + 1];
-        long[] byOrdinal = new long[listed.size()];
         for (int row = 0; row < listed.size(); row++) {
-            starts[row + 1] = bytes.writeRaw(listed.get(row).key()).size();
-            byOrdinal[row] = (long) listed.get(row).ordinal() << Integer.SIZE | row;
+            starts[row + 1] = bytes.writeRaw(listed.key(row)).size();
         }
-        Arrays.sort(byOrdinal);
         keys = bytes.toByteArray();
-        counts = published(history, byOrdinal, scan.minute());
-        earlier = scan.since() == Scan.NO_MINUTE ? new long[0] : published(history, byOrdinal, scan.since());
-        Parameters parameters = plan.calibration().parameters();
+        counts = published(listed, scan.minute());
+        earlier = scan.since() == Scan.NO_MINUTE ? new long[0] : published(listed, scan.since());
         int anchor = Estimator.anchor(scan.minute());
-        exactAtAnchor = parameters.estimation().enabled() ? exact(history, byOrdinal, anchor) : new long[0];
-        for (int row = 0; row < exactAtAnchor.length; row++) {
-            if (parameters.lookups() != Lookups.ANY && listed.get(row).minute() > anchor) {
-                exactAtAnchor[row] = HIDDEN;
-            }
+        atAnchor = parameters.estimation().enabled() ? listed.countsAt(anchor) : new ExactCounts(new long[0]);
+        for (int row = 0; row < atAnchor.size(); row++) {
+            anchored.set(row, anyKey || listed.listedAt(row) <= anchor);
         }
     }
 
     long heapBytes() {
         return keys.length
                 + (long) Integer.BYTES * starts.length
-                + (long) Long.BYTES * (counts.length + earlier.length + exactAtAnchor.length);
+                + (long) Long.BYTES * (counts.length + earlier.length + atAnchor.size());
     }
 
     Scan.Answer scan(Scan scan) {
@@ -87,10 +80,14 @@ final class ShardRelease {
     /** It spares the asker a second round of questions, for the estimates. */
     private Row withAnchor(Row row, int anchor) {
         byte[] key = row.key();
-        long exact = exactAtAnchor.length == 0 ? HIDDEN : exactAtAnchor[firstAfter(key) - 1];
-        return exact == HIDDEN
-                ? row
-                : new Row(key, row.count(), row.earlier(), plan.publisher().publish(key, 0, key.length, anchor, exact));
+        int index = firstAfter(key) - 1;
+        return anchored.get(index)
+                ? new Row(
+                        key,
+                        row.count(),
+                        row.earlier(),
+                        atAnchor.publish(index, plan.publisher(), key, 0, key.length, anchor))
+                : row;
     }
 
     /** One more than the limit, if there are so many. */
@@ -149,48 +146,12 @@ final class ShardRelease {
         return earlier.length == 0 ? 0 : earlier[row];
     }
 
-    private static List<Listed> listed(History history, Scan scan) {
-        boolean anyKey = history.plan().calibration().parameters().lookups() == Lookups.ANY;
-        int listedBy = anyKey || scan.since() == Scan.NO_MINUTE ? scan.minute() : scan.since();
-        List<Listed> listed = new ArrayList<>();
-        for (Section section : history.through(listedBy, Kind.LISTINGS)) {
-            Listings.read(section, (minute, ordinal, bytes, offset, length) -> {
-                if (minute <= listedBy
-                        && KeyCodec.keyIndex(bytes, offset) == scan.filter().keyIndex()) {
-                    listed.add(new Listed(ordinal, minute, Arrays.copyOfRange(bytes, offset, offset + length)));
-                }
-            });
-        }
-        listed.sort(Comparator.comparing(Listed::key, Arrays::compareUnsigned));
-        return listed;
-    }
-
-    /** That these keys were played is public, so each is sought only until the newest run that has it. */
-    private static long[] exact(History history, long[] byOrdinal, int minute) {
-        long[] values = new long[byOrdinal.length];
-        history.newestThrough(minute).ifPresent(newest -> {
-            for (long sought : byOrdinal) {
-                newest.points((int) (sought >>> Integer.SIZE), (_, count, _) -> values[(int) sought] = count);
-            }
-        });
-        for (Section section : history.through(minute, Kind.RUN).reversed()) {
-            Run run = new Run(section);
-            for (long sought : byOrdinal) {
-                int row = (int) sought;
-                if (values[row] == 0 && run.seek((int) (sought >>> Integer.SIZE))) {
-                    run.points((at, count, _) -> values[row] = at <= minute ? count : values[row]);
-                }
-            }
-        }
-        return values;
-    }
-
-    private long[] published(History history, long[] byOrdinal, int minute) {
-        long[] values = exact(history, byOrdinal, minute);
+    private long[] published(ListedKeys listed, int minute) {
+        ExactCounts exact = listed.countsAt(minute);
         Publisher publisher = plan.publisher();
+        long[] values = new long[exact.size()];
         Arrays.setAll(
-                values,
-                row -> publisher.publish(keys, starts[row], starts[row + 1] - starts[row], minute, values[row]));
+                values, row -> exact.publish(row, publisher, keys, starts[row], starts[row + 1] - starts[row], minute));
         return values;
     }
 }

@@ -1,6 +1,7 @@
 package hushcount.server.counter.serve;
 
 import hushcount.server.counter.tally.History;
+import hushcount.server.counter.tally.SpanTotals;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ final class ShardReleases {
     private static final long ENTRY_BYTES = 1024;
 
     private final LinkedHashMap<Name, Slot> recent = new LinkedHashMap<>(16, 0.75f, true);
+    private final SpanTotals totals = new SpanTotals();
     private long bytes;
 
     /** The plan's fingerprint stands for the day. */
@@ -32,7 +34,7 @@ final class ShardReleases {
         // Many nodes ask for a new release at once, and only the first works it out.
         synchronized (slot) {
             if (slot.release == null) {
-                slot.release = new ShardRelease(history, scan);
+                slot.release = new ShardRelease(shard, history, scan, totals);
                 admit(name, slot, ENTRY_BYTES + slot.release.heapBytes());
             }
             return slot.release;

@@ -9,6 +9,7 @@ import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.KeyIndex;
 import hushcount.server.counter.file.MinuteStamp;
 import hushcount.server.counter.file.Pages;
+import hushcount.server.counter.file.Run;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.ledger.feed.DeltaFeed.Deltas;
@@ -147,14 +148,12 @@ public final class DayTally implements AutoCloseable {
         OpenMinute.Changes changes = open.close();
         NewestMinute unwritten = changes.unwritten();
         List<Section> added = changes.sections();
-        if (unwritten != null && keys.mayBePagedOut()) {
+        if (keys.mayBePagedOut()) {
             // Writing the run checks the counts, and neither a digest nor a reader may rest on a damaged one.
-            added = joined(added, List.of(takeRun(unwritten)));
+            added = joined(added, takeRun(unwritten));
             unwritten = null;
         }
-        if (unwritten != null || !added.isEmpty()) {
-            history = new History(plan, keys.index(), joined(history.sections(), added), unwritten);
-        }
+        history = new History(plan, keys.index(), joined(history.sections(), added), unwritten);
         long heads = hasher.hash(position);
         int count = stampCount;
         long previous = count == 0 ? 0 : stamps[count - 1].digest();
@@ -259,7 +258,7 @@ public final class DayTally implements AutoCloseable {
     private void writeRun() {
         NewestMinute unwritten = history.newest();
         if (unwritten != null) {
-            List<Section> run = List.of(takeRun(unwritten));
+            List<Section> run = takeRun(unwritten);
             Unsaved last = unsaved.removeLast();
             unsaved.add(new Unsaved(joined(last.sections(), run), last.keyCount(), last.position()));
             unsavedBytes += unsaved.getLast().bytes() - last.bytes();
@@ -267,15 +266,22 @@ public final class DayTally implements AutoCloseable {
         }
     }
 
-    private Section takeRun(NewestMinute unwritten) {
+    /** Empty if the minute changed nothing. */
+    private List<Section> takeRun(NewestMinute unwritten) {
+        if (!open.hasChanges()) {
+            unwritten.written(Run.EMPTY);
+            return List.of();
+        }
         Section run = buffers.hold(open.run(unwritten));
         unwritten.written(run);
         open.clearChanges();
-        return run;
+        return List.of(run);
     }
 
     private static List<Section> joined(List<Section> first, List<Section> second) {
-        return Stream.concat(first.stream(), second.stream()).toList();
+        return second.isEmpty()
+                ? first
+                : Stream.concat(first.stream(), second.stream()).toList();
     }
 
     /** A shard may move away while its rows arrive, and nothing else would stop a write to the memory that it had. */

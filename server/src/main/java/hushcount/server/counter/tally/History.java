@@ -1,9 +1,12 @@
 package hushcount.server.counter.tally;
 
 import hushcount.server.counter.file.DayContents;
+import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.KeyIndex;
+import hushcount.server.counter.file.Run;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +26,7 @@ public record History(
         return new History(plan, archive.directory().orElseThrow(), archive.sections(), null);
     }
 
-    /** What follows the runs {@link #through} a minute of the day. */
+    /** What follows the runs, if it is this minute of the day or an earlier one. */
     public Optional<NewestMinute> newestThrough(int minute) {
         return Optional.ofNullable(newest).filter(unwritten -> unwritten.minute() <= minute);
     }
@@ -33,5 +36,27 @@ public record History(
         return sections.stream()
                 .filter(section -> section.kind() == kind && section.first() <= minute)
                 .toList();
+    }
+
+    /** The runs of the long spans before a minute's own. */
+    public List<Section> runsBefore(int minute) {
+        int span = minute / DayLog.LONG_SPAN;
+        return runs(0, span, span);
+    }
+
+    /** All runs of a minute's long span, later ones too: where a run starts depends on who played. */
+    public List<Section> runsAround(int minute) {
+        int span = minute / DayLog.LONG_SPAN;
+        return runs(span, span + 1, DayLog.MOST_RUNS_IN_SPAN);
+    }
+
+    /** Minutes in which nobody played have no run. Empty ones stand in, so that the number does not show it. */
+    private List<Section> runs(int fromSpan, int toSpan, int least) {
+        List<Section> runs = new ArrayList<>(through(toSpan * DayLog.LONG_SPAN - 1, Kind.RUN));
+        runs.removeIf(run -> run.first() < fromSpan * DayLog.LONG_SPAN);
+        while (runs.size() < least) {
+            runs.add(Run.EMPTY);
+        }
+        return runs;
     }
 }

@@ -25,12 +25,12 @@ public final class NewestMinute {
         this.listed = listed;
     }
 
-    public int keyCount() {
+    int keyCount() {
         return keyCount;
     }
 
     /** Gives the key's point, as the run would. A key that did not change may get one too, with its old count. */
-    public synchronized void points(int ordinal, Run.Points points) {
+    synchronized void points(int ordinal, Run.Points points) {
         if (closed) {
             throw new IllegalStateException("the day was closed");
         }

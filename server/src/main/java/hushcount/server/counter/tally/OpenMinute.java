@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Adds rows to the counts, lists keys at the minute's end, and then writes down what changed. */
 final class OpenMinute {
@@ -44,10 +43,9 @@ final class OpenMinute {
     /**
      * @param content see {@link Digests}
      * @param sections all but the run
-     * @param unwritten null if the minute needs no run
+     * @param unwritten there is one even if nobody played, so that a read does not show that
      */
-    record Changes(
-            long content, List<Section> sections, @Nullable NewestMinute unwritten) {}
+    record Changes(long content, List<Section> sections, NewestMinute unwritten) {}
 
     private static final class Rows {
         final KeyBatch keys = new KeyBatch();
@@ -142,8 +140,7 @@ final class OpenMinute {
         if (newCandidates.size() > 0) {
             sections.add(Section.of(Kind.CANDIDATES, minute, minute, newCandidates));
         }
-        Changes changes =
-                new Changes(content, sections, changedCount > 0 ? new NewestMinute(minute, entries, listed) : null);
+        Changes changes = new Changes(content, sections, new NewestMinute(minute, entries, listed));
         content = 0;
         minute++;
         return changes;
@@ -162,6 +159,10 @@ final class OpenMinute {
             throw new DamageException("a count that was paged out is damaged");
         }
         return run.finish();
+    }
+
+    boolean hasChanges() {
+        return changedCount > 0;
     }
 
     void clearChanges() {

@@ -124,8 +124,8 @@ class StoredDayTest {
             beforeClose = tally.history();
         }
         assertThatIllegalStateException()
-                .isThrownBy(() ->
-                        new ShardRelease(beforeClose, new Scan(39, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1)));
+                .isThrownBy(() -> new ShardReleases()
+                        .get(0, beforeClose, new Scan(39, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1)));
     }
 
     @Test
@@ -187,7 +187,8 @@ class StoredDayTest {
         }
         try (Archive archive = Archive.open(root.resolve("archive"))) {
             Scan scan = new Scan(1, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1 << 16);
-            assertThat(new ShardRelease(History.ofArchive(PLAN, archive.contents()), scan)
+            assertThat(new ShardReleases()
+                            .get(0, History.ofArchive(PLAN, archive.contents()), scan)
                             .scan(scan)
                             .rows())
                     .extracting(Row::key)
@@ -458,7 +459,7 @@ class StoredDayTest {
     private static byte[] read(History history, int last) {
         byte[] question = LookUp.question(IntStream.rangeClosed(0, last).toArray(), KEYS);
         Scan scan = new Scan(last, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1000);
-        Scan.Answer release = new ShardRelease(history, scan).scan(scan);
+        Scan.Answer release = new ShardReleases().get(0, history, scan).scan(scan);
         assertThat(release.rows()).isNotEmpty();
         return new ByteWriter()
                 .writeRaw(LookUp.answer(history, last, HASHER, new ByteReader(question)))
