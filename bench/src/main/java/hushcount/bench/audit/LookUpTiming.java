@@ -27,7 +27,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** An analyst times a local node's answers. A coin picks, for each request, keys that one listener played or nobody. */
-@Command(name = "timing", description = "Measures whether a look-up's time tells a played key from an unplayed one.")
+@Command(name = "timing", description = "Measures whether a read's time tells a played key from an unplayed one.")
 public final class LookUpTiming implements Callable<Void> {
     private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
     private static final int STEPS = 30;
@@ -46,13 +46,21 @@ public final class LookUpTiming implements Callable<Void> {
     @Option(names = "--bare", description = "Measures only inside a shard, with no deadline.")
     private boolean bare;
 
+    @Option(names = "--rankings", description = "Measures only tops, downloads and risers.")
+    private boolean rankings;
+
     private final Figures figures = new Figures();
 
     @Override
     public Void call() throws IOException, InterruptedException {
-        BareTiming.measure(figures);
-        if (!bare) {
+        if (!rankings) {
+            BareTiming.measure(figures);
+        }
+        if (!bare && !rankings) {
             measureOverHttp();
+        }
+        if (!bare) {
+            RankingTiming.measure(figures);
         }
         figures.print();
         return null;
@@ -153,11 +161,11 @@ public final class LookUpTiming implements Callable<Void> {
         return expectingOk(() -> analyst.post("/v1/counts", "application/json", body));
     }
 
-    private static Runnable expectingOk(Supplier<Api.Response> request) {
+    static Runnable expectingOk(Supplier<Api.Response> request) {
         return () -> {
             Api.Response answer = request.get();
             if (answer.status() != 200) {
-                throw new Failure("a look-up failed: " + answer.body());
+                throw new Failure("a read failed: " + answer.body());
             }
         };
     }

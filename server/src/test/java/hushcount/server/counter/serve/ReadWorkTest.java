@@ -58,7 +58,7 @@ class ReadWorkTest {
                 history -> scan(new ShardReleases(), history, download(LAST)),
                 history -> LookUps.one(history, HASHER, TALLIES.getFirst(), MIDNIGHT + LAST));
         try (Day without = new Day(-1);
-                Day with = new Day(LAST)) {
+                Day with = new Day(315)) {
             for (Consumer<History> read : reads) {
                 assertThat(runsRead(with.history(), read))
                         .isEqualTo(runsRead(without.history(), read))
