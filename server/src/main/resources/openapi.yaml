@@ -398,6 +398,8 @@ components:
         change_stddev: {type: [number, "null"]}
         change_low: {type: [integer, "null"]}
         change_high: {type: [integer, "null"]}
+        change_since: {$ref: "#/components/schemas/Time"}
+        missing_minutes: {description: "How many minutes of the period asked for have no release, and so are not in the change.", type: integer}
         listed: {type: boolean}
         keys: {description: How many counts a sum or group adds up., type: integer}
     Marker:

@@ -2,6 +2,7 @@ package hushcount.cli.generate;
 
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
+import hushcount.cli.api.OutputName;
 import hushcount.client.HushcountClient;
 import hushcount.generator.Event;
 import hushcount.generator.EventLines;
@@ -20,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -107,15 +107,13 @@ public final class GenerateCommand implements Callable<Integer> {
     }
 
     private void write(Traffic traffic, Path file) throws IOException {
-        String name = file.toString().toLowerCase(Locale.ROOT);
-        EventLines.Format byName = name.matches(".*\\.csv(\\.gz)?") ? EventLines.Format.CSV : EventLines.Format.NDJSON;
-        EventLines.Format chosen = format != null ? format : byName;
+        EventLines.Format chosen = format != null ? format : new OutputName(file).format(EventLines.Format.NDJSON);
         EventLines lines = new EventLines(traffic.model(), chosen);
         long events = share.countAmong(traffic.pace().events());
         double bytes = (double) events * lines.lineLength();
         err().printf("Writing %,d events, %,.1f MB of text.%n", events, bytes / 1e6)
                 .flush();
-        try (OutputStream stream = new BufferedOutputStream(open(file, name, bytes), BUFFER_BYTES)) {
+        try (OutputStream stream = new BufferedOutputStream(open(file, bytes), BUFFER_BYTES)) {
             stream.write(chosen.header());
             Event event = new Event();
             for (long n = 0; n < events; n++) {
@@ -125,12 +123,12 @@ public final class GenerateCommand implements Callable<Integer> {
         }
     }
 
-    private static OutputStream open(Path file, String name, double bytes) throws IOException {
-        if (name.equals("-")) {
+    private static OutputStream open(Path file, double bytes) throws IOException {
+        if (file.toString().equals("-")) {
             // Unlike System.out, this reports a closed pipe.
             return new FileOutputStream(FileDescriptor.out);
         }
-        boolean compress = name.endsWith(".gz");
+        boolean compress = new OutputName(file).isCompressed();
         Path place = Files.exists(file)
                 ? file
                 : file.toAbsolutePath().resolveSibling(".").normalize();

@@ -52,6 +52,12 @@ final class Display {
             System.out.println(
                     "\nSum\n" + Table.of(Json.MAPPER.createArrayNode().add(answer.get("sum"))));
         }
+        if (answer.has("minute") && rows.path(0).path("missing_minutes").asLong(0) > 0) {
+            System.err.printf(
+                    "The change starts after %s, and leaves out %,d minutes of the period that have no release.%n",
+                    rows.get(0).get("change_since").asString(),
+                    rows.get(0).get("missing_minutes").asLong());
+        }
         if (rows.path(0).has("estimate")) {
             System.err.println(
                     "count is after the caps, and low to high is its 95% interval. estimate aims at all events.");

@@ -2,6 +2,7 @@ package hushcount.cli.read;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
+import hushcount.cli.api.OutputName;
 import hushcount.server.read.format.RowFormat;
 import hushcount.server.store.Directories;
 import java.io.IOException;
@@ -68,7 +69,7 @@ public final class Download {
                 "." + file.getFileName() + "." + ProcessHandle.current().pid() + ".part");
         Files.createDirectories(draft.toAbsolutePath().resolveSibling("."));
         try {
-            boolean compress = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
+            boolean compress = new OutputName(file).isCompressed();
             try (OutputStream stored = Files.newOutputStream(draft);
                     OutputStream body = compress ? new GZIPOutputStream(stored, 1 << 16) : stored) {
                 copy(minute, body);

@@ -4,6 +4,7 @@ import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
+import hushcount.cli.api.OutputName;
 import hushcount.cli.kafka.Kafka;
 import hushcount.cli.kafka.KafkaOptions;
 import hushcount.server.config.Role;
@@ -16,8 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -153,12 +152,12 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     private RowFormat format() {
-        String name = String.valueOf(out).toLowerCase(Locale.ROOT);
-        return format != null
-                ? format
-                : Arrays.stream(RowFormat.values())
-                        .filter(known -> name.matches(".*\\." + known.extension() + "(\\.gz)?"))
-                        .findAny()
-                        .orElse(RowFormat.NDJSON);
+        if (format != null || out == null) {
+            return Objects.requireNonNullElse(format, RowFormat.NDJSON);
+        }
+        // A range goes into a folder, which may have any name.
+        return from != null || follow
+                ? new OutputName(out).knownFormat(RowFormat.values()).orElse(RowFormat.NDJSON)
+                : new OutputName(out).format(RowFormat.NDJSON);
     }
 }

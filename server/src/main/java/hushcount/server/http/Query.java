@@ -3,6 +3,7 @@ package hushcount.server.http;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Minutes;
 import hushcount.server.ingest.Rfc3339;
+import hushcount.server.read.Period;
 import hushcount.server.read.Release;
 import hushcount.server.read.Releases;
 import hushcount.server.read.Selection;
@@ -122,21 +123,15 @@ final class Query {
                 };
     }
 
-    /** Whether it is a length of time with its unit, such as 1h. */
-    static boolean isLength(String text) {
-        return STEP.matcher(text).matches() && Character.isLetter(text.charAt(text.length() - 1));
-    }
-
-    /** An earlier minute, named by its start or by how long before the release it is. */
-    static @Nullable Integer since(@Nullable String text, Release release) {
+    /** The time after an earlier minute, which is named by its start or by how long before the release it is. */
+    static @Nullable Period since(@Nullable String text, Release release) {
         if (text == null) {
             return null;
         }
         Matcher length = STEP.matcher(text);
-        if (isLength(text) && length.matches()) {
-            return Math.max(0, release.minute() - lengthOf(length));
-        }
-        return minute("since", text);
+        return length.matches() && !length.group(2).isEmpty()
+                ? Period.ofLength(lengthOf(length), release)
+                : Period.since(Objects.requireNonNull(minute("since", text)), release);
     }
 
     @Nullable
@@ -149,7 +144,7 @@ final class Query {
         if (millis == Rfc3339.MALFORMED) {
             throw new Refusal(400, name + " must be a date, such as 2026-03-06.");
         }
-        return Minutes.day(minuteOf(millis));
+        return Minutes.day(minuteWithinReach("The day " + text, millis));
     }
 
     /** The minute that a time falls in. */
@@ -168,7 +163,7 @@ final class Query {
             return null;
         }
         long millis = millis(name, text);
-        int minute = minuteOf(millis);
+        int minute = minuteWithinReach("The minute " + text, millis);
         if (millis % Minutes.MILLIS != 0) {
             throw new Refusal(400, name + " must be the start of a minute, such as " + Minutes.format(minute) + ".");
         }
@@ -182,6 +177,15 @@ final class Query {
             throw new Refusal(400, name + " must be an RFC 3339 time with an offset, such as 2026-03-06T05:00:00Z.");
         }
         return millis;
+    }
+
+    /** For a time that an answer may name, which must be the one asked for. */
+    private static int minuteWithinReach(String subject, long millis) {
+        int minute = minuteOf(millis);
+        if (minute == FARTHEST_MINUTE) {
+            throw new Refusal(404, subject + " is far in the future: nothing is planned or published for it.");
+        }
+        return minute;
     }
 
     private static int minuteOf(long millis) {

@@ -7,6 +7,7 @@ import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.Catalogue;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
+import hushcount.server.read.Period;
 import hushcount.server.read.PrivacyReport;
 import hushcount.server.read.Release;
 import hushcount.server.read.Releases;
@@ -102,12 +103,12 @@ final class ReadEndpoints {
         Catalogue catalogue = Catalogue.parse(
                 exchange.body(MOST_CATALOGUE_MEBIBYTES, HEAP_PER_CATALOGUE_BYTE).readAllBytes());
         Release release = release(exchange, catalogue.minute());
-        Integer since = Query.since(catalogue.since(), release);
+        Period period = Query.since(catalogue.since(), release);
         if (catalogue.size() > BULK_ROWS) {
             exchange.reserve((long) catalogue.size() * HEAP_PER_KEY);
             exchange.reply().takeTurn();
         }
-        send(exchange, lookUps.many(release, since, catalogue), format);
+        send(exchange, lookUps.many(release, period, catalogue), format);
     }
 
     private void series(Exchange exchange) throws IOException, InterruptedException {
@@ -160,13 +161,9 @@ final class ReadEndpoints {
             throw new Refusal(400, "Risers need since: an earlier minute, or a length of time such as 1h.");
         }
         Release release = release(exchange, query.option("minute"));
-        int since = Objects.requireNonNull(Query.since(given, release));
+        Period period = Objects.requireNonNull(Query.since(given, release));
         exchange.reply().takeTurn();
-        // A panel of the last hour's risers should work in a cluster's first hour too.
-        Table rows = Query.isLength(given) && !(release.view().standing(since) instanceof View.Published)
-                ? listings.risersOfDay(release, query.selection(), n)
-                : listings.risers(release, since, query.selection(), n);
-        send(exchange, rows, format);
+        send(exchange, listings.risers(release, period, query.selection(), n), format);
     }
 
     private void privacy(Exchange exchange) {

@@ -21,7 +21,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -53,68 +52,43 @@ public final class Listings {
 
     public Table top(Release release, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys());
-        return table(release, filter, Set.of(), largestReadings(release, filter, n));
+        List<Row> rows = largest(new Span(null, release), filter, n, n);
+        return table(release, filter, Set.of(), readings(release, filter, rows, null).stream());
     }
 
-    /** The risers since the day began, when each key's change is its whole count. */
-    public Table risersOfDay(Release release, Selection selection, int n) {
+    public Table risers(Release release, Period period, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys());
-        Stream<Reading> readings = largestReadings(release, filter, n)
-                .map(top -> new Reading(top.key(), top.minute(), true, top.count(), top.estimate(), top.count()));
+        Stream<Reading> readings = period.spans().size() > 1
+                ? risersOverDays(release, period, filter, n)
+                : readings(release, filter, largest(period.spans().getFirst(), filter, n, n), period).stream();
         return table(release, filter, Set.of(Extra.CHANGE), readings);
     }
 
-    private Stream<Reading> largestReadings(Release release, KeyFilter filter, int n) {
-        List<Row> rows =
-                largest(n, most -> counters.top(release.topology(), release.day(), release.minute(), filter, most));
-        return readings(release, filter, rows, null).stream();
-    }
-
-    public Table risers(Release release, int since, Selection selection, int n) {
-        KeyFilter filter = selection.in(release.keys());
-        Span.requireBefore(since, release);
-        if (Minutes.day(since) != Minutes.day(release.minute())) {
-            return table(release, filter, Set.of(Extra.CHANGE), risersOverDays(release, since, filter, n));
-        }
-        Release start = Releases.in(release.view(), since);
-        List<Row> rows = largest(
-                n,
-                most -> counters.risers(
-                        release.topology(), release.day(), start.minute(), release.minute(), filter, most));
-        return table(
-                release,
-                filter,
-                Set.of(Extra.CHANGE),
-                readings(release, filter, rows, release.stddevSince(filter.keyIndex(), since)).stream());
-    }
-
     /** Keys are listed by the day, so each day names its own risers, and these are ranked by their whole change. */
-    private Stream<Reading> risersOverDays(Release release, int since, KeyFilter filter, int n) {
+    private Stream<Reading> risersOverDays(Release release, Period period, KeyFilter filter, int n) {
         int each = Math.clamp(CANDIDATES_PER_ROW * (long) n, LEAST_CANDIDATES, CounterReader.MOST_TOP_ROWS);
         SortedSet<byte[]> candidates = new TreeSet<>(Arrays::compareUnsigned);
-        List<Span> spans = Span.between(since, release);
-        for (Span span : spans) {
-            Release end = span.end();
-            Integer start = span.since();
-            largest(
-                            n,
-                            _ -> start == null
-                                    ? counters.top(end.topology(), end.day(), end.minute(), filter, each)
-                                    : counters.risers(end.topology(), end.day(), start, end.minute(), filter, each))
-                    .forEach(row -> candidates.add(row.key()));
-            LookUps.requireRoom(candidates.size(), spans);
+        for (Span span : period.spans()) {
+            largest(span, filter, n, each).forEach(row -> candidates.add(row.key()));
+            LookUps.requireRoom(candidates.size(), period.spans());
         }
         return new LookUps(counters)
-                .readings(release, since, List.copyOf(candidates))
+                .readings(release, period, List.copyOf(candidates))
                 .filter(reading -> reading.change() != null)
                 .sorted(Comparator.comparingLong(
                         reading -> -Objects.requireNonNull(reading.change()).count()))
                 .limit(n);
     }
 
-    /** Any n will do, as long as the answer stays within the limit. */
-    private static List<Row> largest(int n, IntFunction<CompletableFuture<List<Row>>> ask) {
-        List<Row> rows = Waiting.awaitCounters(ask.apply(Math.min(n, CounterReader.MOST_TOP_ROWS)));
+    /** The keys that rose most in a span. Any n will do, as long as the answer stays within the limit. */
+    private List<Row> largest(Span span, KeyFilter filter, int n, int wanted) {
+        Release end = span.end();
+        Integer since = span.since();
+        int most = Math.min(wanted, CounterReader.MOST_TOP_ROWS);
+        List<Row> rows = Waiting.awaitCounters(
+                since == null
+                        ? counters.top(end.topology(), end.day(), end.minute(), filter, most)
+                        : counters.risers(end.topology(), end.day(), since, end.minute(), filter, most));
         if (n > rows.size() && rows.size() == CounterReader.MOST_TOP_ROWS) {
             throw new Refusal(400, "At most 10,000 rows are ranked. Give a smaller n, or download the release.");
         }
@@ -126,7 +100,11 @@ public final class Listings {
                 .table(Map.of("minute", Minutes.format(release.minute())), readings);
     }
 
-    private List<Reading> readings(Release release, KeyFilter filter, List<Row> rows, @Nullable Double stddevOfChange) {
+    /** @param period within the release's day */
+    private List<Reading> readings(Release release, KeyFilter filter, List<Row> rows, @Nullable Period period) {
+        Integer since = period == null ? null : period.spans().getFirst().since();
+        double stddevOfChange =
+                since == null ? release.stddev(filter.keyIndex()) : release.stddevSince(filter.keyIndex(), since);
         double stddev = release.stddev(filter.keyIndex());
         DayLookUp.Answer estimates = release.parameters().estimation().enabled() && !rows.isEmpty()
                 ? DayLookUp.ofRows(counters, release, rows).await()
@@ -138,10 +116,13 @@ public final class Listings {
                         true,
                         Interval.ofRow(rows.get(i).count(), stddev),
                         estimates == null ? null : estimates.estimate(i, rows.get(i)),
-                        stddevOfChange == null
-                                ? null
-                                : Interval.ofChange(rows.get(i).rise(), stddevOfChange)))
+                        period == null ? null : change(rows.get(i), since, stddevOfChange),
+                        period == null ? null : period.coverage()))
                 .toList();
+    }
+
+    private static Interval change(Row row, @Nullable Integer since, double stddev) {
+        return since == null ? Interval.ofRow(row.count(), stddev) : Interval.ofChange(row.rise(), stddev);
     }
 
     /** Fetches each page while the one before it is written. */

@@ -29,18 +29,18 @@ public final class LookUps {
         this.counters = counters;
     }
 
-    /** With an earlier minute as {@code since}, the row has the change since then too. */
-    public Table one(Release release, @Nullable Integer since, Map<String, String> key) {
-        Found found = new Found(release, since, List.of(release.keys().encode(key)));
+    /** With a period, the row has the change over it too. */
+    public Table one(Release release, @Nullable Period period, Map<String, String> key) {
+        Found found = new Found(release, period, List.of(release.keys().encode(key)));
         return found.layout().table(Map.of(), found.readings());
     }
 
     /** A row for each key or, if the catalogue names groups, for each group in the order of its first key. */
-    public Table many(Release release, @Nullable Integer since, Catalogue catalogue) {
+    public Table many(Release release, @Nullable Period period, Catalogue catalogue) {
         Catalogue.Keys keys = catalogue.keysOf(release);
-        Found found = new Found(release, since, keys.encoded());
+        Found found = new Found(release, period, keys.encoded());
         boolean estimates = release.parameters().estimation().enabled();
-        Sum sum = new Sum(found.roundingsOfChange, estimates);
+        Sum sum = new Sum(found.coverage, found.roundingsOfChange, estimates);
         found.readings().forEach(sum::add);
         Map<String, Object> summary = new LinkedHashMap<>();
         summary.put("minute", Minutes.format(release.minute()));
@@ -51,7 +51,8 @@ public final class LookUps {
         }
         Map<List<String>, Sum> groups = new LinkedHashMap<>();
         for (int i = 0; i < keys.encoded().size(); i++) {
-            groups.computeIfAbsent(keys.groups().get(i), _ -> new Sum(found.roundingsOfChange, estimates))
+            groups.computeIfAbsent(
+                            keys.groups().get(i), _ -> new Sum(found.coverage, found.roundingsOfChange, estimates))
                     .add(found.reading(i));
         }
         return new Table(
@@ -60,8 +61,8 @@ public final class LookUps {
                 groups.entrySet().stream().map(group -> group.getValue().cells(group.getKey())));
     }
 
-    Stream<Reading> readings(Release release, int since, List<byte[]> keys) {
-        return new Found(release, since, keys).readings();
+    Stream<Reading> readings(Release release, Period period, List<byte[]> keys) {
+        return new Found(release, period, keys).readings();
     }
 
     static void requireRoom(int keys, List<Span> spans) {
@@ -79,17 +80,19 @@ public final class LookUps {
         private final Release release;
         private final List<byte[]> keys;
         private final List<Span> spans;
+        private final @Nullable Coverage coverage;
         private final int roundingsOfChange;
         private final List<DayLookUp.Answer> bySpan;
         private final double[] stddevs;
         private final double[] changeVariances;
 
-        Found(Release release, @Nullable Integer since, List<byte[]> keys) {
+        Found(Release release, @Nullable Period period, List<byte[]> keys) {
             this.release = release;
             this.keys = keys;
-            spans = since == null ? List.of(new Span(null, release)) : Span.between(since, release);
+            spans = period == null ? List.of(new Span(null, release)) : period.spans();
+            coverage = period == null ? null : period.coverage();
             requireRoom(keys.size(), spans);
-            roundingsOfChange = since == null ? 0 : valuesPerKey(spans);
+            roundingsOfChange = period == null ? 0 : valuesPerKey(spans);
             stddevs = forEachKey(release::stddev);
             changeVariances = forEachKey(index ->
                     spans.stream().mapToDouble(span -> span.variance(index)).sum());
@@ -129,7 +132,8 @@ public final class LookUps {
                     counts.listed(last),
                     count,
                     bySpan.getLast().estimate(i, last),
-                    roundingsOfChange > 0 ? change(i, keyIndex) : null);
+                    roundingsOfChange > 0 ? change(i, keyIndex) : null,
+                    coverage);
         }
 
         private @Nullable Interval change(int i, int keyIndex) {

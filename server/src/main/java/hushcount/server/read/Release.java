@@ -5,9 +5,18 @@ import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Topology;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
+import java.util.Optional;
 
 /** A published minute, with what it takes to read it. */
 public record Release(View view, View.Published day, int minute) {
+    /** A day's newest release up to a minute, if it has one. */
+    static Optional<Release> newestOf(View view, int day, int latest) {
+        return view.newestOf(day)
+                .map(newest -> new Release(
+                        view, newest, Math.min(latest, newest.proof().minute())))
+                .filter(release -> release.minute() >= release.firstOfDay());
+    }
+
     /** The first published minute of its day. */
     public int firstOfDay() {
         return Math.max(view.schedule().firstMinute(), Minutes.firstOf(Minutes.day(minute)));

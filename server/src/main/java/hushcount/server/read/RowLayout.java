@@ -22,11 +22,14 @@ final class RowLayout {
 
     static final List<Column> COUNT = intervalColumns("count", "");
     static final List<Column> CHANGE = intervalColumns("change", "change_");
+    static final List<Column> COVERAGE =
+            List.of(new Column("change_since", Column.Type.MINUTE), new Column("missing_minutes", Column.Type.INTEGER));
     static final Column KEYS = new Column("keys", Column.Type.INTEGER);
     static final Column ESTIMATE = new Column("estimate", Column.Type.INTEGER);
     private static final Column MINUTE = new Column("minute", Column.Type.MINUTE);
     private static final Column LISTED = new Column("listed", Column.Type.FLAG);
-    private static final List<String> OWN_NAMES = Stream.of(COUNT, CHANGE, List.of(KEYS, ESTIMATE, MINUTE, LISTED))
+    private static final List<String> OWN_NAMES = Stream.of(
+                    COUNT, CHANGE, COVERAGE, List.of(KEYS, ESTIMATE, MINUTE, LISTED))
             .flatMap(List::stream)
             .map(Column::name)
             .toList();
@@ -37,6 +40,7 @@ final class RowLayout {
     private final int countColumn;
     private final int estimateColumn;
     private final int changeColumn;
+    private final int coverageColumn;
     private final int listedColumn;
 
     /** @param keyIndexes the keys and rollups that rows may have */
@@ -53,6 +57,7 @@ final class RowLayout {
         countColumn = add(true, COUNT);
         estimateColumn = add(parameters.estimation().enabled(), List.of(ESTIMATE));
         changeColumn = add(extras.contains(Extra.CHANGE), CHANGE);
+        coverageColumn = add(extras.contains(Extra.CHANGE), COVERAGE);
         listedColumn = add(extras.contains(Extra.LISTED), List.of(LISTED));
     }
 
@@ -84,6 +89,13 @@ final class RowLayout {
         }
     }
 
+    static void putCoverage(@Nullable Object[] cells, int at, @Nullable Coverage coverage) {
+        if (coverage != null) {
+            cells[at] = coverage.since();
+            cells[at + 1] = (long) coverage.missingMinutes();
+        }
+    }
+
     Table table(Map<String, ?> summary, Stream<Reading> readings) {
         return new Table(summary, columns, readings.map(this::cells));
     }
@@ -97,6 +109,7 @@ final class RowLayout {
         }
         putInterval(cells, countColumn, reading.count());
         putInterval(cells, changeColumn, reading.change());
+        putCoverage(cells, coverageColumn, reading.coverage());
         if (estimateColumn >= 0) {
             cells[estimateColumn] = reading.estimate();
         }

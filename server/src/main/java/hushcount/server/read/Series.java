@@ -36,7 +36,14 @@ public final class Series {
      * @param firstRow 1 if the first of them is only there to give the next its change, else 0
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Part(Release day, int[] minutes, int firstRow) {}
+    private record Part(Release day, int[] minutes, int firstRow) {
+        /** The time that ends at one of the minutes, and starts after the one before it. */
+        Span span(int position) {
+            return new Span(
+                    position == 0 ? null : minutes[position - 1],
+                    new Release(day.view(), day.day(), minutes[position]));
+        }
+    }
 
     /**
      * The published minutes among {@code from}, {@code from + step} and so on up to {@code to}.
@@ -49,7 +56,7 @@ public final class Series {
             int start = from + Math.ceilDiv(first - from, step) * step;
             return new Part(day, stepping(start, day.minute(), step).toArray(), 0);
         });
-        return lookUp(parts, key, false);
+        return lookUp(parts, key, null);
     }
 
     /**
@@ -68,7 +75,7 @@ public final class Series {
             return new Part(
                     day, IntStream.concat(ends, IntStream.of(day.minute())).toArray(), firstRow);
         });
-        return lookUp(parts, key, true);
+        return lookUp(parts, key, period);
     }
 
     private static IntStream stepping(int first, int last, int step) {
@@ -79,18 +86,15 @@ public final class Series {
     private static List<Part> parts(View view, int from, int to, BiFunction<Release, Integer, Part> pick) {
         List<Part> parts = new ArrayList<>();
         for (int day = Minutes.day(from); day <= Minutes.day(to); day++) {
-
-            view.newestOf(day)
-                    .map(newest -> new Release(
-                            view, newest, Math.min(to, newest.proof().minute())))
-                    .filter(last -> last.minute() >= Math.max(from, last.firstOfDay()))
+            Release.newestOf(view, day, to)
+                    .filter(last -> last.minute() >= from)
                     .map(last -> pick.apply(last, Math.max(from, last.firstOfDay())))
                     .filter(part -> part.minutes().length > 0)
                     .ifPresent(parts::add);
         }
         if (parts.isEmpty()) {
             throw view.standing(from) == Unreadable.NOT_YET
-                    ? Releases.refusal(Unreadable.NOT_YET, "The minute " + Minutes.format(from))
+                    ? new Refusal(404, "That range is not published yet.")
                     : new Refusal(404, "No minute of that range is published.");
         }
         return parts;
@@ -112,7 +116,8 @@ public final class Series {
         }
     }
 
-    private Table lookUp(List<Part> parts, Map<String, String> key, boolean changes) {
+    private Table lookUp(List<Part> parts, Map<String, String> key, @Nullable Integer period) {
+        boolean changes = period != null;
         List<byte[]> encoded =
                 parts.stream().map(part -> part.day().keys().encode(key)).toList();
         SteadyLookUp lookUp = new SteadyLookUp(counters);
@@ -136,7 +141,8 @@ public final class Series {
                         counts.listed(i),
                         count(part, keyIndex, counts, i),
                         answers.get(day).estimate(0, i),
-                        changes ? change(part, keyIndex, counts, i) : null));
+                        changes ? change(part, keyIndex, counts, i) : null,
+                        period == null ? null : Coverage.of(List.of(part.span(i)), period)));
             }
         }
         Set<Extra> extras = changes ? EnumSet.allOf(Extra.class) : EnumSet.of(Extra.MINUTE, Extra.LISTED);

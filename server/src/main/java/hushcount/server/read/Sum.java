@@ -25,6 +25,7 @@ final class Sum {
         }
     }
 
+    private final @Nullable Coverage coverage;
     private final int roundingsOfChange;
     private final boolean withEstimate;
     private final Total counts = new Total();
@@ -32,7 +33,8 @@ final class Sum {
     private long estimate;
 
     /** @param roundingsOfChange how many published counts go into one key's change; 0 if none is asked for */
-    Sum(int roundingsOfChange, boolean withEstimate) {
+    Sum(@Nullable Coverage coverage, int roundingsOfChange, boolean withEstimate) {
+        this.coverage = coverage;
         this.withEstimate = withEstimate;
         this.roundingsOfChange = roundingsOfChange;
     }
@@ -49,6 +51,7 @@ final class Sum {
         columns.addAll(RowLayout.COUNT);
         columns.addAll(withEstimate ? List.of(RowLayout.ESTIMATE) : List.of());
         columns.addAll(roundingsOfChange > 0 ? RowLayout.CHANGE : List.of());
+        columns.addAll(coverage != null ? RowLayout.COVERAGE : List.of());
         columns.add(RowLayout.KEYS);
         return columns;
     }
@@ -57,7 +60,8 @@ final class Sum {
     Object[] cells(List<String> labels) {
         int estimateColumn = labels.size() + RowLayout.COUNT.size();
         int changeColumn = estimateColumn + (withEstimate ? 1 : 0);
-        int keysColumn = changeColumn + (roundingsOfChange > 0 ? RowLayout.CHANGE.size() : 0);
+        int coverageColumn = changeColumn + (roundingsOfChange > 0 ? RowLayout.CHANGE.size() : 0);
+        int keysColumn = coverageColumn + (coverage != null ? RowLayout.COVERAGE.size() : 0);
         @Nullable Object[] cells = labels.toArray(new Object[keysColumn + 1]);
         RowLayout.putInterval(cells, labels.size(), Interval.ofSum(counts.sum, counts.variance, counts.rows));
         if (withEstimate) {
@@ -69,6 +73,7 @@ final class Sum {
                     changeColumn,
                     Interval.ofSum(changes.sum, changes.variance, changes.rows * roundingsOfChange));
         }
+        RowLayout.putCoverage(cells, coverageColumn, coverage);
         cells[keysColumn] = counts.rows;
         return cells;
     }
@@ -76,7 +81,7 @@ final class Sum {
     Map<String, @Nullable Object> members() {
         Map<String, @Nullable Object> members = new LinkedHashMap<>();
         @Nullable Object[] cells = cells(List.of());
-        columns(List.of()).forEach(column -> members.put(column.name(), cells[members.size()]));
+        columns(List.of()).forEach(column -> members.put(column.name(), column.inJson(cells[members.size()])));
         return members;
     }
 }

@@ -88,6 +88,9 @@ class ReadTest extends WithStagedNode {
         assertThat(node.get("/v1/top?minute=2026-03-05T22:59:00Z").refusal()).matches("404 .*before the cluster.*");
         assertThat(node.get("/v1/top?minute=9999-12-31T23:59:00Z").status()).isEqualTo(404);
         assertThat(node.get("/v1/series?day=2026-03-07&" + HIT).status()).isEqualTo(404);
+        for (String path : List.of("/v1/privacy/budget?to=9999-12-31", "/v1/top?minute=9999-12-31T00:00:00Z")) {
+            assertThat(node.get(path).refusal()).matches("404 .*9999-12-31.*");
+        }
         assertThat(node.get("/v1/privacy?day=2026-03-07").status()).isEqualTo(404);
         node.controller.firstRetainedDay = Minutes.day(LATEST);
         node.controller.lostThrough = LATEST + 5;
@@ -262,8 +265,6 @@ class ReadTest extends WithStagedNode {
                         row("latest", "track=hit&region=DE&since=330m")
                                 .asObject()
                                 .without(List.of("minute", "listed")));
-        assertThat(node.get("/v1/risers?since=7d").json())
-                .isEqualTo(node.get("/v1/risers?since=301m").json());
         assertThat(node.get("/v1/risers?since=60").status()).isEqualTo(400);
     }
 
@@ -276,8 +277,9 @@ class ReadTest extends WithStagedNode {
                         "2026-03-05T23:59:00Z", "2026-03-06T01:59:00Z", "2026-03-06T03:59:00Z", "2026-03-06T05:00:00Z");
         for (int i = 1; i < 4; i++) {
             String since = column(series, "minute").get(i - 1);
-            assertThat(series.at("/rows/" + i))
-                    .isEqualTo(row(column(series, "minute").get(i), HIT + "&since=" + since));
+            JsonNode lookUp = row(column(series, "minute").get(i), HIT + "&since=" + since);
+            // The last period is unfinished.
+            assertThat(series.at("/rows/" + i)).isEqualTo(lookUp.asObject().put("missing_minutes", i < 3 ? 0 : 59));
         }
         assertThat(node.get("/v1/series?from=2026-03-06T03:59:00Z&to=2026-03-06T03:59:00Z&per=2h&" + HIT)
                         .json()

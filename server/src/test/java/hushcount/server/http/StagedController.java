@@ -44,6 +44,9 @@ final class StagedController extends StagedViews implements ControllerClient {
     final List<DayPlan> plans = new ArrayList<>();
     volatile int published = LATEST;
     volatile int firstRetainedDay;
+    /** The last release of the first day, which was abandoned if that is before its end. */
+    volatile int endOfFirstDay = Minutes.lastOf(Minutes.day(FIRST));
+
     volatile int lostThrough;
     volatile boolean reachable = true;
     private final NodeAddress self;
@@ -67,12 +70,13 @@ final class StagedController extends StagedViews implements ControllerClient {
         List<Day> days = new ArrayList<>();
         for (DayPlan plan : plans) {
             boolean closed = Minutes.lastOf(plan.day()) <= published;
+            int last = plan.day() == Minutes.day(FIRST) ? endOfFirstDay : Minutes.lastOf(plan.day());
             days.add(new Day(
                     plan,
                     Duration.ofHours(1),
                     Duration.ofMinutes(5),
                     closed,
-                    closed ? new Publication(Minutes.lastOf(plan.day()), List.of()) : null));
+                    closed ? new Publication(last, List.of()) : null));
         }
         long version = nextVersion();
         show(new View(

@@ -1,0 +1,70 @@
+package hushcount.server.http;
+
+import static hushcount.server.http.StagedController.FIRST;
+import static hushcount.server.http.StagedController.LATEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.config.Minutes;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** A change covers the period that was asked for, or says what it leaves out. */
+class PeriodsTest extends WithStagedNode {
+    private static final int TODAY = 301;
+    private static final int FOUR_WEEKS = 28 * Minutes.PER_DAY;
+
+    private long countAt(int minute) throws Exception {
+        return node.get("/v1/counts?minute=" + Minutes.format(minute) + "&" + HIT)
+                .json()
+                .required("count")
+                .asLong();
+    }
+
+    private void assertEveryReadGives(String since, long change, int start, int missingMinutes) throws Exception {
+        String body = "{'since':'%s','group_by':[],'keys':[{'track':'hit','region':'US'}]}".formatted(since);
+        JsonNode sums = node.lookUp(body).json();
+        assertThat(List.of(
+                        node.get("/v1/risers?since=" + since).json().at("/rows/0"),
+                        node.get("/v1/counts?since=" + since + "&" + HIT).json(),
+                        sums.required("sum"),
+                        sums.at("/rows/0")))
+                .allSatisfy(row -> {
+                    assertThat(row.required("change").asLong()).isEqualTo(change);
+                    assertThat(row.required("change_since").asString()).isEqualTo(Minutes.format(start));
+                    assertThat(row.required("missing_minutes").asInt()).isEqualTo(missingMinutes);
+                });
+        assertThat(node.get("/v1/risers?format=csv&since=" + since).text())
+                .contains(",change_since,missing_minutes\n", "," + Minutes.format(start) + "," + missingMinutes + "\n");
+    }
+
+    @Test
+    void aLengthThatReachesBeforeTheClusterCoversAllOfItsDays() throws Exception {
+        assertEveryReadGives("28d", countAt(FIRST + 59) + countAt(LATEST), FIRST - 1, FOUR_WEEKS - 60 - TODAY);
+        assertEveryReadGives("1h", countAt(LATEST) - countAt(LATEST - 60), LATEST - 60, 0);
+        assertThat(node.get("/v1/risers?since=999999d").status()).isEqualTo(200);
+        assertThat(node.get("/v1/risers?since=2026-03-01T00:00:00Z").refusal()).matches("404 .*before the cluster.*");
+    }
+
+    @Test
+    void aLengthThatReachesPastTheRetentionCoversWhatIsKept() throws Exception {
+        node.controller.firstRetainedDay = Minutes.day(LATEST);
+        assertEveryReadGives("28d", countAt(LATEST), LATEST - TODAY, FOUR_WEEKS - TODAY);
+        assertThat(node.get("/v1/risers?since=" + Minutes.format(FIRST)).status())
+                .isEqualTo(410);
+    }
+
+    @Test
+    void aTotalAcrossAnAbandonedDayIsGivenWithItsGap() throws Exception {
+        node.controller.endOfFirstDay = FIRST + 19;
+        node.controller.announce();
+        long acrossTheGap = countAt(FIRST + 19) - countAt(FIRST + 9) + countAt(LATEST);
+        assertEveryReadGives(Minutes.format(FIRST + 9), acrossTheGap, FIRST + 9, 40);
+        assertEveryReadGives(Minutes.format(FIRST + 29), countAt(LATEST), LATEST - TODAY, 30);
+        assertThat(node.get("/v1/series?per=1d&from=2026-03-05T00:00:00Z&" + HIT)
+                        .json()
+                        .required("rows"))
+                .extracting(row -> row.required("missing_minutes").asInt())
+                .containsExactly(Minutes.PER_DAY - 20, Minutes.PER_DAY - TODAY);
+    }
+}
