@@ -474,7 +474,7 @@ components:
             reason: {type: string}
             shards: {type: array, items: {type: string}}
             remedy: {type: string}
-        nodes: {type: array, items: {type: object, required: [id, state]}}
+        nodes: {type: array, items: {type: object, required: [id, state, version]}}
         problems: {type: array, items: {type: string}}
     Verdicts:
       type: object

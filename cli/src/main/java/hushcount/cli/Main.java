@@ -16,6 +16,7 @@ import hushcount.cli.replay.ReplayCommand;
 import hushcount.cli.send.SendCommand;
 import hushcount.cli.setup.InitCommand;
 import hushcount.cli.setup.NodeCommand;
+import hushcount.wire.Program;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
@@ -68,7 +69,7 @@ public final class Main {
     static final class Version implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"hushcount " + Main.class.getPackage().getImplementationVersion()};
+            return new String[] {"hushcount " + Program.VERSION};
         }
     }
 

@@ -57,7 +57,7 @@ final class HttpRoutes implements AutoCloseable {
                 .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(failure -> {
                     response.cancel(true);
-                    Kind kind = RpcException.isUnauthorized(failure) ? Kind.UNAUTHORIZED : Kind.UNREACHABLE;
+                    Kind kind = RpcException.is(Kind.UNAUTHORIZED, failure) ? Kind.UNAUTHORIZED : Kind.UNREACHABLE;
                     throw new RpcException(kind, url + ": " + explain(RpcException.unwrap(failure)));
                 });
     }

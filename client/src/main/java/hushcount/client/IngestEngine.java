@@ -95,6 +95,11 @@ public final class IngestEngine implements AutoCloseable {
         }
     }
 
+    /** Whether an {@link IngestException} has ended it. */
+    public synchronized boolean hasFailed() {
+        return failure != null;
+    }
+
     /** Stops at once. Events without a verdict get {@code retry}. */
     @Override
     public synchronized void close() {

@@ -2,6 +2,7 @@ package hushcount.client;
 
 import hushcount.wire.RouteTable;
 import hushcount.wire.RpcException;
+import hushcount.wire.RpcException.Kind;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +65,10 @@ final class RouteKeeper {
         fetching = false;
         if (failure != null) {
             doubt();
-            if (RpcException.isUnauthorized(failure) && ++refusals >= REFUSALS_TO_BELIEVE) {
+            if (RpcException.is(Kind.UNAUTHORIZED, failure) && ++refusals >= REFUSALS_TO_BELIEVE) {
                 fatalProblem = "the cluster no longer accepts the token: " + RpcException.describe(failure);
+            } else if (RpcException.is(Kind.INCOMPATIBLE, failure)) {
+                fatalProblem = RpcException.describe(failure);
             }
         } else if (!fetched.hasher().equals(route.hasher())) {
             fatalProblem = "another cluster now answers at the same address; connect again";

@@ -12,7 +12,8 @@ import java.util.zip.CRC32C;
 final class Frame {
     static final int HEADER_BYTES = 16;
 
-    // The client opens with HELLO, which carries its token, and the server replies WELCOME or UNAUTHORIZED.
+    // The client opens with HELLO, which carries its token, and the server replies WELCOME, UNAUTHORIZED or
+    // INCOMPATIBLE. In a hello and a welcome, the method is the protocol's revision.
     static final int HELLO = 1;
     static final int WELCOME = 2;
     static final int REQUEST = 3;
@@ -22,6 +23,7 @@ final class Frame {
     static final int UNAUTHORIZED = 7;
     static final int PING = 8;
     static final int PONG = 9;
+    static final int INCOMPATIBLE = 10;
 
     private static final int VERSION = 1;
     private static final int CHECKSUM_OFFSET = 12;
@@ -39,7 +41,11 @@ final class Frame {
     }
 
     static Frame of(int type, int id, String text) {
-        return new Frame(type, 0, id, text.getBytes(UTF_8));
+        return of(type, 0, id, text);
+    }
+
+    static Frame of(int type, int method, int id, String text) {
+        return new Frame(type, method, id, text.getBytes(UTF_8));
     }
 
     String text() {

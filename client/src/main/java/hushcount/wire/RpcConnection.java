@@ -17,22 +17,28 @@ public final class RpcConnection implements AutoCloseable {
 
     private final InetSocketAddress address;
     private final @Nullable SSLContext tls;
+    private final WireProtocol protocol;
     private final String token;
     private @Nullable RpcSession session;
     private boolean closed;
 
     /** A connection to a peer, which knows us by the context's certificate. */
     public RpcConnection(InetSocketAddress address, @Nullable SSLContext tls) {
-        this(address, tls, "");
+        this(address, tls, WireProtocol.PEER, "");
     }
 
     /**
-     * A connection that presents a bearer token.
+     * A producer's connection, which presents a bearer token.
      *
      * @param address resolved anew for each socket; the server's certificate must name its host string
      * @param tls null for plain text, which works on loopback only
      */
     public RpcConnection(InetSocketAddress address, @Nullable SSLContext tls, String token) {
+        this(address, tls, WireProtocol.INGEST, token);
+    }
+
+    public RpcConnection(InetSocketAddress address, @Nullable SSLContext tls, WireProtocol protocol, String token) {
+        this.protocol = protocol;
         this.address = address;
         this.tls = tls;
         this.token = token;
@@ -49,7 +55,7 @@ public final class RpcConnection implements AutoCloseable {
                 return CompletableFuture.failedFuture(new RpcException(Kind.UNREACHABLE, "the connection is closed"));
             }
             if (session == null || session.isDueForReplacement()) {
-                session = RpcSession.start(address, tls, token);
+                session = RpcSession.start(address, tls, protocol, token);
             }
             current = session;
         }

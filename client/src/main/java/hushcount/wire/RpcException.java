@@ -18,7 +18,9 @@ public final class RpcException extends RuntimeException {
         /** Too much is in flight. The request was not handled. */
         OVERLOADED,
         /** The server refused the token. */
-        UNAUTHORIZED
+        UNAUTHORIZED,
+        /** The two ends are of releases that cannot work together. */
+        INCOMPATIBLE
     }
 
     private final Kind kind;
@@ -39,8 +41,8 @@ public final class RpcException extends RuntimeException {
         return wrapper ? Objects.requireNonNullElse(failure.getCause(), failure) : failure;
     }
 
-    public static boolean isUnauthorized(Throwable failure) {
-        return unwrap(failure) instanceof RpcException refusal && refusal.kind == Kind.UNAUTHORIZED;
+    public static boolean is(Kind kind, Throwable failure) {
+        return unwrap(failure) instanceof RpcException refusal && refusal.kind == kind;
     }
 
     /** The message of a failure, or its type if it has none. */

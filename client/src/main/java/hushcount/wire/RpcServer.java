@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class RpcServer implements AutoCloseable {
     private final Semaphore requestBytes = new Semaphore(
             Math.clamp(Runtime.getRuntime().maxMemory() / 8, RpcConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));
     private final Thread acceptor;
+    private volatile BiConsumer<String, String> onIncompatible = (_, _) -> {};
 
     /** A server for peers, each of which must show a certificate that the context trusts. Its name is their token. */
     public RpcServer(InetSocketAddress address, @Nullable SSLContext tls) throws IOException {
@@ -87,6 +89,11 @@ public final class RpcServer implements AutoCloseable {
         }
     }
 
+    /** Tells the token of each caller that is refused for its protocol's revision, and the reason. */
+    public void whenIncompatible(BiConsumer<String, String> tokenAndReason) {
+        onIncompatible = tokenAndReason;
+    }
+
     public int port() {
         return listener.socket().getLocalPort();
     }
@@ -135,10 +142,18 @@ public final class RpcServer implements AutoCloseable {
                 return;
             }
             String token = needClientCertificate ? link.certifiedName() : hello.text();
+            WireProtocol protocol = needClientCertificate ? WireProtocol.PEER : WireProtocol.INGEST;
+            if (!protocol.accepts(hello)) {
+                String reason = protocol.mismatch("the node", "the caller", hello);
+                onIncompatible.accept(token, reason);
+                link.send(Frame.of(Frame.INCOMPATIBLE, 0, reason));
+                link.close(reason);
+                return;
+            }
             RpcResponder responder = new RpcResponder(link, handlers, requestBytes, token, acceptsToken);
             link.whenClosed(_ -> responder.end());
             link.attach(responder);
-            link.send(Frame.of(Frame.WELCOME, 0, ""));
+            link.send(protocol.greeting(Frame.WELCOME, ""));
         } catch (IOException | RuntimeException e) {
             LOG.log(Level.DEBUG, () -> "Dropping " + link + ": " + link.explain(e));
             link.close("the greeting failed");

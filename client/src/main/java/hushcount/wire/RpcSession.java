@@ -46,9 +46,9 @@ final class RpcSession implements FrameInput.Receiver {
         this.peer = peer;
     }
 
-    static RpcSession start(InetSocketAddress address, @Nullable SSLContext tls, String token) {
+    static RpcSession start(InetSocketAddress address, @Nullable SSLContext tls, WireProtocol protocol, String token) {
         RpcSession session = new RpcSession(address.getHostString() + ":" + address.getPort());
-        Thread.startVirtualThread(() -> session.connect(address, tls, token));
+        Thread.startVirtualThread(() -> session.connect(address, tls, protocol, token));
         return session;
     }
 
@@ -96,7 +96,7 @@ final class RpcSession implements FrameInput.Receiver {
         return call.answer;
     }
 
-    private void connect(InetSocketAddress address, @Nullable SSLContext tls, String token) {
+    private void connect(InetSocketAddress address, @Nullable SSLContext tls, WireProtocol protocol, String token) {
         Link dialled = null;
         try {
             InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
@@ -111,10 +111,10 @@ final class RpcSession implements FrameInput.Receiver {
                 turn.connected();
                 dialled.beginHandshake();
             }
-            dialled.enqueue(Frame.of(Frame.HELLO, 0, token));
+            dialled.enqueue(protocol.greeting(Frame.HELLO, token));
             Frame reply = dialled.awaitGreeting();
-            if (reply.type != Frame.WELCOME) {
-                fail(reply.type == Frame.UNAUTHORIZED ? Kind.UNAUTHORIZED : Kind.UNREACHABLE, reply.text());
+            if (reply.type != Frame.WELCOME || !protocol.accepts(reply)) {
+                failGreeting(protocol, reply);
                 dialled.close("refused");
                 return;
             }
@@ -126,6 +126,16 @@ final class RpcSession implements FrameInput.Receiver {
             if (dialled != null) {
                 dialled.close("the greeting failed");
             }
+        }
+    }
+
+    private void failGreeting(WireProtocol protocol, Frame reply) {
+        switch (reply.type) {
+            // A server of release 1.0.0 welcomes any revision.
+            case Frame.WELCOME -> fail(Kind.INCOMPATIBLE, protocol.mismatch("the caller", "the node", reply));
+            case Frame.INCOMPATIBLE -> fail(Kind.INCOMPATIBLE, reply.text());
+            case Frame.UNAUTHORIZED -> fail(Kind.UNAUTHORIZED, reply.text());
+            default -> fail(Kind.UNREACHABLE, reply.text());
         }
     }
 

@@ -1,5 +1,6 @@
 package hushcount.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -185,6 +186,37 @@ class RpcTest {
             }
         }
         assertThat(connection.call(ECHO, HELLO, LONG).join()).isEqualTo(HELLO);
+    }
+
+    @Test
+    void aCallerOfAnotherRevisionIsRefusedByName() throws IOException {
+        CompletableFuture<String> refused = new CompletableFuture<>();
+        server.whenIncompatible((token, _) -> refused.complete(token));
+        try (Socket socket = new Socket(Loopback.address(0).getAddress(), server.port())) {
+            write(socket, Frame.of(Frame.HELLO, 7, 0, "secret"));
+
+            assertThat(nextHeader(socket).type).isEqualTo(Frame.INCOMPATIBLE);
+            assertThat(socket.getInputStream())
+                    .asString(UTF_8)
+                    .contains("the caller speaks revision 7", "hushcount " + Program.VERSION, "upgrade the node");
+        }
+        assertThat(refused).isCompletedWithValue("secret");
+    }
+
+    @Test
+    void aPeerOfTheFirstReleaseIsSentNoRequestThoughItWelcomesUs() throws IOException {
+        try (ServerSocket old = Loopback.bind(address -> new ServerSocket(address.getPort(), 1, address.getAddress()));
+                RpcConnection peer = new RpcConnection(Loopback.address(old.getLocalPort()), null)) {
+            CompletableFuture<byte[]> call = peer.call(ECHO, HELLO, LONG);
+            try (Socket socket = old.accept()) {
+                assertThat(nextHeader(socket).type).isEqualTo(Frame.HELLO);
+                write(socket, Frame.of(Frame.WELCOME, 0, ""));
+
+                assertThat(socket.getInputStream().read()).isEqualTo(-1);
+                assertThat(failureOf(call).kind()).isEqualTo(Kind.INCOMPATIBLE);
+                assertThat(failureOf(call)).hasMessageContaining(old.getLocalPort() + ": the node speaks revision 0");
+            }
+        }
     }
 
     private Socket greeted() throws IOException {

@@ -14,6 +14,7 @@ import hushcount.server.controller.ControllerLink;
 import hushcount.server.controller.RosterKeeper;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.tls.TlsFiles;
+import hushcount.wire.Program;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -67,12 +68,14 @@ final class StandInNode implements AutoCloseable {
     private NodeReport report() {
         View view = link.current();
         if (view == null) {
-            return new NodeReport(self, false, ROOM_BYTES, List.of(), List.of());
+            return new NodeReport(self, Program.VERSION, List.of(), false, ROOM_BYTES, List.of(), List.of());
         }
         Topology topology = view.topology();
         int over = Minutes.of(System.currentTimeMillis()) - 1;
         return new NodeReport(
                 self,
+                Program.VERSION,
+                List.of(),
                 false,
                 ROOM_BYTES,
                 topology.ledgers().stream()

@@ -15,6 +15,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +116,8 @@ public final class StatusCommand implements Callable<Integer> {
         }
         status.problems().forEach(problem -> lines.add("Problem     " + problem));
 
-        Table nodes = new Table(List.of("node", "address", "zone", "state", "ledgers", "leading", "counters"));
+        Table nodes =
+                new Table(List.of("node", "address", "zone", "state", "ledgers", "leading", "counters", "version"));
         for (Status.NodeStatus node : status.nodes()) {
             nodes.add(
                     node.id(),
@@ -124,7 +126,8 @@ public final class StatusCommand implements Callable<Integer> {
                     node.state(),
                     node.ledgerCopies(),
                     node.ledgersLed(),
-                    node.counterCopies());
+                    node.counterCopies(),
+                    Objects.requireNonNullElse(node.version(), "-"));
         }
         return String.join("\n", lines) + "\n\n" + nodes;
     }

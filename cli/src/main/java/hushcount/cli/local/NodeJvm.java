@@ -1,8 +1,7 @@
 package hushcount.cli.local;
 
-import com.sun.management.OperatingSystemMXBean;
+import hushcount.server.store.MemoryShares;
 import java.io.File;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +22,9 @@ final class NodeJvm {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + Path.of(root, "bin", "node.options").toAbsolutePath());
-        command.add("-Xmx" + heapMib(nodesOnMachine) + "m");
+        long share = memoryShareBytes(nodesOnMachine);
+        command.add("-D" + MemoryShares.PROPERTY + "=" + share);
+        command.add("-Xmx" + Math.clamp(share / MIB / 4, LEAST_HEAP_MIB, MOST_HEAP_MIB) + "m");
         // Nodes that share a machine take memory only as they need it. A small -Xms would shrink the young generation.
         command.addAll(List.of("-Xms0", "-XX:InitialRAMPercentage=0", "-XX:-AlwaysPreTouch"));
         Arrays.stream(System.getenv().getOrDefault("HUSHCOUNT_JAVA_OPTS", "").split("\\s+"))
@@ -34,11 +35,10 @@ final class NodeJvm {
         return List.copyOf(command);
     }
 
-    /** The nodes share the quarter of memory that one node alone would take. */
-    private static long heapMib(int nodesOnMachine) {
-        long memory =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return Math.clamp(memory / MIB / 4 / nodesOnMachine, LEAST_HEAP_MIB, MOST_HEAP_MIB);
+    /** With less than twice its heap a node would refuse every event, so very many nodes do overbook the machine. */
+    private static long memoryShareBytes(int nodesOnMachine) {
+        long machine = MemoryShares.THIS_MACHINE.machine();
+        return Math.min(machine, Math.max(machine / nodesOnMachine, 2 * LEAST_HEAP_MIB * MIB));
     }
 
     private static String classPath() {

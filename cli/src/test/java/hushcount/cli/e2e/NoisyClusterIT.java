@@ -14,7 +14,9 @@ import hushcount.client.HushcountClient;
 import hushcount.server.cluster.Status;
 import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
+import hushcount.server.store.MemoryShares;
 import hushcount.server.tls.TlsFiles;
+import hushcount.wire.Program;
 import hushcount.wire.TrustedCertificates;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -79,6 +81,16 @@ class NoisyClusterIT {
     @AfterAll
     void stop() {
         cluster.close();
+    }
+
+    @Test
+    @Order(0)
+    void eachNodeNamesItsVersionAndCountsOnItsShareOfTheMachine() {
+        assertThat(cli.run("status", "--dir", dir).ok()).contains(Program.VERSION);
+        String metrics = cluster.api(Role.OPERATOR).get("/metrics").text();
+        assertThat(metrics).contains("hushcount_build_info{format=\"2\",version=\"" + Program.VERSION + "\"} 1");
+        long share = Math.max(MemoryShares.THIS_MACHINE.machine() / 3, 1536L << 20);
+        assertThat(metrics).contains("hushcount_memory_share_bytes " + (double) share);
     }
 
     @Test

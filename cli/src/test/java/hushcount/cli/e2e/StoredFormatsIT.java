@@ -9,10 +9,12 @@ import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.cli.setup.PrivateFiles;
 import hushcount.fixtures.Eventually;
+import hushcount.server.cluster.Status;
 import hushcount.server.config.Json;
 import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
 import hushcount.server.store.Directories;
+import hushcount.wire.Program;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -90,7 +92,9 @@ class StoredFormatsIT {
             publishUntil(cluster, OPEN_MINUTE.plus(ofMinutes(1)));
             assertReads(cluster, answers.nextRelease());
             cluster.awaitSettled();
-            assertThat(cluster.api(Role.OPERATOR).status().problems()).isEmpty();
+            Status status = cluster.api(Role.OPERATOR).status();
+            assertThat(status.problems()).isEmpty();
+            assertThat(status.nodes()).extracting(Status.NodeStatus::version).containsOnly(Program.VERSION);
         }
     }
 

@@ -6,10 +6,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's account of its copies, for the controller.
  *
+ * @param incompatibleCallers the nodes and producers that it has lately refused for their release
  * @param roomBytes how much more its ledger copies may take, as far as both its memory and its disk allow
  */
 public record NodeReport(
-        String node, boolean diskNearlyFull, long roomBytes, List<LedgerCopy> ledgers, List<CounterCopy> counters) {
+        String node,
+        String version,
+        List<String> incompatibleCallers,
+        boolean diskNearlyFull,
+        long roomBytes,
+        List<LedgerCopy> ledgers,
+        List<CounterCopy> counters) {
     /**
      * A copy of a ledger shard.
      *
@@ -61,6 +68,6 @@ public record NodeReport(
     }
 
     public NodeReport withoutCounters() {
-        return new NodeReport(node, diskNearlyFull, roomBytes, ledgers, List.of());
+        return new NodeReport(node, version, incompatibleCallers, diskNearlyFull, roomBytes, ledgers, List.of());
     }
 }

@@ -39,7 +39,7 @@ public record Status(
     /** Shards are named like "ledger 4" and "counter 17". */
     public record Withheld(Instant minute, String reason, List<String> shards, String remedy) {}
 
-    /** The state is up, starting (some copies are still catching up), silent, draining or gone. */
+    /** The state is up, starting (some copies are still catching up), silent, draining or gone. A silent node has no version. */
     @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     public record NodeStatus(
             String id,
@@ -47,6 +47,7 @@ public record Status(
             int port,
             String zone,
             String state,
+            @Nullable String version,
             int ledgerCopies,
             int ledgersLed,
             int counterCopies) {}

@@ -95,6 +95,7 @@ record Diagnosis(ControllerState state, Census census) {
                             node.port(),
                             node.zone(),
                             stateOf(node.id(), ledgerCopies + counterCopies),
+                            census.report(node.id()).map(NodeReport::version).orElse(null),
                             ledgerCopies,
                             led,
                             counterCopies);
@@ -119,6 +120,7 @@ record Diagnosis(ControllerState state, Census census) {
 
     List<String> problems() {
         return Stream.of(
+                        incompatibleCallers(),
                         lostDays(),
                         leaderless(),
                         homeless(),
@@ -127,6 +129,16 @@ record Diagnosis(ControllerState state, Census census) {
                 .flatMap(problems -> problems)
                 .limit(MOST_PROBLEMS)
                 .toList();
+    }
+
+    private Stream<String> incompatibleCallers() {
+        return state.topology().roster().nodes().stream()
+                .flatMap(node -> census.report(node.id()).stream())
+                .flatMap(report -> report.incompatibleCallers().stream())
+                .distinct()
+                .map(
+                        caller -> caller
+                                + " is refused: its release cannot work with the other nodes', and their logs say which to upgrade");
     }
 
     private Stream<String> lostDays() {

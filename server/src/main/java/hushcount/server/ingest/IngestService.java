@@ -2,8 +2,10 @@ package hushcount.server.ingest;
 
 import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
+import hushcount.client.IngestException;
 import hushcount.client.Limits;
 import hushcount.client.Transport;
+import hushcount.env.Environment;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.cluster.View;
@@ -14,6 +16,7 @@ import hushcount.server.config.NodeAddress;
 import hushcount.server.config.NodeConfig;
 import hushcount.server.config.Role;
 import hushcount.server.config.Token;
+import hushcount.server.peer.IncompatibleCallers;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.Ingest;
@@ -33,14 +36,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Both ways in. The binary port hands producers' batches to this node's ledger, and events that came over HTTP go
  * through the Java client's own engine to whichever nodes lead their shards.
  */
 public final class IngestService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(IngestService.class);
+
     /** Long enough to ride out an election. Events still without a verdict then get {@code retry}. */
     private static final Duration DEADLINE = Duration.ofSeconds(8);
 
@@ -56,6 +64,7 @@ public final class IngestService implements AutoCloseable {
     private final VerdictTotals totals;
     private final Counter events;
     private final RpcServer port;
+    private final IncompatibleCallers incompatible = new IncompatibleCallers(Environment.SYSTEM, "producer");
     private @Nullable IngestEngine engine;
     private @Nullable RouteTable route;
 
@@ -88,8 +97,14 @@ public final class IngestService implements AutoCloseable {
                 address,
                 config.plainHttp() ? null : tls,
                 secret -> producer(secret).isPresent());
+        port.whenIncompatible(
+                (secret, reason) -> producer(secret).ifPresent(token -> incompatible.refused(token.name(), reason)));
         port.registerWithToken(Ingest.METHOD, this::ingestBatches);
         port.register(Ingest.ROUTE_METHOD, _ -> CompletableFuture.completedFuture(route().encode()));
+    }
+
+    public List<String> incompatibleCallers() {
+        return incompatible.recent();
     }
 
     private View view() {
@@ -134,13 +149,18 @@ public final class IngestService implements AutoCloseable {
 
     /** Waits for the verdicts. The caller bounds the memory that such calls hold together. */
     public Verdicts judge(String source, EventBuffer buffer) throws InterruptedException {
-        Verdicts verdicts = engine().send(buffer).join();
-        count("http", source, List.of(verdicts));
-        return verdicts;
+        try {
+            Verdicts verdicts = engine().send(buffer).get();
+            count("http", source, List.of(verdicts));
+            return verdicts;
+        } catch (IngestException | ExecutionException e) {
+            LOG.error("The engine that forwards events has failed, and will be replaced", e);
+            throw new Refusal(503, "This node could not forward the events. Send them again.");
+        }
     }
 
     private synchronized IngestEngine engine() {
-        if (engine == null) {
+        if (engine == null || engine.hasFailed()) {
             engine = new IngestEngine(new PeerTransport(), route(), new Limits(Integer.MAX_VALUE, DEADLINE));
         }
         return engine;

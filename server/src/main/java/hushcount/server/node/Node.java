@@ -24,6 +24,7 @@ import hushcount.server.raft.RatisHost;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.tls.TlsFiles;
+import hushcount.wire.Program;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -33,6 +34,7 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +49,7 @@ public final class Node implements AutoCloseable {
     private Node() {}
 
     public static Node start(NodeDirectory directory) throws IOException {
+        DataFolder.requireReadable(directory.data());
         Node node = new Node();
         try {
             node.wire(directory, Json.read(Files.readAllBytes(directory.config()), NodeConfig.class));
@@ -61,7 +64,7 @@ public final class Node implements AutoCloseable {
         Genesis genesis = config.genesis();
         NodeAddress self = config.self();
         Path data = directory.data();
-        DataOwner.claim(data, genesis.clusterId(), self.id());
+        DataFolder.claim(data, genesis.clusterId(), self.id());
         SSLContext tls = TlsFiles.load(directory.tls());
         DiskGuard disk = DiskGuard.of(data);
         PrometheusRegistry metrics = new PrometheusRegistry();
@@ -92,14 +95,26 @@ public final class Node implements AutoCloseable {
         keep(new HttpApi(
                 config, tls, link, link, counter.reader(), ingest, backups, ledger::awaitTime, ready, metrics));
 
-        link.start(() ->
-                new NodeReport(self.id(), !disk.hasRoom(), ledger.roomBytes(), ledger.report(), counter.report()));
+        link.start(() -> new NodeReport(
+                self.id(),
+                Program.VERSION,
+                Stream.concat(peers.incompatibleCallers().stream(), ingest.incompatibleCallers().stream())
+                        .toList(),
+                !disk.hasRoom(),
+                ledger.roomBytes(),
+                ledger.report(),
+                counter.report()));
         // Each group that this node still leads when it stops would wait for an election.
         keep(() -> {
             ledger.declineToLead();
             raft.resign();
         });
-        LOG.info("Node {} of cluster {} listens on port {}", self.id(), genesis.clusterId(), self.port());
+        LOG.info(
+                "Node {} of cluster {} runs hushcount {} on port {}",
+                self.id(),
+                genesis.clusterId(),
+                Program.VERSION,
+                self.port());
     }
 
     @Override

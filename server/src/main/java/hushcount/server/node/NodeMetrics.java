@@ -7,10 +7,13 @@ import hushcount.server.config.NodeDirectory;
 import hushcount.server.controller.ControllerService;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.store.DiskGuard;
+import hushcount.server.store.MemoryShares;
 import hushcount.server.tls.TlsFiles;
+import hushcount.wire.Program;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -22,6 +25,13 @@ import java.util.function.ToDoubleFunction;
 /** The figures that alerts are written against. Every node has them, so they outlive the controller's leader. */
 record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
     void register(NodeDirectory directory, DiskGuard disk, PeerNetwork peers, ControllerService controller) {
+        Info.builder()
+                .name("hushcount_build_info")
+                .help("The node's release, and the stored format that it writes")
+                .labelNames("version", "format")
+                .register(registry)
+                .addLabelValues(Program.VERSION, Integer.toString(DataFolder.FORMAT.version()));
+        gauge("memory_share_bytes", "The memory that the node counts on", MemoryShares.THIS_MACHINE::machine);
         registerReleaseDelay();
         ofView(
                 "next_release_due_timestamp_seconds",

@@ -1,5 +1,6 @@
 package hushcount.server.peer;
 
+import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.config.NodeAddress;
 import hushcount.wire.RpcConnection;
@@ -42,12 +43,14 @@ public final class PeerNetwork implements Peers, AutoCloseable {
     private final Map<Integer, RpcHandler> handlers = new ConcurrentHashMap<>();
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private final Map<Integer, LongAdder> callsByMethod = new ConcurrentHashMap<>();
+    private final IncompatibleCallers incompatible = new IncompatibleCallers(Environment.SYSTEM, "node");
     private volatile Set<String> members = Set.of();
 
     public PeerNetwork(String self, InetSocketAddress listenOn, SSLContext tls) throws IOException {
         this.self = self;
         this.tls = tls;
         this.server = new RpcServer(listenOn, tls);
+        server.whenIncompatible(incompatible::refused);
     }
 
     /** Serves exactly these members from now on, and can call them and the others. */
@@ -106,6 +109,10 @@ public final class PeerNetwork implements Peers, AutoCloseable {
     /** Tells how often this node has called each method on other nodes. */
     public void countCalls(BiConsumer<Integer, Long> methodAndCalls) {
         callsByMethod.forEach((method, calls) -> methodAndCalls.accept(method, calls.sum()));
+    }
+
+    public List<String> incompatibleCallers() {
+        return incompatible.recent();
     }
 
     /** The connections that other nodes hold to this one. */

@@ -4,6 +4,7 @@ import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.FileChannels;
 import hushcount.wire.Crc;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -90,6 +91,16 @@ record LogSegment(Path file, long first, long last) {
 
     boolean isOpen() {
         return last == Long.MAX_VALUE;
+    }
+
+    boolean isOfNewerVersion() throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            byte[] header = in.readNBytes(HEADER.length);
+            int version = HEADER.length - 1;
+            return header.length == HEADER.length
+                    && Arrays.mismatch(header, HEADER) == version
+                    && header[version] > HEADER[version];
+        }
     }
 
     /** Shows the visitor each entry that passes its checks. */

@@ -22,13 +22,24 @@ public final class ChecksummedInput extends InputStream {
     private boolean ended;
 
     public ChecksummedInput(Path file, FileFormat format) throws IOException {
-        this.file = file;
-        this.source = Files.newInputStream(file);
+        this(file);
         try {
             expect(format);
         } catch (IOException e) {
             source.close();
             throw e;
+        }
+    }
+
+    private ChecksummedInput(Path file) throws IOException {
+        this.file = file;
+        this.source = Files.newInputStream(file);
+    }
+
+    /** The format's tag with the version that the file has, for a reader that knows several. */
+    public static FileFormat formatOf(Path file, FileFormat format) throws IOException {
+        try (var input = new ChecksummedInput(file)) {
+            return new FileFormat(format.tag(), input.readVersion(format));
         }
     }
 
@@ -92,11 +103,15 @@ public final class ChecksummedInput extends InputStream {
         return bytes;
     }
 
-    private void expect(FileFormat format) throws IOException {
+    private int readVersion(FileFormat format) throws IOException {
         if (readInt() != format.tagBits()) {
             throw new DamagedFileException(file, "it is not a " + format.tag() + " file");
         }
-        int version = readInt();
+        return readInt();
+    }
+
+    private void expect(FileFormat format) throws IOException {
+        int version = readVersion(format);
         if (version != format.version()) {
             throw new IOException(
                     "%s has format version %d, and this program reads %d".formatted(file, version, format.version()));

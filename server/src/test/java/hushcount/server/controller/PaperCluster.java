@@ -17,6 +17,7 @@ import hushcount.server.config.NodeAddress;
 import hushcount.server.config.Role;
 import hushcount.server.config.Settings;
 import hushcount.server.config.Token;
+import hushcount.wire.Program;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.HashSet;
@@ -92,6 +93,8 @@ final class PaperCluster {
             if (!down.contains(node)) {
                 census.hear(new NodeReport(
                         node,
+                        Program.VERSION,
+                        List.of(),
                         false,
                         crowded.contains(node) ? 0 : 100 * SHARD_BYTES,
                         topology.ledgers().stream()

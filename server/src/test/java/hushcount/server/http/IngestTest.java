@@ -54,6 +54,15 @@ class IngestTest extends WithStagedNode {
     }
 
     @Test
+    void aFailedEngineCostsOneRequestAndIsReplaced() throws Exception {
+        node.callsThrow = true;
+        assertThat(post(NDJSON, event("1")).status()).isEqualTo(503);
+
+        node.callsThrow = false;
+        assertThat(statuses(post(NDJSON, event("1")))).containsExactly("counted");
+    }
+
+    @Test
     void eachEventHasAResultInOrder() throws Exception {
         assertThat(post(NDJSON, event("1")).text())
                 .isEqualTo("{\"results\":[{\"status\":\"counted\",\"minute\":\"2026-03-06T05:00:00Z\"}]}\n");
@@ -194,7 +203,7 @@ class IngestTest extends WithStagedNode {
         assertThat(admin("create-token", body.formatted("INGEST")).status()).isEqualTo(200);
         assertThat(node.controller.requests).hasSize(2).containsOnly(new AdminRequest.CreateToken(token));
         assertThat(problemWith("create-token", body.formatted("king")))
-                .isEqualTo("token.role must be one of ingest, analyst, operator.");
+                .isEqualTo("token.role must be one of ingest, analyst, monitor, operator.");
     }
 
     @Test

@@ -13,10 +13,12 @@ import hushcount.server.config.Settings;
 import hushcount.server.config.Token;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.peer.PeerNetwork;
+import hushcount.server.peer.Peers;
 import hushcount.server.tls.Certificates;
 import hushcount.server.tls.TlsFiles;
 import hushcount.wire.EventBatch;
 import hushcount.wire.Ingest;
+import hushcount.wire.RpcHandler;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -30,6 +32,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -87,6 +90,9 @@ final class StagedNode implements AutoCloseable {
     final HttpClient client;
     final HttpApi api;
     volatile boolean ledgerBusy;
+    /** Calls to peers throw, as they would on a full heap. */
+    volatile boolean callsThrow;
+
     private final PeerNetwork peers;
     private final IngestService ingest;
 
@@ -110,7 +116,8 @@ final class StagedNode implements AutoCloseable {
         PrometheusRegistry registry = new PrometheusRegistry();
         peers = new PeerNetwork(address.id(), new InetSocketAddress(address.host(), address.peerPort()), tls);
         peers.register(Ingest.METHOD, this::judge);
-        ingest = new IngestService(config, tls, directory.resolve("ingest"), controller, peers, this::judge, registry);
+        ingest = new IngestService(
+                config, tls, directory.resolve("ingest"), controller, new FalliblePeers(), this::judge, registry);
         api = new HttpApi(
                 config,
                 tls,
@@ -132,6 +139,27 @@ final class StagedNode implements AutoCloseable {
     static Parameters parameters(List<String> key, List<KeySpec> rollups) {
         Parameters usual = Parameters.DEFAULT;
         return Parameters.of(usual.epsilon(), usual.delta(), usual.lookups(), usual.caps(), key, rollups);
+    }
+
+    private final class FalliblePeers implements Peers {
+        @Override
+        public String self() {
+            return peers.self();
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(
+                Peers.Lane lane, String node, int method, byte[] request, Duration timeout) {
+            if (callsThrow) {
+                throw new OutOfMemoryError("staged");
+            }
+            return peers.call(lane, node, method, request, timeout);
+        }
+
+        @Override
+        public void register(int method, RpcHandler handler) {
+            peers.register(method, handler);
+        }
     }
 
     /** Counts each id once, in its own minute, unless it is older than the cluster. */

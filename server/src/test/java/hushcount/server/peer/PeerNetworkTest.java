@@ -8,6 +8,7 @@ import hushcount.server.config.NodeAddress;
 import hushcount.server.tls.Certificates;
 import hushcount.server.tls.TlsFiles;
 import hushcount.wire.RpcConnection;
+import hushcount.wire.WireProtocol;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,7 +38,8 @@ class PeerNetworkTest {
         NodeAddress first = new NodeAddress("n1", HOST, 7700, "");
         NodeAddress second = new NodeAddress("n2", HOST, 7710, "");
         try (PeerNetwork n1 = listen();
-                RpcConnection n2 = new RpcConnection(address, TlsFiles.load(dir.resolve("n2")), "n1")) {
+                RpcConnection n2 =
+                        new RpcConnection(address, TlsFiles.load(dir.resolve("n2")), WireProtocol.PEER, "n1")) {
             n1.register(SECRET, CompletableFuture::completedFuture);
             n1.registerForAnyCertificate(OPEN, CompletableFuture::completedFuture);
             n1.know(List.of(first, second), List.of());

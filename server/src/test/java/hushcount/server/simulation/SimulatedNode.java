@@ -14,6 +14,7 @@ import hushcount.server.counter.file.Pages;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
+import hushcount.wire.Program;
 import hushcount.wire.RpcException;
 import hushcount.wire.RpcHandler;
 import java.io.IOException;
@@ -151,7 +152,7 @@ final class SimulatedNode implements Peers, AutoCloseable {
                 .toList();
         List<CounterCopy> counterCopies =
                 counters.values().stream().map(copy -> copy.report(view)).toList();
-        return new NodeReport(id, false, 0, ledgerCopies, counterCopies);
+        return new NodeReport(id, Program.VERSION, List.of(), false, 0, ledgerCopies, counterCopies);
     }
 
     @Override

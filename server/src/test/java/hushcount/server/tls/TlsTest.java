@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hushcount.wire.RpcConnection;
 import hushcount.wire.RpcServer;
 import hushcount.wire.TrustedCertificates;
+import hushcount.wire.WireProtocol;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -53,10 +54,14 @@ class TlsTest {
     }
 
     private static void echo(RpcServer server, String host, SSLContext tls) {
+        echo(server, WireProtocol.PEER, host, tls);
+    }
+
+    private static void echo(RpcServer server, WireProtocol protocol, String host, SSLContext tls) {
         byte[] request = new byte[600_000];
         new Random(1).nextBytes(request);
         try (RpcConnection connection =
-                new RpcConnection(InetSocketAddress.createUnresolved(host, server.port()), tls, "token")) {
+                new RpcConnection(InetSocketAddress.createUnresolved(host, server.port()), tls, protocol, "token")) {
             assertThat(connection.call(1, request, Duration.ofSeconds(30)).join())
                     .isEqualTo(request);
         }
@@ -86,9 +91,11 @@ class TlsTest {
         try (RpcServer ingest = new RpcServer(ANY_PORT, TlsFiles.load(dir.resolve("n1")), "token"::equals)) {
             ingest.register(1, CompletableFuture::completedFuture);
 
-            echo(ingest, HOST, client);
-            assertThatThrownBy(() -> echo(ingest, "localhost", client)).hasMessageContaining("matching localhost");
-            assertThatThrownBy(() -> echo(ingest, HOST, elsewhere)).hasMessageContaining("certification path");
+            echo(ingest, WireProtocol.INGEST, HOST, client);
+            assertThatThrownBy(() -> echo(ingest, WireProtocol.INGEST, "localhost", client))
+                    .hasMessageContaining("matching localhost");
+            assertThatThrownBy(() -> echo(ingest, WireProtocol.INGEST, HOST, elsewhere))
+                    .hasMessageContaining("certification path");
         }
     }
 

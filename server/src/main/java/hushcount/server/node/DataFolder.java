@@ -1,0 +1,77 @@
+package hushcount.server.node;
+
+import hushcount.server.config.Json;
+import hushcount.server.raft.LogVersions;
+import hushcount.server.store.AtomicFile;
+import hushcount.server.store.ChecksummedInput;
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.FileFormat;
+import hushcount.wire.Program;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * Marks a data directory with its stored format, which keeps older releases out, and with its cluster, since another
+ * cluster's Raft logs could pass for this one's.
+ */
+final class DataFolder {
+    /** The mark's version is the whole folder's. Raise it in each release whose files the last one cannot read. */
+    static final FileFormat FORMAT = new FileFormat("HCOW", 2);
+
+    private record Owner(String cluster, String node) {}
+
+    private DataFolder() {}
+
+    /** Refuses what a newer release has written. It changes nothing. */
+    static void requireReadable(Path data) throws IOException {
+        int format = formatOf(data).map(FileFormat::version).orElse(0);
+        if (format > FORMAT.version()) {
+            throw newer(data + " has stored format " + format);
+        }
+        // Logs are looked at too, since a log with an unknown header would be set aside as damaged.
+        Optional<Path> log = LogVersions.findNewer(data.resolve("raft"));
+        if (log.isPresent()) {
+            throw newer(log.get() + " is a log of a newer format");
+        }
+    }
+
+    /** Must precede every other write, so that no older release meets a folder that is half converted. */
+    static void claim(Path data, String cluster, String node) throws IOException {
+        Owner self = new Owner(cluster, node);
+        Optional<FileFormat> format = formatOf(data);
+        if (format.isPresent()) {
+            Owner owner = Json.read(AtomicFile.read(mark(data), format.get()), Owner.class);
+            if (!owner.equals(self)) {
+                throw new IOException(data + " belongs to node " + owner.node() + " of cluster " + owner.cluster()
+                        + ", and this is node " + node + " of cluster " + cluster
+                        + ". Move it away to start with an empty disk.");
+            }
+        }
+        if (!format.equals(Optional.of(FORMAT))) {
+            Files.createDirectories(data);
+            AtomicFile.write(mark(data), FORMAT, Json.write(self));
+        }
+    }
+
+    private static Optional<FileFormat> formatOf(Path data) throws IOException {
+        try {
+            return Files.exists(mark(data))
+                    ? Optional.of(ChecksummedInput.formatOf(mark(data), FORMAT))
+                    : Optional.empty();
+        } catch (DamagedFileException e) {
+            return Optional.empty();
+        }
+    }
+
+    private static IOException newer(String finding) {
+        return new IOException(
+                "%s, and hushcount %s reads folders up to format %d. Nothing was changed. Run the release that last used this folder, or a later one."
+                        .formatted(finding, Program.VERSION, FORMAT.version()));
+    }
+
+    private static Path mark(Path data) {
+        return data.resolve("owner");
+    }
+}

@@ -1,0 +1,87 @@
+package hushcount.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.server.config.Json;
+import hushcount.server.config.NodeDirectory;
+import hushcount.server.store.AtomicFile;
+import hushcount.server.store.Directories;
+import hushcount.server.store.FileFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+    private static final FileFormat RELEASED = new FileFormat("HCOW", 1);
+    private static final byte[] OWNER = Json.write(Map.of("cluster", "c", "node", "n1"));
+
+    @TempDir
+    Path root;
+
+    @Test
+    void aFolderOfFormat1IsMarkedSoThatItsReleaseRefusesIt() throws IOException {
+        AtomicFile.write(mark(), RELEASED, OWNER);
+
+        DataFolder.requireReadable(data());
+        DataFolder.claim(data(), "c", "n1");
+
+        assertThatThrownBy(() -> AtomicFile.read(mark(), RELEASED)).hasMessageContaining("has format version 2");
+    }
+
+    @Test
+    void anotherNodesFolderKeepsItsMark() throws IOException {
+        AtomicFile.write(mark(), RELEASED, OWNER);
+
+        assertThatThrownBy(() -> DataFolder.claim(data(), "c", "n2")).hasMessageContaining("belongs to node n1");
+        assertThat(AtomicFile.read(mark(), RELEASED)).isEqualTo(OWNER);
+    }
+
+    @Test
+    void aNewerFolderIsRefusedBeforeAnythingElseIsRead() throws IOException {
+        AtomicFile.write(mark(), new FileFormat("HCOW", 3), new byte[] {1});
+
+        assertStartIsRefused(mark(), "has stored format 3");
+    }
+
+    @Test
+    void aNewerLogIsRefusedAndNotSetAside() throws IOException {
+        Path log = writeLog("current", new byte[] {'H', 'C', 'R', 'L', 0, 0, 0, 3, 42});
+
+        assertStartIsRefused(log, log + " is a log of a newer format");
+    }
+
+    @Test
+    void aDamagedLogIsLeftToRaftToReplace() throws IOException {
+        writeLog("current", new byte[] {'H', 'C', 'X', 'L', 0, 0, 0, 3});
+        writeLog("damaged", new byte[] {'H', 'C', 'R', 'L', 0, 0, 0, 3});
+
+        DataFolder.requireReadable(data());
+        DataFolder.claim(data(), "c", "n1");
+
+        assertThat(mark()).exists();
+    }
+
+    private void assertStartIsRefused(Path onlyFile, String finding) throws IOException {
+        byte[] before = Files.readAllBytes(onlyFile);
+        assertThatThrownBy(() -> Node.start(new NodeDirectory(root))).hasMessageContaining(finding);
+        assertThat(Directories.filesUnder(root)).containsExactly(onlyFile);
+        assertThat(onlyFile).hasBinaryContent(before);
+    }
+
+    private Path writeLog(String folder, byte[] content) throws IOException {
+        return Files.write(
+                Directories.create(data().resolve("raft/1/" + folder)).resolve("log_inprogress_0"), content);
+    }
+
+    private Path mark() throws IOException {
+        return Directories.create(data()).resolve("owner");
+    }
+
+    private Path data() {
+        return new NodeDirectory(root).data();
+    }
+}
