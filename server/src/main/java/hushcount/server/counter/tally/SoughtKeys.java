@@ -104,7 +104,7 @@ public final class SoughtKeys {
                 key = (int) sought;
                 if (ordinals[key] < newest.keyCount()) {
                     newest.points(ordinals[key], points);
-                } else {
+                } else if (newest.keyCount() > 0) {
                     newest.points(standIn(sought, newest.keyCount()), (_, _, _) -> {});
                 }
             }

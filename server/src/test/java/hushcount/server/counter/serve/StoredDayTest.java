@@ -105,6 +105,16 @@ class StoredDayTest {
     }
 
     @Test
+    void aDayWithoutKeysReadsAsNoise() {
+        try (DayTally tally = empty()) {
+            countOneMinute(tally, List.of(), 0);
+            byte[] key = KEYS.getFirst();
+            assertThat(LookUps.one(tally.history(), HASHER, key, MIDNIGHT))
+                    .isEqualTo(PLAN.publisher().publish(key, 0, key.length, 0, 0));
+        }
+    }
+
+    @Test
     void aMinuteReadsTheSameBeforeAndAfterItsRunIsWritten() {
         History beforeClose;
         try (DayTally tally = empty()) {
