@@ -14,16 +14,21 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * An analyst times tops, downloads and risers, each with its tallies, to learn in which minute one listener played keys that
+ * An analyst times tops, downloads and risers, each with its tallies, to learn in which minute some listeners played keys that
  * are listed and otherwise idle. No request is repeated, so none is answered from a cache.
  */
 final class RankingTiming {
     private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
-    private static final int HITS = 120;
+    private static final int HITS_PER_LISTENER = 120;
+
+    /** They act together, which is a far larger difference than one listener can make. */
+    private static final int TARGETS = 10;
+
     private static final int FANS = 2_300;
     private static final int OTHER_KEYS = 4_000;
     private static final int OTHER_KEYS_PER_LISTENER = 50;
-    private static final int MINUTES_PER_STEP = 3;
+    private static final int COIN_MINUTES = 500;
+    private static final int IDLE_STEP_MINUTES = 11;
     private static final int LAST_MINUTE = 1436;
 
     private final SplittableRandom coins = new SplittableRandom(1);
@@ -41,8 +46,7 @@ final class RankingTiming {
                 HushcountClient client = cluster.client().connect()) {
             RankingTiming timing = new RankingTiming(cluster, client);
             for (int fan = 0; fan < FANS; fan++) {
-                timing.play(0, "fan" + fan, "early", 0, HITS);
-                timing.play(0, "other-fan" + fan, "late", 0, HITS);
+                timing.playHits(0, "fan" + fan, "hit");
             }
             client.flush();
             timing.measureNewReleases(figures);
@@ -50,13 +54,13 @@ final class RankingTiming {
         }
     }
 
-    /** A coin decides for each minute whether a listener plays the keys. */
+    /** A coin decides for each minute whether the targets play the keys. */
     private void measureNewReleases(Figures figures) throws InterruptedException {
         Contrast tops = new Contrast();
         Contrast downloads = new Contrast();
-        for (int minute = MINUTES_PER_STEP; minute < LAST_MINUTE - 1; minute += MINUTES_PER_STEP) {
+        for (int minute = 1; minute < COIN_MINUTES; minute++) {
             boolean played = coins.nextBoolean();
-            release(minute, "early", played);
+            release(minute, played);
             if (coins.nextBoolean()) {
                 time(tops, played, "/v1/top?n=1&minute=" + at(minute));
             } else {
@@ -67,10 +71,14 @@ final class RankingTiming {
         downloads.report("download", figures);
     }
 
-    /** The keys were idle all day, until one listener played them in the last minute. */
+    /** The keys lie idle for the rest of the day, until the targets play them in the last minute. */
     private void measureRisers(Figures figures) throws InterruptedException {
-        release(LAST_MINUTE - 1, "late", false);
-        release(LAST_MINUTE, "late", true);
+        for (int minute = COIN_MINUTES;
+                minute < LAST_MINUTE;
+                minute += minute + IDLE_STEP_MINUTES < LAST_MINUTE ? IDLE_STEP_MINUTES : 1) {
+            release(minute, false);
+        }
+        release(LAST_MINUTE, true);
         Contrast risers = new Contrast();
         for (int since = 1; since < LAST_MINUTE - 1; since++) {
             boolean played = coins.nextBoolean();
@@ -84,16 +92,22 @@ final class RankingTiming {
         risers.report("risers", figures);
     }
 
-    /** The listener plays either the listed keys or as many others, so the cluster's load is the same. */
-    private void release(int minute, String hits, boolean played) throws InterruptedException {
+    /** The targets play either the listed keys or as many others, so the cluster's load is the same. */
+    private void release(int minute, boolean played) throws InterruptedException {
         cluster.setClock(at(minute));
         for (int first = 0; first < OTHER_KEYS; first += OTHER_KEYS_PER_LISTENER) {
             play(minute, minute + "-" + first, "other", first, OTHER_KEYS_PER_LISTENER);
         }
-        play(minute, "target" + minute, played ? hits : "other", 0, HITS);
+        playHits(minute, "target" + minute, played ? "hit" : "other");
         client.flush();
         cluster.setClock(at(minute + 1));
         cluster.awaitPublished(at(minute));
+    }
+
+    private void playHits(int minute, String group, String prefix) throws InterruptedException {
+        for (int member = 0; member < TARGETS; member++) {
+            play(minute, group + "-" + member, prefix, member * HITS_PER_LISTENER, HITS_PER_LISTENER);
+        }
     }
 
     private void play(int minute, String listener, String prefix, int first, int tracks) throws InterruptedException {

@@ -55,7 +55,8 @@ class FeedServerTest implements Peers {
     @Test
     void sealsAreServedWhileAnOutboxWaitsForAWrite() throws Exception {
         // A snapshot, a trim and an append each hold this lock for as long as the disk takes.
-        synchronized (slow) {
+        Outbox waiting = slow;
+        synchronized (waiting) {
             assertThat(sealOf(poll(Cursor.first(1, NOON)))).isEqualTo(NOON);
             assertThat(sealOf(poll(Cursor.first(2, NOON)))).isEqualTo(NOON);
         }
