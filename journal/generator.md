@@ -55,3 +55,32 @@ from the length of the run.
 
 A hot key with a third of the traffic cannot be counted under default caps: 40 million listeners at 4 each is 160 million
 events, under two minutes of that key at 4.5 million a second.
+
+## Honest listening
+
+The `realistic` day flattered estimates: every listener had the same taste, so every key lost the same share to the caps. An
+independently written day put `estimate` at 1.7 times a tuned DP-SQLP where ours said 2.03. The speed workloads had to stay
+byte for byte, so the new habits are new shapes (`QueueHabits`), and the old ones moved unchanged into `ChartHabits`.
+
+Events still had to be a function of their index. Two things made that hard.
+
+| Need | Tried or weighed | Chosen |
+|---|---|---|
+| A skip is a second event, so a position does not say which track of an album is playing | Walking the session from its start costs up to 200 hashes an event (on paper) | 512 ready-made scripts for each kind of queue. The price: how often a track is skipped depends on its queue, not on the track. |
+| Popularity that depends on activity, region, hour and day | A table for each combination is far too large (on paper) | Draw from the chart, and keep the draw with a chance that multiplies the four factors. About 300 ns an event on a busy machine, several times the old shapes. |
+
+The fit took three rounds, on 200,000 listeners and, for the charts, the largest region of 3 million.
+
+| Round | Repeats | Spread of kept share | Yesterday within 5%, 10% | A week ago | No yesterday | In one top ten |
+|---|---|---|---|---|---|---|
+| First guess | 10% | 4.3% | 69%, 78% | 48%, 63% | 9.4% | 94% |
+| Fewer favourites, favourite albums, smaller hits, more of the world's chart | 22% | 6.4% | 86%, 93% | 73%, 84% | 3.5% | 90% |
+| More drift, still more of the world's chart | 22% | 6.4% | 83%, 91% | 61%, 81% | 3.5% | 83% |
+| Real | 24% | 6-10% | 76%, 91% | 51%, 72% | 2.7% | 79% |
+
+A wrong guess: leaning albums towards heavy or light listeners alone gave too little spread. Albums that are returned to, against
+albums heard once, gave the rest. The old day's twelve hits were far too large a part of the top 100. Days are still somewhat
+steadier than the real chart, which flatters any prior taken from earlier days.
+
+`tidewell` peaks at 1.5 million a second, and the regions' clocks make the peak only 1.28 times the mean, so it has 103 billion events, not
+60. With 4 million tracks it had at least 600 million keys, judged from one region's curve of distinct tracks; 1.8 million gives about 310.

@@ -26,7 +26,7 @@ final class GeneratorBenchmark implements Runnable {
             names = "--shape",
             converter = Amounts.ShapeName.class,
             defaultValue = "realistic",
-            description = "realistic, casual, full-rate or counted.")
+            description = "A shape of 'hushcount generate'.")
     private Shape shape = Shape.REALISTIC;
 
     @Option(names = "--listeners", description = "Listeners in the day.")

@@ -101,7 +101,12 @@ final class Audience {
 
     /** The expected number of sessions in the listener's day, at least 1. */
     double sessionsOf(int listener, int region) {
-        return isBot(listener) ? botSessions : sessions.at((listener - firstListener[region] + 0.5) / size(region));
+        return isBot(listener) ? botSessions : sessions.at(activityOf(listener, region));
+    }
+
+    /** A person's place among the region's listeners, from 0 for the least active to 1. */
+    double activityOf(int listener, int region) {
+        return (listener - firstListener[region] + 0.5) / size(region);
     }
 
     /** When one of the listener's sessions begins, in milliseconds of the UTC day. */

@@ -25,7 +25,7 @@ public final class ListenerDay {
 
     public ListenerDay(Model model) {
         this.model = model;
-        seed = model.seedFor(Model.Purpose.DAYS);
+        seed = model.seedFor(Model.Purpose.DAYS) + model.day();
     }
 
     /** Makes the day of a listener from 0 to {@code shape.listeners() - 1}; returns its number of events, at least 1. */
@@ -48,23 +48,25 @@ public final class ListenerDay {
             events = Arrays.copyOf(events, 2 * (size + length));
         }
         long millis = model.audience.sessionStart(listener, region, Dice.roll(session, -3));
-        int startMinute = (int) (millis / 60_000);
+        int start = model.day() * Model.DAY_MINUTES + (int) (millis / 60_000);
         long gaps = Dice.roll(session, -4);
         for (int position = 0; position < length; position++) {
             if (millis >= DAY_MILLIS) {
-                // What runs past midnight stands for the end of yesterday's last session, which knew no hit of today.
+                // What runs past midnight stands for the end of yesterday's last session.
                 millis -= DAY_MILLIS;
-                startMinute = 0;
+                start = model.startAfterMidnight(start - Model.DAY_MINUTES);
             }
             EventType type = model.type(listener, session, position);
-            long track = model.track(listener, region, session, position, startMinute);
+            long track = model.track(listener, region, session, position, start);
             events[size++] = (millis << TIME_SHIFT) | (track << TYPE_BITS) | type.ordinal();
-            millis += model.audience.isBot(listener) ? BOT_PLAY_MILLIS : gapMillis(type, Dice.roll(gaps, position));
+            millis += model.audience.isBot(listener)
+                    ? BOT_PLAY_MILLIS
+                    : gapMillis(model.isBrief(session, position), Dice.roll(gaps, position));
         }
     }
 
-    private static int gapMillis(EventType type, long bits) {
-        return type == EventType.PLAY ? 140_000 + Dice.below(bits, 150_000) : 1_000 + Dice.below(bits, 24_000);
+    private static int gapMillis(boolean brief, long bits) {
+        return brief ? 1_000 + Dice.below(bits, 24_000) : 140_000 + Dice.below(bits, 150_000);
     }
 
     /** The listener's region, a number for {@link Regions#code}. */

@@ -12,31 +12,52 @@ public final class Model {
     /** The mean time between two events of a session: whole tracks mixed with quick skips. */
     static final int MEAN_GAP_MILLIS = 140_000;
 
-    private static final double SKIP_SHARE = 0.35;
-    private static final double SAVE_SHARE = 0.02;
-    private static final double REPLAY_SHARE = 0.03;
-    private static final double LOOPING_SESSION_SHARE = 0.02;
-    private static final double LOOPING_REPLAY_SHARE = 0.8;
-    private static final int FAVOURITES = 200;
+    static final int DAY_MINUTES = 1440;
+    static final int LONGEST_SESSION = 200;
+
     private static final int BOTS_PER_FARM = 200;
     private static final int TRACKS_PER_FARM = 30;
     private static final int LONGEST_SESSION_WITHIN_CAPS = 32;
 
     private final Shape shape;
     private final long seed;
+    private final int day;
     private final long tasteSeed;
+    private final Habits habits;
     final SessionLengths sessionLengths;
     final Audience audience;
     final Catalogue catalogue;
 
     public Model(Shape shape, long seed) {
+        this(shape, seed, 0);
+    }
+
+    private Model(Shape shape, long seed, int day) {
         this.shape = shape;
+        this.day = day;
         this.seed = seed;
         tasteSeed = seedFor(Purpose.TASTE);
-        sessionLengths =
-                shape.withinCaps() ? new SessionLengths(6, LONGEST_SESSION_WITHIN_CAPS) : new SessionLengths(8, 200);
+        sessionLengths = shape.withinCaps()
+                ? new SessionLengths(6, LONGEST_SESSION_WITHIN_CAPS)
+                : new SessionLengths(8, LONGEST_SESSION);
         audience = new Audience(shape, sessionLengths.mean());
-        catalogue = new Catalogue(shape, seedFor(Purpose.CATALOGUE));
+        long catalogueSeed = seedFor(Purpose.CATALOGUE);
+        catalogue = new Catalogue(shape, catalogueSeed);
+        habits = shape.queues() == null
+                ? new ChartHabits(shape, catalogue, tasteSeed, ~catalogueSeed)
+                : new QueueHabits(shape, shape.queues(), audience, catalogue, tasteSeed, ~catalogueSeed);
+    }
+
+    /**
+     * The same listeners and tastes on another day, for {@link ListenerDay} and {@link #hits}. A new model is on day 0;
+     * {@link Traffic} goes by its events' own days since 1970.
+     */
+    public Model onDay(int number) {
+        return new Model(shape, seed, number);
+    }
+
+    int day() {
+        return day;
     }
 
     /** The independent uses of the seed. */
@@ -58,7 +79,7 @@ public final class Model {
 
     /** The tracks that come out during the day, largest first. */
     public List<Hit> hits() {
-        return catalogue.hits();
+        return habits.hits(day);
     }
 
     /** A track's better place, from 0, in the world's chart and in the region's own. */
@@ -73,15 +94,20 @@ public final class Model {
 
     /** What happens at a position of a session. */
     EventType type(int listener, long session, int position) {
-        double unit = Dice.spare(Dice.roll(session, position));
-        if (audience.isBot(listener) || unit >= SAVE_SHARE + SKIP_SHARE) {
-            return EventType.PLAY;
-        }
-        return unit < SAVE_SHARE ? EventType.SAVE : EventType.SKIP;
+        return audience.isBot(listener) ? EventType.PLAY : habits.type(session, position);
     }
 
-    /** The track at a position of a session that began at {@code startMinute} of the day. */
-    int track(int listener, int region, long session, int position, int startMinute) {
+    /** The start to go by once a session has run past midnight. Where all days are alike, it must know no hit of today. */
+    int startAfterMidnight(int start) {
+        return shape.queues() == null ? 0 : start;
+    }
+
+    boolean isBrief(long session, int position) {
+        return habits.isBrief(session, position);
+    }
+
+    /** The track at a position of a session that began at {@code start}, in minutes since day 0. */
+    int track(int listener, int region, long session, int position, int start) {
         if (shape.withinCaps()) {
             // Each position keeps to its own residue, so the session's tracks all differ.
             int residues = LONGEST_SESSION_WITHIN_CAPS - 1;
@@ -92,26 +118,6 @@ public final class Model {
             long farm = Dice.roll(~tasteSeed, listener / BOTS_PER_FARM);
             return catalogue.obscureTrack(Dice.roll(farm, Dice.below(Dice.roll(~session, position), TRACKS_PER_FARM)));
         }
-        long choice = Dice.roll(~session, positionOfChoice(session, position));
-        long taste = Dice.roll(tasteSeed, listener);
-        if (Dice.spare(choice) < 2 * shape.favouriteShare() * Dice.unit(taste)) {
-            double unit = Dice.unit(choice);
-            return catalogue.knownTrack(region, Dice.roll(taste, (int) (unit * unit * unit * FAVOURITES)));
-        }
-        return catalogue.anyTrack(region, startMinute, Dice.roll(choice, 0));
-    }
-
-    /** Saves and replays stay on the track before them: finds the position at which that track was chosen. */
-    private static int positionOfChoice(long session, int position) {
-        double replayShare = Dice.unit(session) < LOOPING_SESSION_SHARE ? LOOPING_REPLAY_SHARE : REPLAY_SHARE;
-        int chosenAt = position;
-        while (chosenAt > 0) {
-            long bits = Dice.roll(session, chosenAt);
-            if (Dice.spare(bits) >= SAVE_SHARE && Dice.unit(bits) >= replayShare) {
-                break;
-            }
-            chosenAt--;
-        }
-        return chosenAt;
+        return habits.track(listener, region, session, position, start);
     }
 }

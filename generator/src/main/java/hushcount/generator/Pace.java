@@ -3,7 +3,9 @@ package hushcount.generator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** When each event of a run is due: stages of constant rate, one after another. */
 public final class Pace {
@@ -19,6 +21,10 @@ public final class Pace {
             }
         }
     }
+
+    private static final long HOUR_MILLIS = 3_600_000;
+    private static final long SPIKE_MILLIS = 600_000;
+    private static final int SPIKE_FACTOR = 3;
 
     private final double[] firstEvent;
     private final long[] startNanos;
@@ -41,14 +47,21 @@ public final class Pace {
         return new Pace(List.of(new Stage(eventsPerSecond, length)));
     }
 
-    /** The model's own rate, which follows its regions' daily rhythm. */
+    /** The model's own rate, which follows its regions' daily rhythm. A spike comes 20 minutes into the busiest hour. */
     public static Pace natural(Model model, long startMillis, Duration length) {
-        long hourMillis = Duration.ofHours(1).toMillis();
         long endMillis = startMillis + length.toMillis();
+        int peakHour = IntStream.range(0, 24)
+                .boxed()
+                .max(Comparator.comparingDouble(model::rateAt))
+                .orElseThrow();
+        long stageMillis = model.shape().spikes() ? SPIKE_MILLIS : HOUR_MILLIS;
         List<Stage> stages = new ArrayList<>();
-        for (long hour = Math.floorDiv(startMillis, hourMillis); hour * hourMillis < endMillis; hour++) {
-            long millis = Math.min(endMillis, (hour + 1) * hourMillis) - Math.max(startMillis, hour * hourMillis);
-            stages.add(new Stage(model.rateAt(Math.floorMod(hour, 24)), Duration.ofMillis(millis)));
+        for (long from = Math.floorDiv(startMillis, stageMillis) * stageMillis; from < endMillis; from += stageMillis) {
+            long ofDay = Math.floorMod(from, 24 * HOUR_MILLIS);
+            boolean spike = model.shape().spikes() && ofDay == peakHour * HOUR_MILLIS + 2 * SPIKE_MILLIS;
+            double rate = model.rateAt((int) (ofDay / HOUR_MILLIS)) * (spike ? SPIKE_FACTOR : 1);
+            long millis = Math.min(endMillis, from + stageMillis) - Math.max(startMillis, from);
+            stages.add(new Stage(rate, Duration.ofMillis(millis)));
         }
         return new Pace(stages);
     }

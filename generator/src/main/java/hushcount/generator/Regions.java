@@ -45,6 +45,10 @@ public final class Regions {
 
     /** The rate of new sessions in a UTC hour, as a multiple of the region's mean. */
     static double rhythm(int region, int utcHour) {
-        return SESSIONS_BY_HOUR[Math.floorMod(utcHour + OFFSET_HOURS[region], 24)] / MEAN_SESSIONS;
+        return SESSIONS_BY_HOUR[localHour(region, utcHour)] / MEAN_SESSIONS;
+    }
+
+    static int localHour(int region, int utcHour) {
+        return Math.floorMod(utcHour + OFFSET_HOURS[region], 24);
     }
 }

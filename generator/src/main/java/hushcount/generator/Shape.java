@@ -1,6 +1,7 @@
 package hushcount.generator;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a service's day looks like.
@@ -15,6 +16,8 @@ import java.util.Map;
  * @param favouriteShare the mean share of choices that come from a listener's own favourites
  * @param botShare the share of events that bots make
  * @param turns how sessions are dealt to listeners
+ * @param queues what sessions play, or null if tracks are chosen one by one and all days are alike
+ * @param spikes whether the day has a spike of ten minutes at three times the peak
  */
 public record Shape(
         int listeners,
@@ -26,7 +29,12 @@ public record Shape(
         double rankSpread,
         double favouriteShare,
         double botShare,
-        Turns turns) {
+        Turns turns,
+        @Nullable Queues queues,
+        boolean spikes) {
+
+    /** The shares of sessions that play albums, and shared playlists, in order. The rest play favourites or a radio. */
+    public record Queues(double albums, double playlists) {}
 
     /** How sessions are dealt to listeners. */
     public enum Turns {
@@ -58,9 +66,85 @@ public record Shape(
     public static final Shape EVEN =
             new Shape(40_000_000, 50, 0.9, Regions.COUNT, 100_000_000, 60_000, 3.9, 0, 0, Turns.EVEN);
 
+    /** Listening as real histories and charts show it: 68 plays a day, and a skip is a second event. */
+    public static final Shape ALBUMS = new Shape(
+            40_000_000,
+            92,
+            0.85,
+            Regions.COUNT,
+            100_000_000,
+            20_000,
+            3.9,
+            0.3,
+            0.02,
+            Turns.NATURAL,
+            new Queues(0.2, 0.3),
+            false);
+
+    /** The same kind of day for lighter, more uneven listeners in fewer countries, who live on playlists. */
+    public static final Shape PLAYLISTS = new Shape(
+            40_000_000, 45, 1.1, 60, 30_000_000, 10_000, 3.6, 0.25, 0.01, Turns.NATURAL, new Queues(0.08, 0.55), false);
+
+    /** Very uneven listeners whose daily rhythm peaks at 1.5 million events a second, on 300 million keys. */
+    public static final Shape TIDEWELL = new Shape(
+            40_000_000,
+            2523,
+            1,
+            Regions.COUNT,
+            1_800_000,
+            20_000,
+            3.5,
+            0.25,
+            0.02,
+            Turns.NATURAL,
+            new Queues(0.2, 0.3),
+            true);
+
     /** The shapes by the names that commands use. */
-    public static final Map<String, Shape> NAMED =
-            Map.of("realistic", REALISTIC, "casual", CASUAL, "full-rate", FULL_RATE, "counted", COUNTED, "even", EVEN);
+    public static final Map<String, Shape> NAMED = Map.of(
+            "realistic",
+            REALISTIC,
+            "casual",
+            CASUAL,
+            "full-rate",
+            FULL_RATE,
+            "counted",
+            COUNTED,
+            "even",
+            EVEN,
+            "albums",
+            ALBUMS,
+            "playlists",
+            PLAYLISTS,
+            "tidewell",
+            TIDEWELL);
+
+    /** A shape whose tracks are chosen one by one. */
+    public Shape(
+            int listeners,
+            double eventsPerListener,
+            double activitySpread,
+            int regions,
+            int tracks,
+            double medianRank,
+            double rankSpread,
+            double favouriteShare,
+            double botShare,
+            Turns turns) {
+        this(
+                listeners,
+                eventsPerListener,
+                activitySpread,
+                regions,
+                tracks,
+                medianRank,
+                rankSpread,
+                favouriteShare,
+                botShare,
+                turns,
+                null,
+                false);
+    }
 
     public Shape {
         if (listeners < 1) {
@@ -70,17 +154,38 @@ public record Shape(
 
     /** The same habits and catalogue with another number of listeners. */
     public Shape withListeners(int count) {
+        return with(count, eventsPerListener, regions, 1);
+    }
+
+    /** The same habits, with another mean number of events for each listener. */
+    public Shape withEventsPerListener(double mean) {
+        return with(listeners, mean, regions, 1);
+    }
+
+    /** The same listeners, in the {@code count} largest regions. */
+    public Shape withRegions(int count) {
+        return with(listeners, eventsPerListener, count, 1);
+    }
+
+    /** A share of the listeners and of the tracks, and so about that share of the events and keys. */
+    public Shape scaled(double share) {
+        return with((int) Math.round(share * listeners), eventsPerListener, regions, share);
+    }
+
+    private Shape with(int count, double mean, int regionCount, double trackShare) {
         return new Shape(
                 count,
-                eventsPerListener,
+                mean,
                 activitySpread,
-                regions,
-                tracks,
-                medianRank,
+                regionCount,
+                (int) Math.round(trackShare * tracks),
+                trackShare * medianRank,
                 rankSpread,
                 favouriteShare,
                 botShare,
-                turns);
+                turns,
+                queues,
+                spikes);
     }
 
     /** Whether listeners take turns, with no repeats within a session. */

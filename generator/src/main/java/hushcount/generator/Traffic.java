@@ -103,21 +103,22 @@ public final class Traffic {
         int position = cycle.positionAt(step);
         long session = Dice.roll(laneBits, sessionInLane);
 
-        int startMinute = 0;
+        int start = 0;
         if (model.shape().withinCaps()) {
             event.listener =
                     (int) ((sessionInLane * lanes + lane) % model.shape().listeners());
             event.region = model.audience.anyRegion(Dice.roll(~laneSeed, event.listener));
         } else {
-            startMinute = Math.floorMod(Math.floorDiv(dueMillis(index - position * lanes), 60_000), 1440);
+            start = (int) Math.floorDiv(dueMillis(index - position * lanes), 60_000);
+            int startMinute = Math.floorMod(start, Model.DAY_MINUTES);
             event.listener = model.audience.sessionOwner(startMinute / 60, Dice.roll(session, -2));
             event.region = model.audience.regionOf(event.listener);
-            if (startMinute > Math.floorMod(Math.floorDiv(event.timeMillis, 60_000), 1440)) {
-                startMinute = 0; // A session from yesterday knows no hit of today.
+            if (startMinute > Math.floorMod(Math.floorDiv(event.timeMillis, 60_000), Model.DAY_MINUTES)) {
+                start = model.startAfterMidnight(start);
             }
         }
         event.type = model.type(event.listener, session, position);
-        event.track = model.track(event.listener, event.region, session, position, startMinute);
+        event.track = model.track(event.listener, event.region, session, position, start);
     }
 
     private long dueMillis(long index) {

@@ -18,7 +18,7 @@ class ListenerDayTest {
 
     @Test
     void everyShapeHasItsStatedVolume() {
-        for (Shape shape : List.of(Shape.REALISTIC, Shape.CASUAL, Shape.FULL_RATE)) {
+        for (Shape shape : List.of(Shape.REALISTIC, Shape.CASUAL, Shape.FULL_RATE, Shape.ALBUMS, Shape.PLAYLISTS)) {
             int listeners = (int) (2e6 / shape.eventsPerListener());
             ListenerDay day = new ListenerDay(new Model(shape.withListeners(listeners), 1));
             double mean = IntStream.range(0, listeners).map(day::load).average().orElseThrow();

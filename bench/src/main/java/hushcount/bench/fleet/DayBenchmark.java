@@ -33,7 +33,10 @@ public final class DayBenchmark implements Callable<Integer> {
     private static final Duration RESTART_PATIENCE = Duration.ofMinutes(3);
 
     @Option(names = "--scale", description = "The share of the full listeners and tracks.")
-    private double scale = 0.01;
+    private double scale = 0.0002;
+
+    @Option(names = "--shape", description = "A shape of 'hushcount generate'.")
+    private String shape = "tidewell";
 
     @Option(names = "--nodes", description = "Node processes.")
     private int nodes = 4;
@@ -56,7 +59,8 @@ public final class DayBenchmark implements Callable<Integer> {
                 .start()) {
             cluster.awaitSettled();
             Path out = cluster.directory().resolve("results");
-            List<String> shared = List.of("--dir=" + cluster.directory(), "--out=" + out, "--scale=" + scale);
+            List<String> shared =
+                    List.of("--dir=" + cluster.directory(), "--out=" + out, "--scale=" + scale, "--shape=" + shape);
             List<CompletableFuture<Integer>> producers = Stream.of("0/2", "1/2")
                     .map(share -> start(new DayProducer(), shared, "--producer=" + share))
                     .toList();

@@ -17,10 +17,11 @@ final class DayLoad {
     /** The load goes on into the next day, until the first is past the lateness and its listeners are forgotten. */
     static final Span SPAN = new Span(MIDNIGHT, DAY_MINUTES + 70, DAY_MINUTES - 1);
 
-    /** With these, over 40 million listeners have over 2 billion events counted under the default caps. */
-    private static final int LISTENERS = 44_000_000;
-
-    private static final double EVENTS_PER_LISTENER = 64;
+    @Option(
+            names = "--shape",
+            converter = Amounts.ShapeName.class,
+            description = "A shape of 'hushcount generate' (default: tidewell).")
+    private Shape shape = Shape.TIDEWELL;
 
     @Option(
             names = "--scale",
@@ -29,25 +30,12 @@ final class DayLoad {
     private double scale = 1;
 
     Traffic traffic() {
-        Shape usual = Shape.REALISTIC;
-        Model model = new Model(
-                new Shape(
-                        (int) Math.round(scale * LISTENERS),
-                        EVENTS_PER_LISTENER,
-                        usual.activitySpread(),
-                        usual.regions(),
-                        (int) Math.round(scale * usual.tracks()),
-                        scale * usual.medianRank(),
-                        usual.rankSpread(),
-                        usual.favouriteShare(),
-                        usual.botShare(),
-                        usual.turns()),
-                1);
+        Model model = new Model(shape.scaled(scale), 1);
         long start = MIDNIGHT.toEpochMilli();
         return new Traffic(model, Pace.natural(model, start, Duration.ofMinutes(SPAN.minutes())), Quirks.USUAL, start);
     }
 
     String describe() {
-        return "a day at scale " + scale;
+        return "a day of " + shape.eventsPerListener() + " events a listener, at scale " + scale;
     }
 }

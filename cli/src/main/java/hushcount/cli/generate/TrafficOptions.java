@@ -30,6 +30,7 @@ final class TrafficOptions {
             paramLabel = "NAME",
             converter = Amounts.ShapeName.class,
             description = "realistic (the default: 50 events a listener and day), casual (24), full-rate (3,240),"
+                    + " albums (92, as real histories show), playlists (45), tidewell (2,523, with a spike),"
                     + " counted (listeners take turns and stay within the caps), or even (the same, for long runs).")
     Shape shape = Shape.REALISTIC;
 

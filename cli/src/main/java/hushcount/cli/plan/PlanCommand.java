@@ -77,8 +77,7 @@ public final class PlanCommand implements Callable<Integer> {
             names = "--shape",
             paramLabel = "NAME",
             converter = Amounts.ShapeName.class,
-            description =
-                    "Without FILE, their habits: realistic (the default), casual or full-rate, as for 'generate'.")
+            description = "Without FILE, their habits: a shape of 'generate' (default: realistic).")
     @Nullable
     Shape shape;
 
@@ -196,17 +195,9 @@ public final class PlanCommand implements Callable<Integer> {
         if (regions != null && (regions < 1 || regions > Shape.REALISTIC.regions())) {
             throw new Failure("--regions must be from 1 to " + Shape.REALISTIC.regions());
         }
-        return new Shape(
-                listeners == null ? base.listeners() : (int) Math.round(listeners),
-                requireNonNullElse(eventsPerListener, base.eventsPerListener()),
-                base.activitySpread(),
-                requireNonNullElse(regions, base.regions()),
-                base.tracks(),
-                base.medianRank(),
-                base.rankSpread(),
-                base.favouriteShare(),
-                base.botShare(),
-                base.turns());
+        return base.withListeners(listeners == null ? base.listeners() : (int) Math.round(listeners))
+                .withEventsPerListener(requireNonNullElse(eventsPerListener, base.eventsPerListener()))
+                .withRegions(requireNonNullElse(regions, base.regions()));
     }
 
     private Audience read(Parameters given) {
