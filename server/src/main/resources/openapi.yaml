@@ -413,24 +413,10 @@ components:
         rows: {type: integer}
     KeyNoise:
       type: object
-      required: [key, share, floor, min_stddev, max_stddev, min_threshold, max_threshold]
+      required: [key, share, caps, floor, min_stddev, max_stddev, min_threshold, max_threshold]
       properties:
         key: {type: array, items: {type: string}}
         share: {type: number}
-        floor: {type: integer}
-        min_stddev: {description: Over the day's minutes., type: number}
-        max_stddev: {type: number}
-        min_threshold: {description: The published count at which a key becomes listed., type: integer}
-        max_threshold: {type: integer}
-    Privacy:
-      $ref: "#/components/schemas/KeyNoise"
-      required: [day, epsilon, delta, lookups, caps, rollups]
-      unevaluatedProperties: false
-      properties:
-        day: {type: string, format: date}
-        epsilon: {type: number}
-        delta: {type: number}
-        lookups: {enum: [any, listed]}
         caps:
           type: object
           additionalProperties: false
@@ -439,6 +425,20 @@ components:
             per_key: {type: integer}
             per_hour: {type: [integer, "null"]}
             repeats: {enum: [squared, spaced]}
+        floor: {type: integer}
+        min_stddev: {description: Over the day's minutes., type: number}
+        max_stddev: {type: number}
+        min_threshold: {description: The published count at which a key becomes listed., type: integer}
+        max_threshold: {type: integer}
+    Privacy:
+      $ref: "#/components/schemas/KeyNoise"
+      required: [day, epsilon, delta, lookups, rollups]
+      unevaluatedProperties: false
+      properties:
+        day: {type: string, format: date}
+        epsilon: {type: number}
+        delta: {type: number}
+        lookups: {enum: [any, listed]}
         estimate:
           type: object
           additionalProperties: false

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param multiplier the noise of the one Gaussian mechanism that the whole day is, at a sensitivity of 1
  * @param samplerError what computing that noise in doubles does
- * @param scales the noise of a single release: for each key, then for the tallies over everyone and by group, if any
+ * @param scales the noise of a single release: for each key, then for each key's tallies over everyone and by group, if any
  */
 record Budget(double multiplier, SamplerError samplerError, List<Double> scales) {
     static final double GAUSSIAN_DELTA = 0.9;
@@ -20,35 +20,46 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
     /** Taking up to a third of epsilon raises the noise, and so the sampler's cost, by at most this factor. */
     private static final double HEADROOM = 1.5;
 
+    /**
+     * Keys that have one noise scale.
+     *
+     * @param sensitivity one listener's largest L2 norm on them, over the square root of their share of the budget
+     * @param keysTouched the most of them that one listener can add to
+     */
+    private record Part(double sensitivity, int keysTouched) {}
+
     static Budget of(Parameters parameters) {
         return of(
                 parameters.epsilon(),
                 parameters.delta(),
                 parameters.caps(),
                 parameters.keys(),
-                parameters.estimation());
+                parameters.estimation(),
+                parameters.versions());
     }
 
-    static Budget of(double epsilon, double delta, Caps caps, List<KeySpec> keys, Estimation estimation) {
-        List<Double> sensitivities = sensitivities(caps, keys, estimation);
+    static Budget of(
+            double epsilon, double delta, Caps caps, List<KeySpec> keys, Estimation estimation, RuleVersions versions) {
+        List<Part> parts = parts(caps, keys, estimation, versions);
         double ideal = Accountant.multiplier(epsilon, GAUSSIAN_DELTA * delta);
         if (epsilon >= Parameters.EXACT_EPSILON) {
             return new Budget(
                     ideal,
                     SamplerError.NONE,
-                    sensitivities.stream()
-                            .map(each -> Math.min(ideal * each, EXACT_SCALE))
+                    parts.stream()
+                            .map(part -> Math.min(ideal * part.sensitivity, EXACT_SCALE))
                             .toList());
         }
-        double reserve = HEADROOM
-                * samplerError(times(ideal, sensitivities), caps, keys.size()).cost(epsilon, delta);
+        double reserve = HEADROOM * samplerError(parts, ideal).cost(epsilon, delta);
         Require.that(
                 reserve <= epsilon / 3,
-                "caps.points = " + caps.points() + " is too large for privacy.epsilon = " + epsilon
+                "privacy.epsilon = " + epsilon + " is too small for caps.points = " + caps.points()
+                        + (keys.size() > 1 ? " and these rollups" : "")
                         + ": noise that large cannot be computed precisely enough to keep the guarantee");
         double multiplier = Accountant.multiplier(epsilon - reserve, gaussianDelta(delta, reserve));
-        List<Double> scales = times(multiplier, sensitivities);
-        return new Budget(multiplier, samplerError(scales, caps, keys.size()), scales);
+        List<Double> scales =
+                parts.stream().map(part -> multiplier * part.sensitivity).toList();
+        return new Budget(multiplier, samplerError(parts, multiplier), scales);
     }
 
     /** The sampler scales all probabilities a little, those that make up delta too. */
@@ -56,32 +67,34 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
         return GAUSSIAN_DELTA * delta * StrictMath.exp(-samplerEpsilon / 2);
     }
 
-    private static SamplerError samplerError(List<Double> scales, Caps caps, int keys) {
-        SamplerError error = SamplerError.NONE;
-        for (int index = 0; index < scales.size(); index++) {
-            int talliesTouched = index == keys ? 2 : Tallies.PER_LISTENER;
-            error = error.plus(SamplerError.ofKeys(index < keys ? caps.points() : talliesTouched, scales.get(index)));
-        }
-        return error;
+    private static SamplerError samplerError(List<Part> parts, double multiplier) {
+        return parts.stream()
+                .map(part -> SamplerError.ofKeys(part.keysTouched, multiplier * part.sensitivity))
+                .reduce(SamplerError.NONE, SamplerError::plus);
     }
 
-    /** Each part's largest L2 norm, over the square root of its share of the budget. */
-    private static List<Double> sensitivities(Caps caps, List<KeySpec> keys, Estimation estimation) {
-        List<Double> sensitivities = new ArrayList<>();
+    private static List<Part> parts(Caps caps, List<KeySpec> keys, Estimation estimation, RuleVersions versions) {
+        List<Part> parts = new ArrayList<>();
         for (KeySpec key : keys) {
-            sensitivities.add(Math.sqrt(caps.points() / (key.share() * (1 - estimation.share()))));
+            int points = key.caps().beside(caps).points();
+            parts.add(new Part(Math.sqrt(points / (key.share() * (1 - estimation.share()))), points));
         }
-        double ofAll = Tallies.shareOfAll(estimation);
         if (estimation.enabled()) {
-            sensitivities.add(Tallies.PER_LISTENER / Math.sqrt(estimation.share() * ofAll));
+            boolean own = versions.rollupsHaveOwnCaps();
+            for (KeySpec key : own ? keys : keys.subList(0, 1)) {
+                parts.addAll(tallies(estimation.share() * (own ? key.share() : 1), estimation.groups(key)));
+            }
         }
-        if (!estimation.by().isEmpty()) {
-            sensitivities.add(Tallies.PER_LISTENER / Math.sqrt(estimation.share() * (1 - ofAll)));
-        }
-        return sensitivities;
+        return parts;
     }
 
-    private static List<Double> times(double multiplier, List<Double> sensitivities) {
-        return sensitivities.stream().map(each -> multiplier * each).toList();
+    private static List<Part> tallies(double share, boolean grouped) {
+        double ofAll = Tallies.shareOfAll(grouped);
+        Part overEveryone = new Part(Tallies.PER_LISTENER / Math.sqrt(share * ofAll), 2);
+        return grouped
+                ? List.of(
+                        overEveryone,
+                        new Part(Tallies.PER_LISTENER / Math.sqrt(share * (1 - ofAll)), Tallies.PER_LISTENER))
+                : List.of(overEveryone);
     }
 }

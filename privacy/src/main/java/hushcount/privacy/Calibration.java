@@ -2,6 +2,7 @@ package hushcount.privacy;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Everything public about a day's noise and listing. It is computed once and stored, so that a later program reads the
@@ -10,9 +11,8 @@ import java.util.Objects;
  * @param levelShares each tree level's share of the budget, the total first
  * @param z how many standard deviations the listing threshold lies above the counts that could betray a listener
  * @param anchorZ the same for the minutes that end a span of 32
- * @param scales the noise that a single release would have: for each of the parameters' keys, then for any tallies
+ * @param scales the noise that a single release would have: for each of the parameters' keys, then as in {@link Budget}
  * @param floors for each of the parameters' keys, the least exact count at which it can be listed
- * @param versions a plan of stored format 1 names none, and has the first
  */
 public record Calibration(
         Parameters parameters,
@@ -20,8 +20,7 @@ public record Calibration(
         double z,
         double anchorZ,
         List<Double> scales,
-        List<Long> floors,
-        RuleVersions versions) {
+        List<Long> floors) {
     private static final double HUNTED_KEYS = 0x1p48;
 
     /** Estimates start from the anchor minutes, whose noise has none of the finest levels, so those get less. */
@@ -34,7 +33,6 @@ public record Calibration(
     private static final int EXACT_MOST_ON_ONE_KEY = 97;
 
     public Calibration {
-        versions = Objects.requireNonNullElse(versions, RuleVersions.FIRST);
         levelShares = List.copyOf(levelShares);
         scales = List.copyOf(scales);
         floors = List.copyOf(floors);
@@ -48,15 +46,17 @@ public record Calibration(
         Require.range("anchorZ", anchorZ, 1, 40);
     }
 
-    public static Calibration of(Parameters parameters) {
-        return of(parameters, RuleVersions.NEWEST);
+    public static Calibration of(Parameters parameters, RuleVersions versions) {
+        return of(parameters.withVersions(versions));
     }
 
-    public static Calibration of(Parameters parameters, RuleVersions versions) {
+    public static Calibration of(Parameters parameters) {
         int keys = parameters.keys().size();
         double keysAtRisk = parameters.lookups() == Lookups.ANY
                 ? HUNTED_KEYS
-                : (double) parameters.caps().points() * keys;
+                : IntStream.range(0, keys)
+                        .map(key -> parameters.capsOf(key).points())
+                        .sum();
         List<Double> scales = Budget.of(parameters).scales();
         boolean estimates = parameters.estimation().enabled();
         double deltaPerKey = Budget.LISTING_DELTA * parameters.delta() / keysAtRisk;
@@ -71,8 +71,11 @@ public record Calibration(
                 scales.stream()
                         .limit(keys)
                         .map(scale -> (long) Math.ceil(scale))
-                        .toList(),
-                versions);
+                        .toList());
+    }
+
+    public RuleVersions versions() {
+        return parameters.versions();
     }
 
     /** The standard deviation of a key's noise. */
@@ -102,19 +105,25 @@ public record Calibration(
 
     /** The most that one listener can add to one key, which listing must allow for. */
     int mostOnOneKey(int keyIndex) {
-        Caps caps = parameters.caps();
+        Caps caps = parameters.capsOf(keyIndex);
+        int weight = versions().rollupsHaveOwnCaps()
+                ? KeySpec.UNITS
+                : parameters.keys().get(keyIndex).shareUnits();
         long affordable = caps.repeats() == Repeats.SQUARED
-                ? (long) Math.sqrt((double) caps.points()
-                        * KeySpec.UNITS
-                        / parameters.keys().get(keyIndex).shareUnits())
+                ? (long) Math.sqrt((double) caps.points() * KeySpec.UNITS / weight)
                 : caps.points();
         int most = (int) Math.min(caps.perKey(), affordable);
         return parameters.epsilon() >= Parameters.EXACT_EPSILON ? Math.min(most, EXACT_MOST_ON_ONE_KEY) : most;
     }
 
     double scale(int keyIndex) {
-        return Tallies.isTally(keyIndex)
-                ? scales.get(floors.size() + (keyIndex - Tallies.ALL_COUNTED) / 2)
-                : scales.get(Objects.checkIndex(keyIndex, floors.size()));
+        if (!Tallies.isTally(keyIndex)) {
+            return scales.get(Objects.checkIndex(keyIndex, floors.size()));
+        }
+        int position = floors.size() + (Tallies.isOfGroup(keyIndex) ? 1 : 0);
+        for (int earlier = 0; earlier < Tallies.keyIndexOf(keyIndex); earlier++) {
+            position += parameters.estimation().groups(parameters.keys().get(earlier)) ? 2 : 1;
+        }
+        return scales.get(position);
     }
 }

@@ -1,12 +1,14 @@
 package hushcount.privacy;
 
 /**
- * Decides whether a listener's next event fits the caps. Immutable, and it allocates nothing.
+ * Decides whether a listener's next event fits the caps of the main key or of one rollup. Immutable, and it allocates nothing.
  *
  * <p>The caller keeps one {@code long} for each listener and day, and 16 bits for each (listener, day, key); both start
  * at 0. {@code keyStates[i]} is the state, 0 to 65,535, of the event's key with index i. If {@link #fit} says that the
  * event fits, the caller stores {@link #charge}'s answer and, after that, each key's {@link #nextKeyState}. Minutes are
  * counted minutes of the day and may come in any order. Letting two keys share a state only tightens the caps.
+ *
+ * <p>Under the first cap rule, the main key's covers the rollups too, and weights each key's cost by its share.
  */
 public final class CapRule {
     /** That an event fits, or the cap that refuses it. */
@@ -38,20 +40,29 @@ public final class CapRule {
     /** One in this many of all 32-bit numbers lies below this; 0 without estimates. */
     private final long tallyBelow;
 
+    private final int firstKey;
+    /** The weight of each key that the rule covers, from the first on. */
     private final int[] shares;
     /** By parting level: in thousandths, at least the overlap of any two events that part there or higher up. */
     private final int[] overlaps = new int[Tree.LEVELS + 1];
 
+    /** The main key's rule. */
     public CapRule(Calibration calibration) {
-        Caps caps = calibration.parameters().caps();
+        this(calibration, 0);
+    }
+
+    CapRule(Calibration calibration, int keyIndex) {
+        Parameters parameters = calibration.parameters();
+        Caps caps = parameters.capsOf(keyIndex);
+        firstKey = keyIndex;
         budget = (long) caps.points() * KeySpec.UNITS;
         perKey = caps.perKey();
         perHour = caps.perHour();
         spaced = caps.repeats() == Repeats.SPACED;
-        shares = calibration.parameters().keys().stream()
-                .mapToInt(KeySpec::shareUnits)
-                .toArray();
-        tallyBelow = calibration.parameters().estimation().enabled() ? (1L << 32) / Tallies.stride(caps) : 0;
+        shares = parameters.versions().rollupsHaveOwnCaps()
+                ? new int[] {KeySpec.UNITS}
+                : parameters.keys().stream().mapToInt(KeySpec::shareUnits).toArray();
+        tallyBelow = parameters.estimation().enabled() ? (1L << 32) / Tallies.stride(parameters.caps()) : 0;
         for (int level = 1; level <= Tree.LEVELS; level++) {
             int overlap = (int) Math.ceil(KeySpec.UNITS * Tree.overlap(calibration.levelShares(), level));
             overlaps[level] = Math.max(overlaps[level - 1], overlap);
@@ -60,7 +71,7 @@ public final class CapRule {
 
     public Fit fit(long listener, int[] keyStates, int minute) {
         for (int key = 0; key < shares.length; key++) {
-            if (plays(keyStates[key]) >= perKey) {
+            if (plays(keyStates[firstKey + key]) >= perKey) {
                 return Fit.PER_KEY;
             }
         }
@@ -79,6 +90,14 @@ public final class CapRule {
     /** A key's state after an event that fits. Never 0. The ledger replays events in any order, so that must not matter. */
     public int nextKeyState(int keyState, int minute) {
         return spaced ? (plays(keyState) + 1) << MINUTE_BITS | Math.max(keyState & MINUTE_MASK, minute) : keyState + 1;
+    }
+
+    /** Moves the states of the keys that the rule covers past an event that fits, and returns a bit for each. */
+    int advanceKeys(int[] keyStates, int minute) {
+        for (int key = firstKey; key < firstKey + shares.length; key++) {
+            keyStates[key] = nextKeyState(keyStates[key], minute);
+        }
+        return ((1 << shares.length) - 1) << firstKey;
     }
 
     /**
@@ -102,7 +121,7 @@ public final class CapRule {
     private long cost(int[] keyStates, int minute) {
         long cost = KeySpec.UNITS;
         for (int key = 0; key < shares.length; key++) {
-            int state = keyStates[key];
+            int state = keyStates[firstKey + key];
             if (state != 0) {
                 int level = spaced ? Tree.partingLevel(Math.min(state & MINUTE_MASK, minute), minute) : Tree.LEVELS;
                 cost += Math.ceilDiv(2L * plays(state) * overlaps[level] * shares[key], KeySpec.UNITS);

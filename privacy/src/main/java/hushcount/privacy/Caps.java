@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What one listener may contribute in one UTC day.
  *
  * @param points the squared L2 norm of the listener's day
- * @param perKey the most events on one key, which holds for each rollup's keys too
+ * @param perKey the most events on one key
  * @param perHour the most events in one UTC hour, or 0 for no such cap
  */
 public record Caps(int points, int perKey, int perHour, Repeats repeats) {

@@ -10,7 +10,7 @@ public record DayPlan(int day, Calibration calibration, DaySecret secret) {
 
     /** Differs between plans that would publish differently, and says nothing about the secret. */
     public long fingerprint() {
-        ByteBuffer numbers = ByteBuffer.allocate(1024).put(FINGERPRINT_DOMAIN).putInt(day);
+        ByteBuffer numbers = ByteBuffer.allocate(2048).put(FINGERPRINT_DOMAIN).putInt(day);
         Parameters parameters = calibration.parameters();
         Caps caps = parameters.caps();
         numbers.putDouble(parameters.epsilon())
@@ -36,6 +36,11 @@ public record DayPlan(int day, Calibration calibration, DaySecret secret) {
         if (!calibration.versions().equals(RuleVersions.FIRST)) {
             numbers.putInt(calibration.versions().capRule())
                     .putInt(calibration.versions().estimator());
+            for (int rollup = 1; rollup < parameters.keys().size(); rollup++) {
+                Caps own = parameters.capsOf(rollup);
+                numbers.putInt(own.points()).putInt(own.perKey());
+                names.append(' ').append(own.repeats());
+            }
         }
         Mac mac = secret.mac();
         mac.update(numbers.flip());

@@ -29,6 +29,11 @@ public record Estimation(double share, List<String> by) {
                         by, key.size() > 1 && key.contains(DEFAULT_FIELD) ? List.of(DEFAULT_FIELD) : List.of()));
     }
 
+    /** Whether the main key or a rollup has tallies by group, for which it needs all of their fields. */
+    public boolean groups(KeySpec key) {
+        return !by.isEmpty() && key.fields().containsAll(by);
+    }
+
     public boolean enabled() {
         return share > 0;
     }

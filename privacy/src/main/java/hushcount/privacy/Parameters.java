@@ -9,9 +9,16 @@ import java.util.Set;
  * The settings that decide a day's guarantee and accuracy.
  *
  * @param keys the main key, then the rollups; their shares add up to 1
+ * @param versions stored format 1 names none, and has the first
  */
 public record Parameters(
-        double epsilon, double delta, Lookups lookups, Caps caps, List<KeySpec> keys, Estimation estimation) {
+        double epsilon,
+        double delta,
+        Lookups lookups,
+        Caps caps,
+        List<KeySpec> keys,
+        Estimation estimation,
+        RuleVersions versions) {
     public static final int MAX_KEYS = 8;
 
     /** Only a test cluster may go above this epsilon. */
@@ -30,6 +37,7 @@ public record Parameters(
         Require.range("privacy.delta", delta, 1e-13, 0.1);
         Objects.requireNonNull(lookups, "privacy.lookups");
         keys = List.copyOf(keys);
+        versions = Objects.requireNonNullElse(versions, RuleVersions.FIRST);
         Require.range("the number of rollups", keys.size() - 1, 0, MAX_KEYS - 1);
         Require.that(
                 keys.stream().mapToInt(KeySpec::shareUnits).sum() == KeySpec.UNITS,
@@ -41,7 +49,17 @@ public record Parameters(
                 keys.getFirst().fields().containsAll(estimation.by())
                         && Set.copyOf(estimation.by()).size() == estimation.by().size(),
                 "estimate.by may only name fields of the key, each once");
-        var _ = Budget.of(epsilon, delta, caps, keys, estimation); // Refuses what cannot be calibrated.
+        Require.that(
+                keys.stream()
+                        .limit(versions.rollupsHaveOwnCaps() ? 1 : MAX_KEYS)
+                        .allMatch(key -> key.caps().equals(RollupCaps.NONE)),
+                "only a rollup can have caps of its own, and not under the first cap rule");
+        var _ = Budget.of(epsilon, delta, caps, keys, estimation, versions); // Refuses what cannot be calibrated.
+    }
+
+    public Parameters(
+            double epsilon, double delta, Lookups lookups, Caps caps, List<KeySpec> keys, Estimation estimation) {
+        this(epsilon, delta, lookups, caps, keys, estimation, RuleVersions.NEWEST);
     }
 
     /** Parameters whose main key gets the share that the rollups leave, without estimates. */
@@ -56,15 +74,29 @@ public record Parameters(
     }
 
     public Parameters withEpsilon(double newEpsilon) {
-        return new Parameters(newEpsilon, delta, lookups, caps, keys, estimation);
+        return new Parameters(newEpsilon, delta, lookups, caps, keys, estimation, versions);
     }
 
     public Parameters withCaps(Caps newCaps) {
-        return new Parameters(epsilon, delta, lookups, newCaps, keys, estimation);
+        return new Parameters(epsilon, delta, lookups, newCaps, keys, estimation, versions);
     }
 
     public Parameters withEstimation(Estimation newEstimation) {
-        return new Parameters(epsilon, delta, lookups, caps, keys, newEstimation);
+        return new Parameters(epsilon, delta, lookups, caps, keys, newEstimation, versions);
+    }
+
+    public Parameters withVersions(RuleVersions newVersions) {
+        return new Parameters(epsilon, delta, lookups, caps, keys, estimation, newVersions);
+    }
+
+    /** The caps of the main key or of a rollup. */
+    public Caps capsOf(int keyIndex) {
+        return keyIndex == 0 ? caps : keys.get(keyIndex).caps().beside(caps);
+    }
+
+    /** How many keys, from the main key on, have a {@link CapRule} and {@link Tallies} of their own. */
+    public int capRules() {
+        return versions.rollupsHaveOwnCaps() ? keys.size() : 1;
     }
 
     /** Every field that some key needs, once, in the order of first use. */

@@ -8,7 +8,7 @@ package hushcount.privacy;
  * @param estimator how estimates follow from published values
  */
 public record RuleVersions(int capRule, int estimator) {
-    private static final int NEWEST_CAP_RULE = 1;
+    private static final int NEWEST_CAP_RULE = 2;
     private static final int NEWEST_ESTIMATOR = 1;
 
     /** The rules of a plan that names none. */
@@ -20,6 +20,11 @@ public record RuleVersions(int capRule, int estimator) {
     public RuleVersions {
         requireKnown("cap rule", capRule, NEWEST_CAP_RULE);
         requireKnown("estimator", estimator, NEWEST_ESTIMATOR);
+    }
+
+    /** Under the first cap rule, rollups share the main key's points and tallies, and can refuse an event for it. */
+    public boolean rollupsHaveOwnCaps() {
+        return capRule >= 2;
     }
 
     private static void requireKnown(String rule, int version, int newest) {

@@ -47,16 +47,22 @@ class AccountantTest {
 
     @Test
     void keysRollupsAndTalliesTogetherSpendExactlyTheBudget() {
-        Parameters parameters = Fixtures.plain(new Caps(100, 4, 0), new KeySpec(List.of("track"), 0.2))
+        Parameters parameters = Fixtures.plain(
+                        new Caps(100, 4, 0),
+                        new KeySpec(List.of("track"), 0.2),
+                        new KeySpec(List.of("region"), 0.1, new RollupCaps(900, 30, null)))
                 .withEstimation(new Estimation(0.05, List.of("region")));
         Calibration calibration = Calibration.of(parameters);
-        double spent = 100 / (0.8 * Math.pow(calibration.scale(0), 2));
-        // A point buys the same privacy loss whichever key it is spent on.
-        assertThat(0.2 * Math.pow(calibration.scale(1), 2))
-                .isCloseTo(0.8 * Math.pow(calibration.scale(0), 2), within(1e-9));
-        spent += Math.pow(Tallies.PER_LISTENER / calibration.scale(Tallies.ALL_CAPPED), 2);
-        spent += Math.pow(Tallies.PER_LISTENER / calibration.scale(Tallies.GROUP_COUNTED), 2);
-        assertThat(1 / Math.sqrt(spent)).isCloseTo(Budget.of(parameters).multiplier(), within(1e-12));
+        double[] spent = {100, 100, 900};
+        for (int key = 0; key < spent.length; key++) {
+            spent[key] /= Math.pow(calibration.scale(key), 2);
+            for (int tally :
+                    key == 1 ? List.of(Tallies.ALL_CAPPED) : List.of(Tallies.ALL_CAPPED, Tallies.GROUP_COUNTED)) {
+                spent[key] += Math.pow(Tallies.PER_LISTENER / calibration.scale(Tallies.indexOf(tally, key)), 2);
+            }
+            spent[key] *= Math.pow(Budget.of(parameters).multiplier(), 2);
+        }
+        assertThat(spent).containsExactly(new double[] {0.7, 0.2, 0.1}, within(1e-12));
     }
 
     @Test

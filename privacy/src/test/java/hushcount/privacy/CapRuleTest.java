@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,40 +21,42 @@ class CapRuleTest {
     /** What a ledger keeps of one listener, with the counts that it lets through. */
     private static final class Listener {
         final Calibration calibration;
-        final CapRule rule;
+        final Admission admission;
         final Map<List<Integer>, Integer> states = new HashMap<>();
         final Map<List<Integer>, int[]> counts = new HashMap<>();
-        long state;
 
         Listener(Parameters parameters) {
             calibration = Calibration.of(parameters);
-            rule = new CapRule(calibration);
+            admission = new Admission(calibration);
         }
 
         Fit play(int minute, int... keys) {
-            int[] before = IntStream.range(0, keys.length)
-                    .map(index -> states.getOrDefault(List.of(index, keys[index]), 0))
-                    .toArray();
-            Fit fit = rule.fit(state, before, minute);
-            if (fit == Fit.FITS) {
-                state = rule.charge(state, before, minute);
-                for (int index = 0; index < keys.length; index++) {
-                    states.put(List.of(index, keys[index]), rule.nextKeyState(before[index], minute));
-                    counts.computeIfAbsent(List.of(index, keys[index]), _ -> new int[MINUTES])[minute]++;
-                }
+            Arrays.setAll(admission.keyStates, index -> states.getOrDefault(List.of(index, keys[index]), 0));
+            Fit fit = admission.fit(minute);
+            int countedKeys = fit == Fit.FITS ? admission.count(minute) : 0;
+            for (int index = 0; index < keys.length; index++) {
+                states.put(List.of(index, keys[index]), admission.keyStates[index]);
+                counts.computeIfAbsent(List.of(index, keys[index]), _ -> new int[MINUTES])[minute] +=
+                        countedKeys >>> index & 1;
             }
             return fit;
         }
 
-        double squaredNorm() {
-            return counts.entrySet().stream()
-                    .mapToDouble(key -> calibration
-                                    .parameters()
-                                    .keys()
-                                    .get(key.getKey().getFirst())
-                                    .share()
-                            * Fixtures.squaredNorm(calibration.levelShares(), key.getValue()))
+        int counted(int keyIndex, int key) {
+            return Arrays.stream(Objects.requireNonNull(counts.get(List.of(keyIndex, key))))
                     .sum();
+        }
+
+        /** The squared norm in units of the noise, as a share of what the budget allows the keys. */
+        double shareOfBudgetSpent() {
+            double squares = counts.entrySet().stream()
+                    .mapToDouble(key -> Fixtures.squaredNorm(calibration.levelShares(), key.getValue())
+                            / Math.pow(calibration.scale(key.getKey().getFirst()), 2))
+                    .sum();
+            Parameters parameters = calibration.parameters();
+            return squares
+                    * Math.pow(Budget.of(parameters).multiplier(), 2)
+                    / (1 - parameters.estimation().share());
         }
     }
 
@@ -83,8 +86,23 @@ class CapRuleTest {
     }
 
     @Test
-    void aRollupsCostIsWeightedByItsShare() {
-        Listener listener = new Listener(Fixtures.plain(new Caps(7, 9, 0), new KeySpec(List.of("track"), 0.25)));
+    void aRollupCapsOnlyItselfAndSeesOnlyWhatTheMainKeyCounted() {
+        Listener listener = new Listener(Fixtures.plain(
+                new Caps(12, 1, 0),
+                new KeySpec(List.of("artist"), 0.2, new RollupCaps(10, 3, null)),
+                new KeySpec(List.of("label"), 0.2, new RollupCaps(1000, 1000, null))));
+        assertThat(IntStream.range(0, 12).mapToObj(track -> listener.play(0, track, track / 6, 0)))
+                .containsOnly(Fit.FITS);
+        assertThat(listener.play(0, 12, 2, 0)).isEqualTo(Fit.POINTS);
+        assertThat(List.of(
+                        listener.counted(1, 0), listener.counted(1, 1), listener.counted(1, 2), listener.counted(2, 0)))
+                .containsExactly(3, 1, 0, 12);
+    }
+
+    @Test
+    void underTheFirstRuleARollupsCostIsWeightedByItsShare() {
+        Listener listener = new Listener(Fixtures.plain(new Caps(7, 9, 0), new KeySpec(List.of("track"), 0.25))
+                .withVersions(RuleVersions.FIRST));
         // Four keys under one rollup key cost 0.75·4 + 0.25·16, which is all 7 points.
         assertThat(IntStream.range(0, 4).mapToObj(key -> listener.play(0, key, 0)))
                 .containsOnly(Fit.FITS);
@@ -132,9 +150,18 @@ class CapRuleTest {
     void noListenerPassesTheNormOrAnyCap(Repeats repeats) {
         SplittableRandom random = new SplittableRandom(7);
         double fullest = 0;
-        for (int round = 0; round < 400; round++) {
+        for (int round = 0; round < 600; round++) {
             Caps caps = new Caps(random.nextInt(1, 300), random.nextInt(1, 32), random.nextInt(3) * 20, repeats);
-            Parameters parameters = Fixtures.plain(caps, new KeySpec(List.of("track"), random.nextDouble(0.01, 0.9)));
+            boolean first = round % 3 == 0;
+            RollupCaps own = round % 3 == 2
+                    ? new RollupCaps(
+                            random.nextInt(1, 300),
+                            random.nextInt(1, 32),
+                            random.nextBoolean() ? Repeats.SPACED : Repeats.SQUARED)
+                    : RollupCaps.NONE;
+            Parameters parameters = Fixtures.plain(
+                            caps, new KeySpec(List.of("track"), random.nextDouble(0.01, 0.9), own))
+                    .withVersions(first ? RuleVersions.FIRST : RuleVersions.NEWEST);
             Listener listener = new Listener(
                     round % 2 == 0 ? parameters : parameters.withEstimation(new Estimation(0.01, List.of())));
             int keys = random.nextInt(1, 12);
@@ -145,10 +172,10 @@ class CapRuleTest {
                 int key = random.nextInt(keys);
                 byHour[minute / 60] += listener.play(minute, key, key / 2) == Fit.FITS ? 1 : 0;
                 if (event % 60 == 59) {
-                    assertThat(listener.squaredNorm()).isLessThanOrEqualTo(caps.points() + 1e-9);
+                    assertThat(listener.shareOfBudgetSpent()).isLessThanOrEqualTo(1 + 1e-11);
                 }
             }
-            fullest = Math.max(fullest, listener.squaredNorm() / caps.points());
+            fullest = Math.max(fullest, listener.shareOfBudgetSpent());
             listener.counts.forEach(
                     (key, counts) -> assertThat(Arrays.stream(counts).sum())
                             .isLessThanOrEqualTo(listener.calibration.mostOnOneKey(key.getFirst())));

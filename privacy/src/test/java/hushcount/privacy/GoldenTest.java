@@ -18,8 +18,8 @@ class GoldenTest {
     static String values() {
         Calibration plain = Calibration.of(Fixtures.plain());
         // A scale this large shows the Gaussians' low bits, and a stored calibration never changes with the defaults.
-        Publisher publisher = Fixtures.publisher(new Calibration(
-                plain.parameters(), plain.levelShares(), 11, 11, List.of(1e12), List.of(1L), plain.versions()));
+        Publisher publisher = Fixtures.publisher(
+                new Calibration(plain.parameters(), plain.levelShares(), 11, 11, List.of(1e12), List.of(1L)));
         long digest = 0;
         for (int number = 0; number < 100; number++) {
             digest = 31 * digest + Arrays.hashCode(Fixtures.noise(publisher, Fixtures.key(number)));

@@ -63,8 +63,8 @@ class ListingTest {
     @Test
     void neitherAKeyBelowTheFloorNorATallyIsListedWhateverItsNoise() {
         Calibration usual = Calibration.of(Parameters.DEFAULT);
-        Publisher lax = Fixtures.publisher(new Calibration(
-                usual.parameters(), usual.levelShares(), 1, 1, usual.scales(), usual.floors(), usual.versions()));
+        Publisher lax = Fixtures.publisher(
+                new Calibration(usual.parameters(), usual.levelShares(), 1, 1, usual.scales(), usual.floors()));
         List<byte[]> keys = IntStream.range(0, 50).mapToObj(Fixtures::key).toList();
         assertThat(keys)
                 .allMatch(

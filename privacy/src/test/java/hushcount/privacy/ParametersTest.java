@@ -27,8 +27,7 @@ class ParametersTest {
         Calibration good = Calibration.of(Fixtures.plain());
         assertRefused(
                 "scale",
-                () -> new Calibration(
-                        good.parameters(), good.levelShares(), 9, 9, List.of(value), good.floors(), good.versions()));
+                () -> new Calibration(good.parameters(), good.levelShares(), 9, 9, List.of(value), good.floors()));
     }
 
     @Test

@@ -34,7 +34,6 @@ enum Bug {
                 right.scales().stream()
                         .map(scale -> this == SMALL_NOISE ? 0.7 * scale : scale)
                         .toList(),
-                right.floors(),
-                right.versions());
+                right.floors());
     }
 }

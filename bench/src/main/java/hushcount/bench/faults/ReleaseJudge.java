@@ -84,7 +84,9 @@ final class ReleaseJudge {
     private void judgeRow(Row row) {
         Kind kind = rules.kinds().get(keys.kindOf(row.key()));
         long least = certain.count(row.key(), row.minute());
-        long most = least + doubtful.count(row.key(), row.minute());
+        long most = least
+                + doubtful.count(row.key(), row.minute())
+                + verdicts.perhapsInRollup.count(row.key(), row.minute());
         boolean shown = row.count() != Row.NONE;
         if (shown != (row.listed() || !rules.hidesUnlisted())) {
             findings.add(shown ? P5_BUDGET : DOCUMENTED_ANSWERS, "against the rule for look-ups: " + describe(row));

@@ -23,8 +23,6 @@ import tools.jackson.databind.JsonNode;
  * @param kinds the main key, and then each rollup
  */
 record Rules(
-        int points,
-        int perKey,
         int perHour,
         List<Double> overlaps,
         long latenessMillis,
@@ -40,6 +38,8 @@ record Rules(
     record Kind(
             List<String> fields,
             double share,
+            int points,
+            int perKey,
             long floor,
             double leastStddev,
             double mostStddev,
@@ -49,6 +49,8 @@ record Rules(
             return new Kind(
                     texts(key.required("key")),
                     key.required("share").asDouble(),
+                    key.required("caps").required("points").asInt(),
+                    key.required("caps").required("per_key").asInt(),
                     key.required("floor").asLong(),
                     key.required("min_stddev").asDouble(),
                     key.required("max_stddev").asDouble(),
@@ -79,8 +81,6 @@ record Rules(
                         .toList(),
                 new Estimation(estimate.required("share").asDouble(), texts(estimate.required("by"))));
         return new Rules(
-                parameters.caps().points(),
-                parameters.caps().perKey(),
                 caps.path("per_hour").isNumber() ? caps.path("per_hour").asInt() : Integer.MAX_VALUE,
                 // The levels' shares are the one parameter that a cluster does not show.
                 parameters.caps().repeats() == Repeats.SPACED

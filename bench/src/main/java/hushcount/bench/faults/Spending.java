@@ -6,67 +6,64 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * One listener's events on one day, as the documented caps see them. What spaced repeats cost depends on the order of
+ * One listener's events on one day, as the documented caps of the main key or of a rollup see them. What spaced repeats cost depends on the order of
  * arrival, which a client cannot know, so there is a least and a most. With squared repeats the two are the same.
  */
 final class Spending {
     private static final double ROUNDING = 1e-6;
 
     private final Rules rules;
+    private final int kind;
     private final Map<Integer, List<Integer>> minutesByKey = new HashMap<>();
     private final Map<Integer, Integer> byHour = new HashMap<>();
     private double leastPoints;
     private double mostPoints;
 
-    Spending(Rules rules) {
+    Spending(Rules rules, int kind) {
         this.rules = rules;
+        this.kind = kind;
     }
 
     void add(int[] keys, int minute) {
-        leastPoints += leastPrice(keys, minute);
-        mostPoints += mostPrice(keys);
-        for (int key : keys) {
-            minutesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(minute);
-        }
+        leastPoints += leastPrice(keys[kind], minute);
+        mostPoints += mostPrice(keys[kind]);
+        minutesByKey.computeIfAbsent(keys[kind], _ -> new ArrayList<>()).add(minute);
         byHour.merge(minute / 60, 1, Integer::sum);
     }
 
     boolean mayHaveRoomFor(int[] keys, int minute) {
-        return fits(leastPoints + leastPrice(keys, minute), keys, minute);
+        return fits(leastPoints + leastPrice(keys[kind], minute), keys[kind], minute);
     }
 
     boolean surelyHasRoomFor(int[] keys, int minute) {
-        return fits(mostPoints + mostPrice(keys), keys, minute);
+        return fits(mostPoints + mostPrice(keys[kind]), keys[kind], minute);
     }
 
-    private boolean fits(double points, int[] keys, int minute) {
-        for (int key : keys) {
-            if (minutesOf(key).size() >= rules.perKey()) {
-                return false;
-            }
-        }
-        return points <= rules.points() + ROUNDING && byHour.getOrDefault(minute / 60, 0) < rules.perHour();
+    /** Whether all the events that were added on a key fit, in whatever order the day's events came. */
+    boolean surelyHolds(int key) {
+        return mostPoints <= caps().points() && minutesOf(key).size() <= caps().perKey();
     }
 
-    private double leastPrice(int[] keys, int minute) {
-        double price = 0;
-        for (int kind = 0; kind < keys.length; kind++) {
-            double overlaps = 0;
-            for (int other : minutesOf(keys[kind])) {
-                overlaps += rules.overlap(minute, other);
-            }
-            price += rules.kinds().get(kind).share() * (1 + 2 * overlaps);
-        }
-        return price;
+    private boolean fits(double points, int key, int minute) {
+        return minutesOf(key).size() < caps().perKey()
+                && points <= caps().points() + ROUNDING
+                && byHour.getOrDefault(minute / 60, 0) < rules.perHour();
     }
 
-    private double mostPrice(int[] keys) {
-        double price = 0;
-        for (int kind = 0; kind < keys.length; kind++) {
-            price += rules.kinds().get(kind).share()
-                    * (1 + 2 * minutesOf(keys[kind]).size());
-        }
-        return price;
+    private double leastPrice(int key, int minute) {
+        return 1
+                + 2
+                        * minutesOf(key).stream()
+                                .mapToDouble(other -> rules.overlap(minute, other))
+                                .sum();
+    }
+
+    private double mostPrice(int key) {
+        return 1 + 2 * minutesOf(key).size();
+    }
+
+    private Rules.Kind caps() {
+        return rules.kinds().get(kind);
     }
 
     private List<Integer> minutesOf(int key) {

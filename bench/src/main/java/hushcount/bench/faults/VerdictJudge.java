@@ -24,18 +24,27 @@ final class VerdictJudge {
 
     private static final int SUSPECTS = 3;
 
+    private record Account(int day, int kind) {}
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Counted(int[] keys, int minute) {}
+
     /** The acknowledged events. */
     final Expected certain = new Expected();
 
     /** Events that an attempt without an answer may have counted, in the first minute of each day that it could. */
     final Expected doubtful = new Expected();
 
+    /** Acknowledged events, on the keys of rollups whose own caps may have refused them. */
+    final Expected perhapsInRollup = new Expected();
+
     private final List<Fate> refused = new ArrayList<>();
     private final Rules rules;
     private final Keys keys;
     private final Findings findings;
-    private final Map<Integer, Spending> spent = new HashMap<>();
-    private final Map<Integer, Spending> perhapsSpent = new HashMap<>();
+    private final Map<Account, Spending> spent = new HashMap<>();
+    private final Map<Account, Spending> perhapsSpent = new HashMap<>();
+    private final List<Counted> acknowledged = new ArrayList<>();
     private int otherPayloads;
 
     VerdictJudge(Rules rules, Keys keys, Findings findings) {
@@ -47,6 +56,7 @@ final class VerdictJudge {
     void judgeListener(List<Fate> fates) {
         spent.clear();
         perhapsSpent.clear();
+        acknowledged.clear();
         for (Fate fate : fates) {
             Attempt acknowledgement = fate.acknowledgement();
             if (acknowledgement != null) {
@@ -57,6 +67,7 @@ final class VerdictJudge {
             }
         }
         fates.stream().filter(this::isInDoubt).forEach(this::allowFor);
+        expectAcknowledged();
         for (Fate fate : fates) {
             if (fate.attempts().stream().allMatch(attempt -> attempt.status() == Status.RETRY)) {
                 findings.add(RECOVERY, "never got a verdict: " + fate);
@@ -133,8 +144,36 @@ final class VerdictJudge {
             findings.add(P4_CAPS, "acknowledged beyond the caps: " + fate);
         }
         on(spent, minute).add(played, minute);
-        on(perhapsSpent, minute).add(played, minute);
-        certain.add(played, minute);
+        addToPerhapsSpent(played, minute);
+        acknowledged.add(new Counted(played, minute));
+    }
+
+    private void addToPerhapsSpent(int[] played, int minute) {
+        for (int kind = 0; kind < played.length; kind++) {
+            on(perhapsSpent, minute, kind).add(played, minute);
+        }
+    }
+
+    /**
+     * Which events a rollup's own caps keep depends on the order of arrival. Where they may have refused some, a key can
+     * hold at most the earliest that its cap allows.
+     */
+    private void expectAcknowledged() {
+        Map<List<Integer>, Integer> byDayAndKey = new HashMap<>();
+        acknowledged.sort(Comparator.comparingInt(Counted::minute));
+        for (Counted event : acknowledged) {
+            IntStream.Builder sure = IntStream.builder().add(event.keys[0]);
+            for (int kind = 1; kind < event.keys.length; kind++) {
+                int key = event.keys[kind];
+                int nth = byDayAndKey.merge(List.of(event.minute / DAY_MINUTES, key), 1, Integer::sum);
+                if (on(perhapsSpent, event.minute, kind).surelyHolds(key)) {
+                    sure.add(key);
+                } else if (nth <= rules.kinds().get(kind).perKey()) {
+                    perhapsInRollup.add(new int[] {key}, event.minute);
+                }
+            }
+            certain.add(sure.build().toArray(), event.minute);
+        }
     }
 
     private boolean isInDoubt(Fate fate) {
@@ -150,7 +189,7 @@ final class VerdictJudge {
         int allowed = History.NO_MINUTE;
         for (int minute = fate.firstPossibleMinute(); minute <= fate.lastPossibleMinute(rules); minute++) {
             if (minute / 60 != allowed / 60 && on(spent, minute).mayHaveRoomFor(played, minute)) {
-                on(perhapsSpent, minute).add(played, minute);
+                addToPerhapsSpent(played, minute);
                 if (minute / DAY_MINUTES != allowed / DAY_MINUTES) {
                     doubtful.add(played, minute);
                 }
@@ -182,7 +221,11 @@ final class VerdictJudge {
                 .toArray();
     }
 
-    private Spending on(Map<Integer, Spending> days, int minute) {
-        return days.computeIfAbsent(minute / DAY_MINUTES, _ -> new Spending(rules));
+    private Spending on(Map<Account, Spending> accounts, int minute) {
+        return on(accounts, minute, 0);
+    }
+
+    private Spending on(Map<Account, Spending> accounts, int minute, int kind) {
+        return accounts.computeIfAbsent(new Account(minute / DAY_MINUTES, kind), _ -> new Spending(rules, kind));
     }
 }

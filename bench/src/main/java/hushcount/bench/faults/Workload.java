@@ -54,7 +54,7 @@ final class Workload {
 
     /** Heavy listeners come and go, so some are always crossing a cap. Which cap depends on how many keys they play. */
     private Play heavy(int id, long now) {
-        int lifetime = 2 * Math.min(rules.points(), rules.perHour());
+        int lifetime = 2 * Math.min(rules.kinds().getFirst().points(), rules.perHour());
         int listener = madeHeavy++ / lifetime + random.nextInt(HEAVY_LISTENERS_AT_ONCE);
         int repertoire = 2 << (listener % 4 * 2);
         return new Play(id, -1 - listener, (listener + random.nextInt(repertoire)) % ORDINARY_KEYS, now, true);

@@ -56,13 +56,13 @@ class JudgeTest {
     private static final int BEFORE = History.minuteOf("2026-03-05T23:59:00Z");
     private static final int AFTER = BEFORE + 1;
     private static final List<String> KEY = List.of("track", "region");
-    private static final Kind EXACT_KEY = new Kind(KEY, 1, 1, 0, 0, 2, 2);
+    private static final Kind EXACT_KEY = new Kind(KEY, 1, 6, 2, 1, 0, 0, 2, 2);
     private static final Rules EXACT = rules(Rules.SQUARED, EXACT_KEY);
-    private static final Rules NOISY = rules(Rules.SQUARED, new Kind(KEY, 1, 1, 0, 30, 500, 500));
+    private static final Rules NOISY = rules(Rules.SQUARED, new Kind(KEY, 1, 6, 2, 1, 0, 30, 500, 500));
     private static final Keys KEYS = new Keys(EXACT.kinds(), "run");
 
     private static Rules rules(List<Double> overlaps, Kind... kinds) {
-        return new Rules(6, 2, 5, overlaps, 600_000, 120_000, false, true, List.of(kinds));
+        return new Rules(5, overlaps, 600_000, 120_000, false, true, List.of(kinds));
     }
 
     private static Row row(int minute, int key, long count, double stddev, boolean listed) {
@@ -252,12 +252,29 @@ class JudgeTest {
     @ParameterizedTest
     @CsvSource({"2, false", "3, true"})
     void aRollupHoldsTheEventsOfAllItsKeys(int count, boolean allowed) {
-        Rules rules =
-                rules(Rules.SQUARED, new Kind(KEY, 0.5, 1, 0, 0, 2, 2), new Kind(List.of("track"), 0.5, 1, 0, 0, 2, 2));
+        Rules rules = rules(
+                Rules.SQUARED,
+                new Kind(KEY, 0.5, 6, 2, 1, 0, 0, 2, 2),
+                new Kind(List.of("track"), 0.5, 6, 2, 1, 0, 0, 2, 2));
         Story story = new Story().pastMidnight();
         story.history.listings.clear();
         story.send(story.play(6, 4), COUNTED).send(story.play(7, 4), COUNTED).send(story.play(7, 5), COUNTED);
         story.row(AFTER, new Keys(rules.kinds(), "run").of(story.play(6, 4))[1], count);
+
+        assertThat(story.broken(rules).isEmpty()).isEqualTo(allowed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, false"})
+    void aRollupCapsItsOwnKeysAndNoVerdict(int count, boolean allowed) {
+        Rules rules = rules(
+                Rules.SQUARED,
+                new Kind(KEY, 0.5, 6, 2, 1, 0, 0, 2, 2),
+                new Kind(List.of("track"), 0.5, 6, 2, 1, 0, 0, 2, 2));
+        Story story = new Story().pastMidnight();
+        story.history.listings.clear();
+        story.send(story.play(7, 4), COUNTED).send(story.play(7, 4), COUNTED).send(story.play(7, 5), COUNTED);
+        story.row(AFTER, new Keys(rules.kinds(), "run").of(story.play(7, 4))[1], count);
 
         assertThat(story.broken(rules).isEmpty()).isEqualTo(allowed);
     }

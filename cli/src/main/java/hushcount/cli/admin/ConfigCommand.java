@@ -25,14 +25,21 @@ final class ConfigCommand {
     @Command(
             name = "apply",
             header = "Replace the settings with a file's.",
-            description = "They hold from the first day whose plan is not frozen yet; a plan is frozen an hour before"
-                    + " its day. A setting that the file leaves out returns to its default.")
+            description =
+                    "They hold from the first day whose plan is not frozen yet; a plan is frozen an hour before"
+                            + " its day. A setting that the file leaves out returns to its default, but epsilon and delta rise only if the file says so.")
     void apply(@Parameters(paramLabel = "FILE", description = "Settings in TOML.") Path file) throws IOException {
-        print(admin.request(new AdminRequest.ApplyConfig(CreationOptions.readSettings(file))));
+        Settings current = settings(admin.request(new AdminRequest.ShowConfig()));
+        Settings next = CreationOptions.readSettings(file, toml -> SettingsToml.parseReplacement(toml, current));
+        print(admin.request(new AdminRequest.ApplyConfig(next)));
     }
 
     private static void print(JsonNode answer) {
         System.out.println("# The settings for " + answer.required("from_day").asString() + " and later days.");
-        System.out.print(SettingsToml.format(Json.MAPPER.treeToValue(answer.required("settings"), Settings.class)));
+        System.out.print(SettingsToml.format(settings(answer)));
+    }
+
+    private static Settings settings(JsonNode answer) {
+        return Json.MAPPER.treeToValue(answer.required("settings"), Settings.class);
     }
 }

@@ -2,11 +2,13 @@ package hushcount.cli.plan;
 
 import static hushcount.privacy.Tree.MINUTES;
 
+import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.CapRule;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.Parameters;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -16,7 +18,10 @@ import java.util.concurrent.atomic.AtomicLongArray;
  */
 public final class Trial implements Bounding {
     private final DayPlan plan;
-    private final CapRule rule;
+
+    @SuppressWarnings("ThreadLocalUsage") // One for each of the simulation's workers.
+    private final ThreadLocal<Admission> admissions;
+
     private final Population population;
     /** By group, then counted or capped, then minute. */
     private final AtomicLongArray tallies;
@@ -27,7 +32,7 @@ public final class Trial implements Bounding {
                 0,
                 Calibration.of(parameters),
                 new DaySecret(HexFormat.of().toHexDigits(seed).repeat(4)));
-        rule = new CapRule(plan.calibration());
+        admissions = ThreadLocal.withInitial(() -> new Admission(plan.calibration()));
         this.population = population;
         tallies = new AtomicLongArray(2 * population.groups() * MINUTES);
     }
@@ -38,24 +43,21 @@ public final class Trial implements Bounding {
 
     @Override
     public void bound(Diary diary, int[] keyStates, boolean[] counted) {
-        int[] states = new int[plan.calibration().parameters().keys().size()];
-        long listener = 0;
+        Admission admission = admissions.get();
+        Arrays.fill(admission.capStates, 0);
         for (int event = 0; event < diary.size(); event++) {
             int minute = diary.minute(event);
             int key = diary.firstOnKey(event);
-            for (int index = 0; index < states.length; index++) {
-                states[index] = keyStates[key];
-            }
-            counted[event] = rule.fit(listener, states, minute) == CapRule.Fit.FITS;
-            if (counted[event]) {
-                listener = rule.charge(listener, states, minute);
-                keyStates[key] = rule.nextKeyState(keyStates[key], minute);
-            }
-            if (rule.tallies(listener, diary.fingerprint(event))) {
-                listener = rule.afterTally(listener);
-                int row = 2 * population.groupOf(diary.key(event)) + (counted[event] ? 0 : 1);
-                tallies.incrementAndGet(row * MINUTES + minute);
-            }
+            Arrays.fill(admission.keyStates, keyStates[key]);
+            counted[event] = admission.fit(minute) == CapRule.Fit.FITS;
+            int countedKeys = counted[event] ? admission.count(minute) : 0;
+            keyStates[key] = admission.keyStates[0];
+            int group = population.groupOf(diary.key(event));
+            admission.tally(countedKeys, diary.fingerprint(event), (keyIndex, isCounted) -> {
+                if (keyIndex == 0) {
+                    tallies.incrementAndGet((2 * group + (isCounted ? 0 : 1)) * MINUTES + minute);
+                }
+            });
         }
     }
 

@@ -8,6 +8,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -42,11 +43,15 @@ public final class CreationOptions {
     }
 
     public static Settings readSettings(Path file) throws IOException {
+        return readSettings(file, SettingsToml::parse);
+    }
+
+    public static Settings readSettings(Path file, Function<String, Settings> parser) throws IOException {
         if (Files.isDirectory(file)) {
             throw new Failure(file + " is a folder, not a settings file");
         }
         try {
-            return SettingsToml.parse(Files.readString(file));
+            return parser.apply(Files.readString(file));
         } catch (CharacterCodingException e) {
             throw new Failure(file + " is not UTF-8 text: save it as UTF-8");
         } catch (IllegalArgumentException e) {

@@ -8,9 +8,11 @@ import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
+import hushcount.privacy.RollupCaps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.databind.JsonNode;
@@ -33,6 +35,9 @@ public final class SettingsToml {
             "time.earliness",
             "rollups.key",
             "rollups.share",
+            "rollups.points",
+            "rollups.per_key",
+            "rollups.repeats",
             "retention.days");
 
     private SettingsToml() {}
@@ -44,7 +49,35 @@ public final class SettingsToml {
                 parameters(root),
                 requireNonNullElse(time.duration("lateness"), Settings.DEFAULT.lateness()),
                 requireNonNullElse(time.duration("earliness"), Settings.DEFAULT.earliness()),
-                requireNonNullElse(root.table("retention").positiveInteger("days"), Settings.DEFAULT.retentionDays()));
+                requireNonNullElse(
+                        root.table("retention").positiveInteger("days", Integer.MAX_VALUE),
+                        Settings.DEFAULT.retentionDays()));
+    }
+
+    /**
+     * The settings that are to replace the current ones. What a file leaves out returns to its default, so one that is
+     * empty or cut short could weaken the guarantee unnoticed. It must say so.
+     */
+    public static Settings parseReplacement(String toml, Settings current) {
+        Settings next = parse(toml);
+        JsonNode given = tree(toml);
+        if (given.valueStream().allMatch(value -> value.isObject() && value.isEmpty())) {
+            throw new IllegalArgumentException(
+                    "it has no settings, as a failed `admin config show` leaves it. To return"
+                            + " to the defaults, give at least privacy.epsilon");
+        }
+        Parameters before = current.privacy();
+        Parameters after = next.privacy();
+        requireStated(given, "epsilon", after.epsilon() > before.epsilon(), before.epsilon(), after.epsilon());
+        requireStated(given, "delta", after.delta() > before.delta(), before.delta(), after.delta());
+        return next;
+    }
+
+    private static void requireStated(JsonNode given, String name, boolean rises, double before, double after) {
+        if (rises && !given.path("privacy").has(name)) {
+            throw new IllegalArgumentException("it leaves out privacy." + name + ", which would rise from " + before
+                    + " to its default of " + after + ". Give the value that you want");
+        }
     }
 
     /** Text that {@link #parse} reads back as the same settings. */
@@ -74,6 +107,16 @@ public final class SettingsToml {
         lines.add("earliness = \"" + Durations.format(settings.earliness()) + "\"");
         for (KeySpec rollup : privacy.keys().subList(1, privacy.keys().size())) {
             lines.addAll(List.of("\n[[rollups]]", fieldsLine("key", rollup.fields()), "share = " + rollup.share()));
+            RollupCaps own = rollup.caps();
+            if (own.points() != null) {
+                lines.add("points = " + own.points());
+            }
+            if (own.perKey() != null) {
+                lines.add("per_key = " + own.perKey());
+            }
+            if (own.repeats() != null) {
+                lines.add("repeats = " + quoted(own.repeats()));
+            }
         }
         if (settings.retentionDays() > 0) {
             lines.addAll(List.of("\n[retention]", "days = " + settings.retentionDays()));
@@ -102,39 +145,44 @@ public final class SettingsToml {
         TomlTable caps = root.table("caps");
         TomlTable estimate = root.table("estimate");
         List<String> key = requireNonNullElse(
-                root.strings("key"), defaults.keys().getFirst().fields());
+                root.fieldNames("key"), defaults.keys().getFirst().fields());
         return Parameters.of(
                         requireNonNullElse(privacy.number("epsilon"), defaults.epsilon()),
                         requireNonNullElse(privacy.number("delta"), defaults.delta()),
                         requireNonNullElse(privacy.choice("lookups", Lookups.class), defaults.lookups()),
                         Caps.withDefaults(
-                                caps.positiveInteger("points"),
-                                caps.positiveInteger("per_key"),
-                                caps.positiveInteger("per_hour"),
+                                caps.positiveInteger("points", Caps.MAX_POINTS),
+                                caps.positiveInteger("per_key", Caps.MAX_PER_KEY),
+                                caps.positiveInteger("per_hour", Caps.MAX_PER_HOUR),
                                 caps.choice("repeats", Repeats.class)),
                         key,
                         root.tables("rollups").stream()
-                                .map(SettingsToml::rollup)
+                                .map(rollup -> rollup(rollup, caps.choice("repeats", Repeats.class)))
                                 .toList())
-                .withEstimation(Estimation.withDefaults(estimate.number("share"), estimate.strings("by"), key));
+                .withEstimation(Estimation.withDefaults(estimate.number("share"), estimate.fieldNames("by"), key));
     }
 
-    private static KeySpec rollup(TomlTable table) {
-        List<String> fields = table.strings("key");
+    private static KeySpec rollup(TomlTable table, @Nullable Repeats mainRepeats) {
+        List<String> fields = table.fieldNames("key");
         Double share = table.number("share");
         if (fields == null || share == null) {
             throw new IllegalArgumentException("rollups." + (fields == null ? "key" : "share")
                     + " is missing: each [[rollups]] needs a key and a share");
         }
+        RollupCaps caps = RollupCaps.withDefaults(
+                table.positiveInteger("points", Caps.MAX_POINTS),
+                table.positiveInteger("per_key", Caps.MAX_PER_KEY),
+                table.choice("repeats", Repeats.class),
+                mainRepeats);
         try {
-            return new KeySpec(fields, share);
+            return new KeySpec(fields, share, caps);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("rollups: " + e.getMessage(), e);
         }
     }
 
     private static String fieldsLine(String name, List<String> fields) {
-        return name + " = " + Json.MAPPER.writeValueAsString(fields).replace("\",\"", "\", \"");
+        return name + " = " + TomlTable.listOf(fields);
     }
 
     private static String quoted(Enum<?> choice) {

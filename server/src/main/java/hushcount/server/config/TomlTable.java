@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +17,8 @@ import tools.jackson.databind.JsonNode;
 /** One table of a settings file. A getter gives null for an absent setting, and refuses one of the wrong kind. */
 final class TomlTable {
     private static final int MOST_TYPOS = 2;
+    private static final Pattern NAME_SEPARATOR = Pattern.compile("[,;|\\t\\n，、]");
+    private static final Pattern PADDING = Pattern.compile("^[\\h\\v\\p{Cf}'\"]+|[\\h\\v\\p{Cf}'\"]+$");
 
     private final String prefix;
     private final JsonNode node;
@@ -63,11 +66,14 @@ final class TomlTable {
     }
 
     @Nullable
-    Integer positiveInteger(String name) {
+    Integer positiveInteger(String name, int most) {
         return read(
                 name,
-                "a whole number from 1 to " + Integer.MAX_VALUE,
-                value -> value.intValueOpt().stream().filter(n -> n > 0).boxed().findAny());
+                String.format(Locale.ROOT, "a whole number from 1 to %,d", most),
+                value -> value.intValueOpt().stream()
+                        .filter(n -> n > 0 && n <= most)
+                        .boxed()
+                        .findAny());
     }
 
     @Nullable
@@ -78,15 +84,33 @@ final class TomlTable {
                 value -> value.stringValueOpt().flatMap(Durations::parse));
     }
 
+    /** Refuses a name that is most likely several, or that has a stray space: no event would have such a field. */
     @Nullable
-    List<String> strings(String name) {
-        return read(
+    List<String> fieldNames(String name) {
+        List<String> names = read(
                 name,
                 "a list of field names, such as [\"track\", \"region\"]",
                 value -> Optional.of(value)
                         .filter(list -> list.isArray() && list.valueStream().allMatch(JsonNode::isString))
                         .map(list ->
                                 list.valueStream().map(JsonNode::stringValue).toList()));
+        if (names != null) {
+            List<String> meant = names.stream()
+                    .flatMap(NAME_SEPARATOR::splitAsStream)
+                    .map(field -> PADDING.matcher(field).replaceAll(""))
+                    .filter(field -> !field.isEmpty())
+                    .toList();
+            if (!meant.isEmpty() && !meant.equals(names)) {
+                throw new IllegalArgumentException(
+                        prefix + name + " must list each field's name on its own, with nothing around it, not "
+                                + listOf(names) + "; did you mean " + listOf(meant) + "?");
+            }
+        }
+        return names;
+    }
+
+    static String listOf(List<String> names) {
+        return names.stream().map(Json.MAPPER::writeValueAsString).collect(Collectors.joining(", ", "[", "]"));
     }
 
     <E extends Enum<E>> @Nullable E choice(String name, Class<E> type) {

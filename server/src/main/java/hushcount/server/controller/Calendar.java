@@ -3,6 +3,7 @@ package hushcount.server.controller;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
+import hushcount.privacy.RuleVersions;
 import hushcount.server.cluster.Day;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.Origin;
@@ -61,7 +62,7 @@ final class Calendar {
             return Optional.empty();
         }
         Settings settings = state.policy().settings();
-        DayPlan plan = new DayPlan(number, Calibration.of(settings.privacy()), secrets.get());
+        DayPlan plan = new DayPlan(number, Calibration.of(settings.privacy(), RuleVersions.NEWEST), secrets.get());
         Day day = new Day(plan, settings.lateness(), settings.earliness(), false, null);
         Schedule old = state.schedule();
         List<Day> days = Stream.concat(old.days().stream(), Stream.of(day)).toList();

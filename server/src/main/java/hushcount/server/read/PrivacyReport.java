@@ -46,7 +46,6 @@ public final class PrivacyReport {
         report.put("epsilon", parameters.epsilon());
         report.put("delta", parameters.delta());
         report.put("lookups", parameters.lookups().name().toLowerCase(Locale.ROOT));
-        report.put("caps", describe(parameters.caps()));
         report.put("estimate", describe(parameters.estimation()));
         report.putAll(describe(calibration, 0));
         report.put(
@@ -129,6 +128,7 @@ public final class PrivacyReport {
         Map<String, Object> report = new LinkedHashMap<>();
         report.put("key", key.fields());
         report.put("share", key.share());
+        report.put("caps", describe(calibration.parameters().capsOf(keyIndex)));
         report.put("floor", calibration.floor(keyIndex));
         report.put("min_stddev", stddev.getMin());
         report.put("max_stddev", stddev.getMax());

@@ -8,6 +8,8 @@ import hushcount.privacy.Estimation;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
+import hushcount.privacy.RollupCaps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +38,8 @@ class SettingsTomlTest {
             [[rollups]]
             key = ["song"]
             share = 0.2
+            points = 400
+            per_key = 12
             [retention]
             days = 400
             """;
@@ -44,6 +48,23 @@ class SettingsTomlTest {
     void anEmptyFileGivesTheDefaults() {
         assertThat(SettingsToml.parse("")).isEqualTo(Settings.DEFAULT);
         assertThat(SettingsToml.parse("caps.points = 120")).isEqualTo(Settings.DEFAULT);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            ''                                    => it has no settings
+            '# The settings for 2026-03-06.'      => it has no settings
+            [privacy]                             => it has no settings
+            key = ["track"]                       => privacy.epsilon, which would rise from 0.5 to its default of 2
+            privacy.epsilon = 0.5                 => it leaves out privacy.delta
+            """)
+    void aReplacementThatIsEmptyOrCutShortNeverWeakensTheGuarantee(String toml, String message) {
+        Settings strict = SettingsToml.parse("privacy = {epsilon = 0.5, delta = 1e-10}");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> SettingsToml.parseReplacement(toml, strict))
+                .withMessageContaining(message);
+        assertThat(SettingsToml.parseReplacement("privacy = {epsilon = 2, delta = 1e-9}", strict))
+                .isEqualTo(Settings.DEFAULT);
     }
 
     @Test
@@ -55,7 +76,9 @@ class SettingsTomlTest {
 
     @Test
     void readsEverySetting() {
-        List<KeySpec> keys = List.of(new KeySpec(List.of("song", "país"), 0.8), new KeySpec(List.of("song"), 0.2));
+        List<KeySpec> keys = List.of(
+                new KeySpec(List.of("song", "país"), 0.8),
+                new KeySpec(List.of("song"), 0.2, new RollupCaps(400, 12, Repeats.SQUARED)));
         Parameters privacy = new Parameters(1, 1e-8, Lookups.LISTED, new Caps(100, 3, 40), keys, Estimation.NONE);
         assertThat(SettingsToml.parse(EVERYTHING))
                 .isEqualTo(new Settings(privacy, Duration.ofMinutes(90), Duration.ZERO, 400));
@@ -98,6 +121,15 @@ class SettingsTomlTest {
             time.lateness = "9d"                     => time.lateness
             retention.days = 0                       => retention.days
             key = "track"                            => key must be a list
+            caps.points = 0                          => caps.points must be a whole number from 1 to 1,000,000, not 0
+            caps.per_key = 70000                     => from 1 to 65,535
+            [[rollups]]|key = ["a"]|share = 0.1|points = 0 => rollups.points must be a whole number from 1 to 1,000,000
+            [[rollups]]|key = ["a"]|share = 0.1|per_key = 32|repeats = "spaced" => rollups.per_key must be from 1 to 31
+            key = ["track, region"]                  => did you mean ["track", "region"]?
+            key = ["track", " region"]               => did you mean ["track", "region"]?
+            key = ["'track';'region'"]               => did you mean ["track", "region"]?
+            estimate.by = ["region "]                => did you mean ["region"]?
+            [[rollups]]|key = ["track,type"]         => rollups.key must list
             key = []                                 => key
             [rollups]|share = 0.2                    => each headed [[rollups]]
             [[rollups]]|key = ["track"]              => rollups.share is missing

@@ -54,7 +54,7 @@ final class BlockKeys {
         int mostKeys = 0;
         for (int event = 0; event < events; event++) {
             Book book = books[event];
-            int keyCount = book == null ? 0 : book.keyStates.length;
+            int keyCount = book == null ? 0 : book.keyCount();
             if (book != null && key == 0 && book.mainKeyIsAllValues()) {
                 keyStarts[event] = befores[event] - befores[0];
                 keyLengths[event] = ends[event] - befores[event];

@@ -1,6 +1,6 @@
 package hushcount.server.ledger.state;
 
-import hushcount.privacy.CapRule;
+import hushcount.privacy.Admission;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.wire.ByteWriter;
@@ -12,12 +12,12 @@ import java.util.stream.IntStream;
 /** A day's rules, made ready for the events of batches with given fields. */
 final class Book {
     final DayRules rules;
-    final CapRule caps;
-    final IntBinaryOperator nextKeyState;
-    /** Room for the states of one event's keys. */
-    final int[] keyStates;
+    final Admission admission;
+    final IntBinaryOperator nextMainState;
 
     private final List<KeySpec> keys;
+    /** For each key, whether it has tallies by group. */
+    private final boolean[] grouped;
     /** For each field that estimates are grouped by, its position in the main key. */
     private final int[] groupFields;
 
@@ -29,10 +29,13 @@ final class Book {
 
     Book(DayRules rules) {
         this.rules = rules;
-        this.caps = new CapRule(rules.calibration());
-        this.nextKeyState = caps::nextKeyState;
+        this.admission = new Admission(rules.calibration());
+        this.nextMainState = admission.mainRule()::nextKeyState;
         this.keys = rules.calibration().parameters().keys();
-        this.keyStates = new int[keys.size()];
+        this.grouped = new boolean[keys.size()];
+        for (int key = 0; key < grouped.length; key++) {
+            grouped[key] = rules.calibration().parameters().estimation().groups(keys.get(key));
+        }
         this.groupFields = rules.calibration().parameters().estimation().by().stream()
                 .mapToInt(keys.getFirst().fields()::indexOf)
                 .toArray();
@@ -87,8 +90,12 @@ final class Book {
         }
     }
 
-    boolean hasGroups() {
-        return groupFields.length > 0;
+    int keyCount() {
+        return grouped.length;
+    }
+
+    boolean hasGroups(int keyIndex) {
+        return grouped[keyIndex];
     }
 
     /** Appends the values of an event's group, copied from its encoded main key. */

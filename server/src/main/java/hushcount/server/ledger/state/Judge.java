@@ -1,5 +1,6 @@
 package hushcount.server.ledger.state;
 
+import hushcount.privacy.Admission;
 import hushcount.privacy.CapRule;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
@@ -15,6 +16,7 @@ import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +40,16 @@ final class Judge {
     private final Verdict[] refusals = new Verdict[EventBlock.CAPACITY];
     /** The events that counted in the open minute. Their rows need no room, and are added together. */
     private final int[] rowless = new int[EventBlock.CAPACITY];
+    /** For each of those, a bit for each key index on which it counted. */
+    private final int[] rowlessKeys = new int[EventBlock.CAPACITY];
 
     private int rowlessCount;
     private int openMinute;
     private final ByteWriter tallyKey = new ByteWriter();
+    private final Admission.TallySink tallies = this::tally;
+    /** The event that {@link #tallies} is told about. */
+    private int charging;
+
     private boolean lackedRoom;
 
     Judge(Genesis.HashKey countKey, Days days, Outflow outflow) {
@@ -117,7 +125,7 @@ final class Judge {
 
     private void prefetch(Book today) {
         for (int index = 0; index < days.size(); index++) {
-            days.table(index).prefetch(block, days.day(index) == today.rules.day() ? today.keyStates.length : 0);
+            days.table(index).prefetch(block, days.day(index) == today.rules.day() ? today.keyCount() : 0);
         }
     }
 
@@ -152,43 +160,43 @@ final class Judge {
 
     private Verdict charge(int event, Book book, ListenerDay table) {
         int minuteOfDay = Minutes.ofDay(minutes[event]);
-        int[] keyStates = book.keyStates;
-        long capState = table.capState();
-        table.keyStates(block, event, book.nextKeyState, keyStates);
-        CapRule.Fit fit = book.caps.fit(capState, keyStates, minuteOfDay);
+        Admission admission = book.admission;
+        charging = event;
+        table.readStates(block, event, book.nextMainState, admission.capStates, admission.keyStates);
+        CapRule.Fit fit = admission.fit(minuteOfDay);
         if (fit != CapRule.Fit.FITS) {
-            if (book.caps.tallies(capState, block.id(event)) && !table.wasTallied(block, event)) {
+            if (admission.talliesRefusal(block.id(event)) && !table.wasTallied(block, event)) {
                 if (!hasRoom(table, event)) {
                     return Verdict.RETRY;
                 }
-                table.noteTallied(block, event, book.nextKeyState, keyStates, book.caps.afterTally(capState));
-                tally(event, book, Tallies.ALL_CAPPED, Tallies.GROUP_CAPPED);
+                admission.tally(0, block.id(event), tallies);
+                table.noteTallied(block, event, book.nextMainState, admission.capStates);
             }
             return verdictFor(fit);
         }
         if (!hasRoom(table, event)) {
             return Verdict.RETRY;
         }
-        long charged = book.caps.charge(capState, keyStates, minuteOfDay);
+        int countedKeys = admission.count(minuteOfDay);
         if (minutes[event] == openMinute) {
+            rowlessKeys[rowlessCount] = countedKeys;
             rowless[rowlessCount++] = event;
         } else {
-            for (int key = 0; key < keyStates.length; key++) {
-                keys.count(event, key, minutes[event], outflow);
+            for (int left = countedKeys; left != 0; left &= left - 1) {
+                keys.count(event, Integer.numberOfTrailingZeros(left), minutes[event], outflow);
             }
         }
-        if (book.caps.tallies(charged, block.id(event))) {
-            charged = book.caps.afterTally(charged);
-            tally(event, book, Tallies.ALL_COUNTED, Tallies.GROUP_COUNTED);
-        }
-        table.count(block, event, book.nextKeyState, keyStates, minuteOfDay, charged);
+        admission.tally(countedKeys, block.id(event), tallies);
+        table.count(block, event, book.nextMainState, minuteOfDay, admission.capStates, admission.keyStates);
         return Verdict.COUNTED;
     }
 
     private void addRows(Book today) {
-        for (int key = 0; key < today.keyStates.length; key++) {
+        for (int key = 0; key < today.keyCount(); key++) {
             for (int at = 0; at < rowlessCount; at++) {
-                keys.count(rowless[at], key, openMinute, outflow);
+                if ((rowlessKeys[at] >>> key & 1) != 0) {
+                    keys.count(rowless[at], key, openMinute, outflow);
+                }
             }
         }
         rowlessCount = 0;
@@ -210,15 +218,16 @@ final class Judge {
         return lacked;
     }
 
-    private void tally(int event, Book book, int ofAll, int ofGroup) {
+    private void tally(int keyIndex, boolean counted) {
+        Book book = Objects.requireNonNull(eventBooks[charging]);
         tallyKey.clear();
-        tallyKey.writeByte(ofAll);
-        addTallyKey(minutes[event]);
-        if (book.hasGroups()) {
+        tallyKey.writeByte(Tallies.indexOf(counted ? Tallies.ALL_COUNTED : Tallies.ALL_CAPPED, keyIndex));
+        addTallyKey(minutes[charging]);
+        if (book.hasGroups(keyIndex)) {
             tallyKey.clear();
-            tallyKey.writeByte(ofGroup);
-            keys.writeGroup(event, book, tallyKey);
-            addTallyKey(minutes[event]);
+            tallyKey.writeByte(Tallies.indexOf(counted ? Tallies.GROUP_COUNTED : Tallies.GROUP_CAPPED, keyIndex));
+            keys.writeGroup(charging, book, tallyKey);
+            addTallyKey(minutes[charging]);
         }
     }
 

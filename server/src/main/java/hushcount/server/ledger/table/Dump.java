@@ -17,6 +17,8 @@ import java.util.function.Consumer;
  * piece: the table's weight (varint), whether notes follow and not sheets (1), the sheets or notes
  * note:  listener hash (8), tag (4), earlier cap state (8), added id (8), key count (1), each key (4) and earlier state
  * </pre>
+ *
+ * <p>A note without keys added no id.
  */
 public final class Dump implements AutoCloseable {
     private static final int PIECE_BYTES = 1 << 17;
@@ -114,7 +116,7 @@ public final class Dump implements AutoCloseable {
     void beforeChange(EventBlock block, int event, long id, long capState, int[] keyStates) {
         long hash = block.hashes[event];
         int tag = block.tags[event];
-        if (Integer.toUnsignedLong(index.code(hash, tag, 0)) >= nextCode && range.contains(hash)) {
+        if (awaitsItsTurn(hash, tag)) {
             int start = undo.size();
             undo.writeLong(hash).writeInt(tag).writeLong(capState);
             undo.writeLong(id).writeByte(keyStates.length);
@@ -123,6 +125,18 @@ public final class Dump implements AutoCloseable {
             }
             undo.writeInt(start);
         }
+    }
+
+    void beforeCapStateChange(long hash, int tag, long capState) {
+        if (awaitsItsTurn(hash, tag)) {
+            int start = undo.size();
+            undo.writeLong(hash).writeInt(tag).writeLong(capState);
+            undo.writeLong(0).writeByte(0).writeInt(start);
+        }
+    }
+
+    private boolean awaitsItsTurn(long hash, int tag) {
+        return Integer.toUnsignedLong(index.code(hash, tag, 0)) >= nextCode && range.contains(hash);
     }
 
     /** Returns the table's weight. */
@@ -145,7 +159,9 @@ public final class Dump implements AutoCloseable {
         listener.setCapState(note.readLong());
         long id = note.readLong();
         int keyCount = note.readByte();
-        listener.remove(id, note.readInt(), note.readVarint());
+        if (keyCount > 0) {
+            listener.remove(id, note.readInt(), note.readVarint());
+        }
         for (int key = 1; key < keyCount; key++) {
             listener.setRollupState(note.readInt(), note.readVarint());
         }

@@ -7,10 +7,11 @@ import java.util.List;
 import java.util.function.IntBinaryOperator;
 
 /**
- * What one shard's listeners had counted in one day: for each, its cap state, its event ids with their minutes, and a
+ * What one shard's listeners had counted in one day: for each, its cap states, its event ids with their minutes, and a
  * state for each key. Nothing is shared between listeners, so none can change what another is told. Not thread-safe.
  *
- * <p>{@link #turnTo} names the event that the calls after it are about.
+ * <p>{@link #turnTo} names the event that the calls after it are about. A rollup's cap state is kept as that of a
+ * listener without events, who has the same hash and another tag.
  */
 public final class ListenerDay implements AutoCloseable {
     // A weight is about 10 bytes.
@@ -21,8 +22,12 @@ public final class ListenerDay implements AutoCloseable {
     private final SheetIndex index;
     private final SheetPools pools;
     private final Listener listener;
+    private final Listener ofRollup;
     private final Prefetcher prefetcher;
     private final List<Dump> dumps = new ArrayList<>();
+    /** What {@link #readStates} found, which a dump under way needs. */
+    private int[] keyStatesBefore = {};
+
     private long weight;
     private boolean closed;
 
@@ -31,6 +36,7 @@ public final class ListenerDay implements AutoCloseable {
         index = new SheetIndex(memory, salt);
         pools = new SheetPools(memory, index);
         listener = new Listener(index, pools, salt);
+        ofRollup = new Listener(index, pools, salt);
         prefetcher = new Prefetcher(index, listener.ids, listener.keys, listener.rollups);
     }
 
@@ -65,33 +71,44 @@ public final class ListenerDay implements AutoCloseable {
         return minute == Listener.UNCOUNTED ? 0 : minute;
     }
 
-    public long capState() {
-        return listener.capState();
-    }
-
     /**
-     * Fills the array with the states of the event's keys, if it is no duplicate.
+     * Fills the arrays with the states of the listener and of the event's keys, if it is no duplicate.
      *
-     * @param nextState a key's state after an event, from its state before and the event's minute of the day; the order
-     *     of events must not matter to it, and it must be the same in all calls
+     * @param nextMainState the main key's state after an event, from its state before and the event's minute of the day;
+     *     the order of events must not matter to it, and it must be the same in all calls
      */
-    public void keyStates(EventBlock block, int event, IntBinaryOperator nextState, int[] states) {
-        states[0] = listener.mainState(block.key(event, 0), nextState);
-        for (int key = 1; key < states.length; key++) {
-            states[key] = listener.rollupState(block.key(event, key));
+    public void readStates(
+            EventBlock block, int event, IntBinaryOperator nextMainState, long[] capStates, int[] keyStates) {
+        if (keyStatesBefore.length != keyStates.length) {
+            keyStatesBefore = new int[keyStates.length];
+        }
+        capStates[0] = listener.capState();
+        keyStates[0] = keyStatesBefore[0] = listener.mainState(block.key(event, 0), nextMainState);
+        for (int key = 1; key < keyStates.length; key++) {
+            keyStates[key] = keyStatesBefore[key] = listener.rollupState(block.key(event, key));
+        }
+        for (int rollup = 1; rollup < capStates.length; rollup++) {
+            ofRollup.turnTo(block.hashes[event], rollupTag(block, event, rollup), SheetIndex.ABSENT);
+            capStates[rollup] = ofRollup.capState();
         }
     }
 
-    /** Records a counted event, given the answer of {@link #keyStates} and the new cap state, which is not 0. */
+    /** Records a counted event, after {@link #readStates}, with the new states. The first cap state is not 0. */
     public void count(
-            EventBlock block, int event, IntBinaryOperator nextState, int[] states, int minuteOfDay, long capState) {
-        beforeChange(block, event, block.id(event), states);
-        weight += 1L + states.length + (listener.capState() == 0 ? LISTENER_WEIGHT : 0);
-        listener.setCapState(capState);
-        listener.add(block.id(event), minuteOfDay, block.key(event, 0), nextState);
-        for (int key = 1; key < states.length; key++) {
-            listener.setRollupState(block.key(event, key), nextState.applyAsInt(states[key], minuteOfDay));
+            EventBlock block,
+            int event,
+            IntBinaryOperator nextMainState,
+            int minuteOfDay,
+            long[] capStates,
+            int[] keyStates) {
+        beforeChange(block, event, block.id(event));
+        weight += 1L + keyStates.length + (listener.capState() == 0 ? (long) LISTENER_WEIGHT * capStates.length : 0);
+        listener.setCapState(capStates[0]);
+        listener.add(block.id(event), minuteOfDay, block.key(event, 0), nextMainState);
+        for (int key = 1; key < keyStates.length; key++) {
+            listener.setRollupState(block.key(event, key), keyStates[key]);
         }
+        setRollupCapStates(block, event, capStates);
     }
 
     public boolean wasTallied(EventBlock block, int event) {
@@ -99,16 +116,34 @@ public final class ListenerDay implements AutoCloseable {
     }
 
     /** Records that a capped event was tallied, under the complement of its id: it is no duplicate if it comes again. */
-    public void noteTallied(EventBlock block, int event, IntBinaryOperator nextState, int[] states, long capState) {
-        beforeChange(block, event, ~block.id(event), states);
+    public void noteTallied(EventBlock block, int event, IntBinaryOperator nextMainState, long[] capStates) {
+        beforeChange(block, event, ~block.id(event));
         weight++;
-        listener.setCapState(capState);
-        listener.add(~block.id(event), Listener.UNCOUNTED, 0, nextState);
+        listener.setCapState(capStates[0]);
+        listener.add(~block.id(event), Listener.UNCOUNTED, 0, nextMainState);
+        setRollupCapStates(block, event, capStates);
     }
 
-    private void beforeChange(EventBlock block, int event, long id, int[] states) {
+    /** It may move the listener's sheets, so it comes last. */
+    private void setRollupCapStates(EventBlock block, int event, long[] capStates) {
+        for (int rollup = 1; rollup < capStates.length; rollup++) {
+            long hash = block.hashes[event];
+            int tag = rollupTag(block, event, rollup);
+            ofRollup.turnTo(hash, tag, SheetIndex.ABSENT);
+            for (int dump = 0; dump < dumps.size(); dump++) {
+                dumps.get(dump).beforeCapStateChange(hash, tag, ofRollup.capState());
+            }
+            ofRollup.setCapState(capStates[rollup]);
+        }
+    }
+
+    private static int rollupTag(EventBlock block, int event, int rollup) {
+        return block.tags[event] ^ (int) Scramble.of(rollup);
+    }
+
+    private void beforeChange(EventBlock block, int event, long id) {
         for (int dump = 0; dump < dumps.size(); dump++) {
-            dumps.get(dump).beforeChange(block, event, id, listener.capState(), states);
+            dumps.get(dump).beforeChange(block, event, id, listener.capState(), keyStatesBefore);
         }
     }
 

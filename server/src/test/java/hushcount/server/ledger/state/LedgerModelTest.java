@@ -11,6 +11,8 @@ import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
+import hushcount.privacy.RollupCaps;
+import hushcount.privacy.RuleVersions;
 import hushcount.server.cluster.Origin;
 import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures;
@@ -40,12 +42,24 @@ class LedgerModelTest {
                     Parameters.DEFAULT.withCaps(new Caps(30, 3, 0)),
                     Parameters.DEFAULT.withCaps(new Caps(2_000, 2, 150, Repeats.SPACED)),
                     Parameters.of(
-                            2,
-                            1e-9,
-                            Lookups.ANY,
-                            new Caps(900, 9, 0),
-                            FIELDS,
-                            List.of(new KeySpec(List.of("track"), 0.3))),
+                                    2,
+                                    1e-9,
+                                    Lookups.ANY,
+                                    new Caps(900, 9, 0),
+                                    FIELDS,
+                                    List.of(new KeySpec(List.of("track"), 0.3)))
+                            .withVersions(RuleVersions.FIRST),
+                    Parameters.of(
+                                    2,
+                                    1e-9,
+                                    Lookups.ANY,
+                                    new Caps(200, 3, 0),
+                                    FIELDS,
+                                    List.of(
+                                            new KeySpec(List.of("track"), 0.3),
+                                            new KeySpec(
+                                                    List.of("region"), 0.1, new RollupCaps(90, 20, Repeats.SPACED))))
+                            .withEstimation(Parameters.DEFAULT.estimation()),
                     Parameters.of(2, 1e-9, Lookups.ANY, new Caps(500, 4, 9), List.of("track"), List.of()))
             .map(Calibration::of)
             .toList();

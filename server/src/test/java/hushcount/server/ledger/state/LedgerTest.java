@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
 import hushcount.server.config.Minutes;
@@ -136,6 +138,24 @@ class LedgerTest {
                         .flatMap(chunk -> Fixtures.slices(chunk).stream())
                         .toList()))
                 .containsEntry(Tallies.ALL_CAPPED + ":", 1L);
+    }
+
+    @Test
+    void aRollupNeverRefusesAnEventForTheMainKey() {
+        Parameters parameters = Parameters.of(
+                2, 1e-9, Lookups.ANY, Caps.DEFAULT, Fixtures.FIELDS, List.of(new KeySpec(List.of("region"), 0.2)));
+        ledger.apply(new Entry(List.of(new DayRules(DAY, Calibration.of(parameters), HOUR, 0)), T0, 0, List.of()));
+        Event[] album = IntStream.range(0, 10)
+                .mapToObj(track -> new Event(1, track, T0, "t" + track, "US"))
+                .toArray(Event[]::new);
+        assertThat(judge(T0, album)).containsOnly(Verdict.COUNTED);
+        judge(T0 + Minutes.MILLIS);
+        assertThat(Fixtures.sums(chunks.stream()
+                        .flatMap(chunk -> Fixtures.slices(chunk).stream())
+                        .toList()))
+                .hasSize(11)
+                .containsEntry("t9/US", 1L)
+                .containsEntry("US", 4L);
     }
 
     @Test

@@ -1,10 +1,13 @@
 package hushcount.server.ledger.state;
 
+import hushcount.privacy.Admission;
 import hushcount.privacy.CapRule;
+import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
 import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.wire.Verdict;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +28,7 @@ final class ReferenceLedger {
 
     private final Map<Integer, DayRules> rules = new HashMap<>();
     private final Map<Id, Integer> counted = new HashMap<>();
-    private final Map<Holder, Long> listenerStates = new HashMap<>();
+    private final Map<Holder, long[]> listenerStates = new HashMap<>();
     private final Map<Holder, Integer> keyStates = new HashMap<>();
     private final Set<Holder> talliedAsCapped = new HashSet<>();
     private final long startMillis;
@@ -70,39 +73,45 @@ final class ReferenceLedger {
     }
 
     private Ruling charge(Event event, DayRules day, int minute) {
-        CapRule caps = new CapRule(day.calibration());
+        Admission admission = new Admission(day.calibration());
         List<Holder> keys = day.calibration().parameters().keys().stream()
                 .map(key -> new Holder(day.day(), event.user(), name(key.fields(), event)))
                 .toList();
-        int[] states =
-                keys.stream().mapToInt(key -> keyStates.getOrDefault(key, 0)).toArray();
-        Holder listener = new Holder(day.day(), event.user(), "");
-        long state = listenerStates.getOrDefault(listener, 0L);
-        CapRule.Fit fit = caps.fit(state, states, Minutes.ofDay(minute));
-        if (caps.tallies(state, event.id())
-                && (fit == CapRule.Fit.FITS
-                        || talliedAsCapped.add(new Holder(day.day(), event.user(), "" + event.id())))) {
-            state = caps.afterTally(state);
-            listenerStates.put(listener, state);
-            tally(event, day, minute, fit == CapRule.Fit.FITS);
+        long[] states = listenerStates.computeIfAbsent(
+                new Holder(day.day(), event.user(), ""), _ -> new long[admission.capStates.length]);
+        Arrays.setAll(admission.capStates, index -> states[index]);
+        Arrays.setAll(admission.keyStates, index -> keyStates.getOrDefault(keys.get(index), 0));
+        CapRule.Fit fit = admission.fit(Minutes.ofDay(minute));
+        boolean fits = fit == CapRule.Fit.FITS;
+        int countedKeys = fits ? admission.count(Minutes.ofDay(minute)) : 0;
+        if (fits
+                || (admission.talliesRefusal(event.id())
+                        && talliedAsCapped.add(new Holder(day.day(), event.user(), "" + event.id())))) {
+            admission.tally(
+                    countedKeys, event.id(), (keyIndex, isCounted) -> tally(event, day, minute, keyIndex, isCounted));
         }
-        if (fit != CapRule.Fit.FITS) {
+        Arrays.setAll(states, index -> admission.capStates[index]);
+        if (!fits) {
             return new Ruling(Verdict.valueOf("CAPPED_" + fit.name()), 0);
         }
-        listenerStates.put(listener, caps.charge(state, states, Minutes.ofDay(minute)));
-        for (int index = 0; index < states.length; index++) {
-            keyStates.put(keys.get(index), caps.nextKeyState(states[index], Minutes.ofDay(minute)));
-            count(minute, keys.get(index).key());
+        for (int index = 0; index < keys.size(); index++) {
+            keyStates.put(keys.get(index), admission.keyStates[index]);
+            if ((countedKeys >>> index & 1) != 0) {
+                count(minute, keys.get(index).key());
+            }
         }
         counted.put(new Id(event.user(), event.id()), minute);
         return new Ruling(Verdict.COUNTED, minute);
     }
 
-    private void tally(Event event, DayRules day, int minute, boolean fits) {
-        count(minute, (fits ? Tallies.ALL_COUNTED : Tallies.ALL_CAPPED) + ":");
-        List<String> by = day.calibration().parameters().estimation().by();
-        if (!by.isEmpty()) {
-            count(minute, (fits ? Tallies.GROUP_COUNTED : Tallies.GROUP_CAPPED) + ":" + name(by, event));
+    private void tally(Event event, DayRules day, int minute, int keyIndex, boolean fits) {
+        count(minute, Tallies.indexOf(fits ? Tallies.ALL_COUNTED : Tallies.ALL_CAPPED, keyIndex) + ":");
+        Parameters parameters = day.calibration().parameters();
+        if (parameters.estimation().groups(parameters.keys().get(keyIndex))) {
+            count(
+                    minute,
+                    Tallies.indexOf(fits ? Tallies.GROUP_COUNTED : Tallies.GROUP_CAPPED, keyIndex) + ":"
+                            + name(parameters.estimation().by(), event));
         }
     }
 

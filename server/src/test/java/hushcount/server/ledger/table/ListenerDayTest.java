@@ -103,8 +103,10 @@ class ListenerDayTest {
         day.prefetch(block, 1);
         day.turnTo(block, 0);
         int[] states = new int[1];
-        day.keyStates(block, 0, ListenerDayTest::next, states);
-        day.count(block, 0, ListenerDayTest::next, states, minute, day.capState() + 1);
+        long[] capStates = new long[1];
+        day.readStates(block, 0, ListenerDayTest::next, capStates, states);
+        capStates[0]++;
+        day.count(block, 0, ListenerDayTest::next, minute, capStates, states);
     }
 
     private static int next(int state, int minute) {
@@ -118,7 +120,8 @@ class ListenerDayTest {
     private long statesOf(ListenerDay day, int event) {
         day.turnTo(load(event), 0);
         int[] states = new int[1];
-        day.keyStates(block, 0, ListenerDayTest::next, states);
-        return (day.capState() << Character.SIZE) + states[0];
+        long[] capStates = new long[1];
+        day.readStates(block, 0, ListenerDayTest::next, capStates, states);
+        return (capStates[0] << Character.SIZE) + states[0];
     }
 }

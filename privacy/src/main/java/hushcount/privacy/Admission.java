@@ -1,0 +1,83 @@
+package hushcount.privacy;
+
+import hushcount.privacy.CapRule.Fit;
+import java.util.stream.IntStream;
+
+/**
+ * Decides where a listener's event counts: on the main key, on which rollups, and in which tallies. The verdict is the
+ * main key's alone, and only an event that counts there is offered to the rollups. One per thread and day; it allocates
+ * nothing.
+ *
+ * <p>The caller fills {@link #capStates} and {@link #keyStates} for an event that is no duplicate, and asks {@link #fit}.
+ * Then it calls {@link #count} if the event fits, then {@link #tally}, and stores both arrays again. All states are 0 when a day starts.
+ */
+public final class Admission {
+    /** Takes the events that are sampled for the {@link Tallies} of the main key or of a rollup. */
+    public interface TallySink {
+        void tally(int keyIndex, boolean counted);
+    }
+
+    /** The listener's state for the day under each {@link CapRule}, the main key's first. */
+    public final long[] capStates;
+
+    /** The listener's 16 bits on each of the event's keys, by key index. */
+    public final int[] keyStates;
+
+    private final CapRule[] rules;
+
+    public Admission(Calibration calibration) {
+        Parameters parameters = calibration.parameters();
+        rules = IntStream.range(0, parameters.capRules())
+                .mapToObj(keyIndex -> new CapRule(calibration, keyIndex))
+                .toArray(CapRule[]::new);
+        capStates = new long[rules.length];
+        keyStates = new int[parameters.keys().size()];
+    }
+
+    public CapRule mainRule() {
+        return rules[0];
+    }
+
+    /** The event's verdict. It changes nothing. */
+    public Fit fit(int minute) {
+        return rules[0].fit(capStates[0], keyStates, minute);
+    }
+
+    /** Charges an event that fits, and returns a bit for each key index on which it counts. */
+    public int count(int minute) {
+        int countedKeys = 0;
+        for (int index = 0; index < rules.length; index++) {
+            CapRule rule = rules[index];
+            if (index == 0 || rule.fit(capStates[index], keyStates, minute) == Fit.FITS) {
+                capStates[index] = rule.charge(capStates[index], keyStates, minute);
+                countedKeys |= rule.advanceKeys(keyStates, minute);
+            }
+        }
+        return countedKeys;
+    }
+
+    /** Whether {@link #tally} would take a refused event. If so, the caller remembers its id, to tally it only once. */
+    public boolean talliesRefusal(long fingerprint) {
+        for (int index = 0; index < rules.length; index++) {
+            if (rules[index].tallies(capStates[index], fingerprint)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Offers an event to each key's tallies.
+     *
+     * @param countedKeys the answer of {@link #count}, or 0 for a refused event, which is missing from every rollup too
+     * @param fingerprint evenly spread bits of the event's id
+     */
+    public void tally(int countedKeys, long fingerprint, TallySink sink) {
+        for (int index = 0; index < rules.length; index++) {
+            if (rules[index].tallies(capStates[index], fingerprint)) {
+                capStates[index] = rules[index].afterTally(capStates[index]);
+                sink.tally(index, (countedKeys >>> index & 1) != 0);
+            }
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package hushcount.privacy;
+
+import static java.util.Objects.requireNonNullElse;
+
+import org.jspecify.annotations.Nullable;
+
+/** The caps that a rollup was given. Those that are null follow the main key's. */
+public record RollupCaps(
+        @Nullable Integer points,
+        @Nullable Integer perKey,
+        @Nullable Repeats repeats) {
+    public static final RollupCaps NONE = new RollupCaps(null, null, null);
+
+    public RollupCaps {
+        if (points != null) {
+            Require.range("rollups.points", points, 1, Caps.MAX_POINTS);
+        }
+        if (perKey != null) {
+            Require.range(
+                    "rollups.per_key",
+                    perKey,
+                    1,
+                    repeats == Repeats.SPACED ? Caps.MAX_PER_KEY_SPACED : Caps.MAX_PER_KEY);
+        }
+    }
+
+    /**
+     * The caps of a configuration file, with null for what it leaves out. As for the main key, a file that gives both
+     * {@code points} and {@code per_key} states the whole n² rule, unless it names another.
+     */
+    public static RollupCaps withDefaults(
+            @Nullable Integer points,
+            @Nullable Integer perKey,
+            @Nullable Repeats repeats,
+            @Nullable Repeats mainRepeats) {
+        if (repeats != null || points == null || perKey == null) {
+            return new RollupCaps(points, perKey, repeats);
+        }
+        boolean spaced = mainRepeats == Repeats.SPACED && perKey <= Caps.MAX_PER_KEY_SPACED;
+        return new RollupCaps(points, perKey, spaced ? Repeats.SPACED : Repeats.SQUARED);
+    }
+
+    /** A rollup needs no cap by the hour: the main key's has been applied to its events. */
+    Caps beside(Caps main) {
+        int mostOnKey = requireNonNullElse(perKey, main.perKey());
+        Repeats rule =
+                requireNonNullElse(repeats, mostOnKey > Caps.MAX_PER_KEY_SPACED ? Repeats.SQUARED : main.repeats());
+        Require.that(
+                rule == Repeats.SQUARED || mostOnKey <= Caps.MAX_PER_KEY_SPACED,
+                "a rollup with spaced repeats needs a rollups.per_key of at most " + Caps.MAX_PER_KEY_SPACED);
+        return new Caps(requireNonNullElse(points, main.points()), mostOnKey, 0, rule);
+    }
+}
