@@ -1,5 +1,6 @@
 package hushcount.client;
 
+import hushcount.env.Environment;
 import hushcount.wire.TrustedCertificates;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
@@ -159,7 +160,8 @@ public final class HushcountClient implements AutoCloseable {
             }
             NetworkTransport transport = new NetworkTransport(urls, tls(), token);
             try {
-                return new HushcountClient(transport, new IngestEngine(transport, transport.bootstrap(), limits));
+                return new HushcountClient(
+                        transport, new IngestEngine(Environment.SYSTEM, transport, transport.bootstrap(), limits));
             } catch (IOException | InterruptedException e) {
                 transport.close();
                 throw e;

@@ -1,11 +1,13 @@
 package hushcount.client;
 
+import hushcount.env.Environment;
+import hushcount.env.Signal;
+import hushcount.env.Urgency;
 import hushcount.wire.RouteTable;
 import hushcount.wire.Verdicts;
-import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -33,9 +35,11 @@ public final class IngestEngine implements AutoCloseable {
 
     private static final long IDLE_STEP_MILLIS = 5_000;
 
-    private final long startNanos = System.nanoTime();
+    private final Environment env;
+    private final long startNanos;
     // Bounded by the memory limit, and by the one batch and few probes that each shard has in flight.
     private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
+    private final Signal posted;
     private final Set<CountDownLatch> deliveries = ConcurrentHashMap.newKeySet();
     private final Dispatcher dispatcher;
     private final int memoryBytes;
@@ -44,12 +48,16 @@ public final class IngestEngine implements AutoCloseable {
     private boolean stopped;
     private @Nullable IngestException failure;
 
-    public IngestEngine(Transport transport, RouteTable route, Limits limits) {
+    public IngestEngine(Environment env, Transport transport, RouteTable route, Limits limits) {
+        this.env = env;
+        startNanos = env.nanoTime();
+        posted = new Signal(env);
         dispatcher =
-                new Dispatcher(transport, route, limits, new SecureRandom().nextLong(), inbox::add, this::nowMillis);
+                new Dispatcher(transport, route, limits, env.secureRandom().nextLong(), this::post, this::nowMillis);
         memoryBytes = limits.memoryBytes();
         memory = new Semaphore(memoryBytes, true);
-        thread = Thread.ofPlatform().name("hushcount-client").daemon().start(this::run);
+        thread = env.threads("hushcount-client", Urgency.BULK).newThread(this::run);
+        thread.start();
     }
 
     /** For a caller that learns of routes before the engine would. */
@@ -128,7 +136,7 @@ public final class IngestEngine implements AutoCloseable {
         }
         Submission submission = new Submission(events, nowMillis());
         CompletableFuture<Verdicts> verdicts = deliver(submission.result, charge);
-        inbox.add(() -> dispatcher.accept(submission));
+        post(() -> dispatcher.accept(submission));
         return verdicts;
     }
 
@@ -137,7 +145,7 @@ public final class IngestEngine implements AutoCloseable {
         CompletableFuture<Verdicts> verdicts = new CompletableFuture<>();
         CountDownLatch delivered = new CountDownLatch(1);
         deliveries.add(delivered);
-        var _ = result.whenComplete((judged, error) -> Thread.startVirtualThread(() -> {
+        var _ = result.whenComplete((judged, error) -> env.spawn(() -> {
             memory.release(charge);
             if (error == null) {
                 verdicts.complete(judged);
@@ -154,10 +162,9 @@ public final class IngestEngine implements AutoCloseable {
         try {
             while (true) {
                 if (dispatcher.isIdle()) {
-                    Optional.ofNullable(inbox.poll(IDLE_STEP_MILLIS, TimeUnit.MILLISECONDS))
-                            .ifPresent(Runnable::run);
+                    posted.await(Duration.ofMillis(IDLE_STEP_MILLIS));
                 } else {
-                    Thread.sleep(BUSY_STEP_MILLIS);
+                    env.sleep(Duration.ofMillis(BUSY_STEP_MILLIS));
                 }
                 runInbox();
                 if (memory.hasQueuedThreads()) {
@@ -172,6 +179,11 @@ public final class IngestEngine implements AutoCloseable {
         } catch (RuntimeException | Error e) {
             stop(new IngestException("the client failed: " + e, e));
         }
+    }
+
+    private void post(Runnable task) {
+        inbox.add(task);
+        posted.raise();
     }
 
     private void runInbox() {
@@ -190,6 +202,6 @@ public final class IngestEngine implements AutoCloseable {
     }
 
     private long nowMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        return TimeUnit.NANOSECONDS.toMillis(env.nanoTime() - startNanos);
     }
 }

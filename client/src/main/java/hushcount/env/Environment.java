@@ -46,6 +46,15 @@ public interface Environment extends Clock {
 
     long maxHeapBytes();
 
+    /** All of the machine's memory. */
+    long memoryBytes();
+
+    /** The memory that the system cannot take back from this process. */
+    long residentBytes();
+
+    /** Gives back the heap that only holds garbage. It takes a pause. */
+    void collectGarbage();
+
     /** A fixed number of threads with an unbounded queue. */
     default ExecutorService pool(String name, Urgency urgency, int threads) {
         return Executors.newFixedThreadPool(threads, threads(name, urgency));
@@ -63,7 +72,7 @@ public interface Environment extends Clock {
 
     /** Returns the future, which gets the fallback unless it completes in time. */
     default <T extends @Nullable Object> CompletableFuture<T> within(
-            Duration time, CompletableFuture<T> future, T fallback) {
+            Duration time, CompletableFuture<T> future, @Nullable T fallback) {
         return unlessDone(future, schedule(time, () -> future.complete(fallback)));
     }
 

@@ -33,8 +33,8 @@ import picocli.CommandLine.Option;
 @Command(name = "counter", description = "One node's counters through a day: rows, minutes, reads, restart, archive.")
 public final class CounterBenchmark implements Callable<Integer> {
     private static final int CHUNK_ROWS = 25_000;
-    private static final String COUNTING = "counter(-\\d+)?";
-    private static final String SAVING = "counter-saver.*";
+    private static final String COUNTING = "counter";
+    private static final String SAVING = "counter-saver";
     private static final double NANOS_PER_MILLI = 1e6;
 
     @Option(names = "--shards", description = "Counter shards on the node.")

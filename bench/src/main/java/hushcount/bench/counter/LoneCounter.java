@@ -1,6 +1,7 @@
 package hushcount.bench.counter;
 
 import hushcount.bench.StandInController;
+import hushcount.env.Environment;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
@@ -50,7 +51,7 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
     private final List<DayPlan> plans;
     private final Map<Integer, RpcHandler> handlers = new ConcurrentHashMap<>();
     private final BlockingQueue<Pull> pulls = new LinkedBlockingQueue<>();
-    private final FileCopier copier = new FileCopier(this);
+    private final FileCopier copier = new FileCopier(Environment.SYSTEM, this);
     private PrometheusRegistry metrics = new PrometheusRegistry();
     private final StandInController controller;
     private CounterService service;
@@ -66,7 +67,7 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
                         new DayPlan(Minutes.day(MIDNIGHT) + day, calibration, DaySecret.generate(new SecureRandom())))
                 .toList();
         controller = new StandInController(viewOf(null));
-        service = new CounterService(genesis, directory, controller, this, this, copier, metrics);
+        service = new CounterService(Environment.SYSTEM, genesis, directory, controller, this, this, copier, metrics);
     }
 
     CounterService service() {
@@ -117,7 +118,7 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
         service.close();
         pulls.clear();
         metrics = new PrometheusRegistry();
-        service = new CounterService(genesis, directory, controller, this, this, copier, metrics);
+        service = new CounterService(Environment.SYSTEM, genesis, directory, controller, this, this, copier, metrics);
         awaitSaved();
     }
 

@@ -1,5 +1,6 @@
 package hushcount.bench.scale;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.Topology;
 import hushcount.server.cluster.Worker;
@@ -38,7 +39,7 @@ final class MirrorLedgers implements AutoCloseable {
     private final SplittableRandom random = new SplittableRandom(1);
     private final byte[] key = KEY.clone();
     private final FeedServer server;
-    private final Worker worker = new Worker("stand-in-ledgers", this::step);
+    private final Worker worker = new Worker(Environment.SYSTEM, "stand-in-ledgers", this::step);
     private long turn = System.currentTimeMillis() * TURNS_PER_SECOND / 1000;
 
     /** Each shard cuts a chunk a second, and seals when the minute ends. */
@@ -47,13 +48,13 @@ final class MirrorLedgers implements AutoCloseable {
         this.genesis = genesis;
         rowsPerChunk = (int) Math.round(rowsPerSecond / topology.ledgers().size());
         for (LedgerShard shard : topology.ledgers()) {
-            Outbox outbox = new Outbox(directory.resolve(Integer.toString(shard.id())));
+            Outbox outbox = new Outbox(Environment.SYSTEM, directory.resolve(Integer.toString(shard.id())));
             outbox.restart(Cursor.first(shard.id(), topology.origin().firstMinute()), null);
             sources.put(
                     shard.id(),
                     new Source(outbox, Optional.of(shard.placement().members().getFirst())));
         }
-        server = new FeedServer(peers, sources);
+        server = new FeedServer(Environment.SYSTEM, peers, sources);
         worker.start();
     }
 

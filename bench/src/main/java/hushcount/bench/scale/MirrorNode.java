@@ -1,6 +1,7 @@
 package hushcount.bench.scale;
 
 import hushcount.bench.StandInController;
+import hushcount.env.Environment;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
@@ -73,9 +74,10 @@ final class MirrorNode implements AutoCloseable {
                 Minutes.day(minute), Calibration.of(Parameters.DEFAULT), DaySecret.generate(new SecureRandom()));
         schedule = new Schedule(1, minute, 0, List.of(new Day(plan, Duration.ZERO, Duration.ZERO, false, null)));
         controller = new StandInController(viewOf(null, minute));
-        feed = new PeerFeed(peers, controller);
-        copier = new FileCopier(peers);
-        counters = new CounterService(genesis, directory, controller, peers, feed, copier, new PrometheusRegistry());
+        feed = new PeerFeed(Environment.SYSTEM, peers, controller);
+        copier = new FileCopier(Environment.SYSTEM, peers);
+        counters = new CounterService(
+                Environment.SYSTEM, genesis, directory, controller, peers, feed, copier, new PrometheusRegistry());
     }
 
     Topology topology() {

@@ -1,5 +1,6 @@
 package hushcount.bench.scale;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.NodeReport.CounterCopy;
@@ -36,7 +37,10 @@ final class StandInNode implements AutoCloseable {
         peers = new PeerNetwork(
                 self, new InetSocketAddress(address.host(), address.peerPort()), TlsFiles.load(directory.tls()));
         link = new ControllerLink(
-                peers, new RosterKeeper(config, directory.roster(), peers, peers::know), directory.witness());
+                Environment.SYSTEM,
+                peers,
+                new RosterKeeper(config, directory.roster(), peers, peers::know),
+                directory.witness());
         link.onChange(this::noteRelease);
     }
 

@@ -1,11 +1,11 @@
 package hushcount.server.cluster;
 
+import hushcount.env.Environment;
+import hushcount.env.Signal;
 import hushcount.env.Urgency;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,16 +19,17 @@ public final class Worker implements AutoCloseable {
         Duration run() throws IOException, InterruptedException;
     }
 
-    private final Semaphore wakeUps = new Semaphore(0);
+    private final Signal wakeUp;
     private final Thread thread;
     private volatile boolean closed;
 
-    public Worker(String name, Step step) {
-        this(name, Urgency.BULK, step);
+    public Worker(Environment env, String name, Step step) {
+        this(env, name, Urgency.BULK, step);
     }
 
-    public Worker(String name, Urgency urgency, Step step) {
-        thread = urgency.daemons().name(name).unstarted(() -> repeat(step));
+    public Worker(Environment env, String name, Urgency urgency, Step step) {
+        wakeUp = new Signal(env);
+        thread = env.threads(name, urgency).newThread(() -> repeat(step));
     }
 
     public void start() {
@@ -42,7 +43,7 @@ public final class Worker implements AutoCloseable {
 
     /** Runs the step once more as soon as it can. */
     public void wake() {
-        wakeUps.release();
+        wakeUp.raise();
     }
 
     @Override
@@ -63,9 +64,7 @@ public final class Worker implements AutoCloseable {
                         LOG.warn("A step of {} failed", Thread.currentThread().getName(), e);
                     }
                 }
-                if (wakeUps.tryAcquire(rest.toNanos(), TimeUnit.NANOSECONDS)) {
-                    wakeUps.drainPermits();
-                }
+                wakeUp.await(rest);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

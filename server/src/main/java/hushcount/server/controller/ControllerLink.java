@@ -1,5 +1,6 @@
 package hushcount.server.controller;
 
+import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.ClusterView;
@@ -25,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -37,21 +37,23 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     private static final Duration PATIENCE = Duration.ofMillis(2500);
     private static final Duration BETWEEN_REPORTS = Duration.ofMillis(10);
 
+    private final Environment env;
     private final RosterKeeper rosters;
     private final LeaderCaller leader;
     private final FreshViews fresh;
     private final Witness witness;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
-    private final ExecutorService witnessWriter = Executors.newSingleThreadExecutor(
-            Urgency.RELEASE.daemons().name("witness").factory());
+    private final ExecutorService witnessWriter;
 
     private volatile @Nullable View view;
     private volatile @Nullable Worker reporter;
 
-    public ControllerLink(Peers peers, RosterKeeper rosters, Path witnessFile) throws IOException {
+    public ControllerLink(Environment env, Peers peers, RosterKeeper rosters, Path witnessFile) throws IOException {
+        this.env = env;
+        witnessWriter = env.pool("witness", Urgency.RELEASE, 1);
         this.rosters = rosters;
-        this.leader = new LeaderCaller(peers, rosters);
+        this.leader = new LeaderCaller(env, peers, rosters);
         this.fresh = new FreshViews(peers, () -> view, this::askLeader);
         this.witness = new Witness(witnessFile);
         peers.register(
@@ -61,12 +63,12 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     }
 
     public void start(Supplier<NodeReport> reports) {
-        Worker reporting = new Worker("reporter", Urgency.RELEASE, () -> report(reports));
+        Worker reporting = new Worker(env, "reporter", Urgency.RELEASE, () -> report(reports));
         reporter = reporting;
         workers.addAll(List.of(
                 reporting,
-                new Worker("view-watcher", Urgency.RELEASE, this::watch),
-                new Worker("roster", this::keepRoster)));
+                new Worker(env, "view-watcher", Urgency.RELEASE, this::watch),
+                new Worker(env, "roster", this::keepRoster)));
         workers.forEach(Worker::start);
     }
 
@@ -170,7 +172,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         Duration attempt = QUICK.plus(heartbeat()).dividedBy(2);
         boolean heard = succeeds(leader.call(PeerMethod.REPORT, heartbeat, attempt, heartbeat()));
         // Shards close their minute one after another; this merges their wake-ups.
-        Thread.sleep(heard ? BETWEEN_REPORTS : leader.pause());
+        env.sleep(heard ? BETWEEN_REPORTS : leader.pause());
         return heard ? heartbeat() : Duration.ZERO;
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.controller;
 
+import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.Roster;
@@ -24,7 +25,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -51,6 +51,7 @@ public final class ControllerService implements AutoCloseable {
 
     private record Question(Answering answering, CompletableFuture<byte[]> answer) {}
 
+    private final Environment env;
     private final Genesis genesis;
     private final Peers peers;
     private final RaftHost raft;
@@ -66,17 +67,25 @@ public final class ControllerService implements AutoCloseable {
     private @Nullable Tenure tenure;
     private long tenureTerm;
     private long followedRoster;
-    private long warnAtNanos = System.nanoTime() + FIRST_WARNING.toNanos();
+    private long warnAtNanos;
 
     public ControllerService(
-            Genesis genesis, Peers peers, RaftHost raft, RosterKeeper rosters, ClusterClock clock, Inquest inquest) {
+            Environment env,
+            Genesis genesis,
+            Peers peers,
+            RaftHost raft,
+            RosterKeeper rosters,
+            ClusterClock clock,
+            Inquest inquest) {
+        this.env = env;
+        warnAtNanos = env.nanoTime() + FIRST_WARNING.toNanos();
         this.inquest = inquest;
         this.genesis = genesis;
         this.peers = peers;
         this.raft = raft;
         this.rosters = rosters;
         this.clock = clock;
-        this.worker = new Worker("controller", Urgency.RELEASE, this::step);
+        this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
         peers.register(PeerMethod.FRESH_VIEW, this::freshView);
@@ -114,22 +123,20 @@ public final class ControllerService implements AutoCloseable {
 
     private CompletableFuture<byte[]> watch(byte[] request) {
         long known = Json.read(request, Long.class);
-        return asLeader(_ -> board.reach(known + 1)
-                .completeOnTimeout(
-                        null, Census.heartbeat(rosters.current().nodes().size()).toMillis(), TimeUnit.MILLISECONDS)
-                .thenApply(_ -> board.patchFrom(known)));
+        return asLeader(
+                _ -> env.within(Census.heartbeat(rosters.current().nodes().size()), board.reach(known + 1), null)
+                        .thenApply(_ -> board.patchFrom(known)));
     }
 
     private CompletableFuture<byte[]> freshView(byte[] request) {
         long known = Json.read(request, Long.class);
-        return asLeader(leader -> leader.readBarrier()
-                .thenCompose(_ -> {
-                    ControllerState state = machine.state();
-                    // A node that is ahead must wait until its heartbeat has halted the cluster.
-                    return board.reach(Math.max(known, state == null ? 1 : state.version()))
-                            .orTimeout(FOR_FRESH_VIEW.toMillis(), TimeUnit.MILLISECONDS);
-                })
-                .orTimeout(FOR_FRESH_VIEW.toMillis(), TimeUnit.MILLISECONDS)
+        return asLeader(leader -> env.within(
+                        FOR_FRESH_VIEW, leader.readBarrier().thenCompose(_ -> {
+                            ControllerState state = machine.state();
+                            // A node that is ahead must wait until its heartbeat has halted the cluster.
+                            return env.within(
+                                    FOR_FRESH_VIEW, board.reach(Math.max(known, state == null ? 1 : state.version())));
+                        }))
                 .thenApply(_ -> board.patchFrom(known)));
     }
 
@@ -218,7 +225,7 @@ public final class ControllerService implements AutoCloseable {
     /** Without a controller there is no status, so the log has to say why. */
     private void warnIfStuck() {
         Replica local = replica;
-        long now = System.nanoTime();
+        long now = env.nanoTime();
         if (rosters.confirmed() && (local == null || ready())) {
             warnAtNanos = now + FIRST_WARNING.toNanos();
         } else if (now - warnAtNanos > 0) {
@@ -238,7 +245,7 @@ public final class ControllerService implements AutoCloseable {
         tenure = null;
         if (current == null || term != tenureTerm) {
             current = new Tenure(
-                    new Tenure.Office(genesis, peers, local, machine, board, clock, inquest), rosters.current());
+                    env, new Tenure.Office(genesis, peers, local, machine, board, clock, inquest), rosters.current());
             tenureTerm = term;
             LOG.info("Leading the controller in term {}", term);
         }
@@ -278,9 +285,9 @@ public final class ControllerService implements AutoCloseable {
         followedRoster = roster.version();
     }
 
-    private static void continueAlone(Replica local) throws IOException, InterruptedException {
+    private void continueAlone(Replica local) throws IOException, InterruptedException {
         try {
-            local.continueAlone().get(1, TimeUnit.MINUTES);
+            env.await(local.continueAlone(), Duration.ofMinutes(1));
         } catch (ExecutionException | TimeoutException e) {
             throw new IOException("the controller cannot go on from this node", e);
         }

@@ -1,5 +1,6 @@
 package hushcount.server.controller;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.Refusal;
@@ -50,7 +51,7 @@ public final class Inquest {
     private final LedgerService ledger;
     private final CounterService counter;
 
-    public Inquest(Peers peers, ClusterView views, LedgerService ledger, CounterService counter) {
+    public Inquest(Environment env, Peers peers, ClusterView views, LedgerService ledger, CounterService counter) {
         this.peers = peers;
         this.views = views;
         this.ledger = ledger;
@@ -58,7 +59,7 @@ public final class Inquest {
         peers.register(
                 PeerMethod.TESTIFY,
                 request -> CompletableFuture.supplyAsync(
-                        () -> Json.write(testify(Json.read(request, Question.class))), Thread::startVirtualThread));
+                        () -> Json.write(testify(Json.read(request, Question.class))), env::spawn));
     }
 
     /** The place that the survivor's history must pass. Blocks, and throws {@link Refusal}. */

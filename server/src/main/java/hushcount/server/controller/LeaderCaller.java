@@ -1,10 +1,10 @@
 package hushcount.server.controller;
 
+import hushcount.env.Environment;
 import hushcount.server.peer.Peers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Calls whichever node leads the controller, trying its members in turn until a deadline. */
@@ -12,12 +12,15 @@ final class LeaderCaller {
     private static final int SHORTEST_PAUSE_MILLIS = 50;
     private static final int PAUSE_MILLIS_PER_NODE = 2;
 
+    private final Environment env;
     private final Peers peers;
     private final RosterKeeper rosters;
     private volatile String leader = "";
-    private volatile long heardAtNanos = System.nanoTime();
+    private volatile long heardAtNanos;
 
-    LeaderCaller(Peers peers, RosterKeeper rosters) {
+    LeaderCaller(Environment env, Peers peers, RosterKeeper rosters) {
+        this.env = env;
+        heardAtNanos = env.nanoTime();
         this.peers = peers;
         this.rosters = rosters;
     }
@@ -31,7 +34,7 @@ final class LeaderCaller {
                 leader,
                 0,
                 node -> peers.call(Peers.Lane.CONTROL, node, method, request, attempt),
-                System.nanoTime() + patience.toNanos());
+                env.nanoTime() + patience.toNanos());
     }
 
     /** Between rounds of all members. While there is no leader, every node of a large cluster is trying. */
@@ -41,7 +44,7 @@ final class LeaderCaller {
     }
 
     boolean heardWithin(Duration time) {
-        return System.nanoTime() - heardAtNanos < time.toNanos();
+        return env.nanoTime() - heardAtNanos < time.toNanos();
     }
 
     private CompletableFuture<byte[]> callFrom(
@@ -52,7 +55,7 @@ final class LeaderCaller {
         return ask.apply(node)
                 .thenApply(answer -> {
                     leader = node;
-                    heardAtNanos = System.nanoTime();
+                    heardAtNanos = env.nanoTime();
                     return answer;
                 })
                 .exceptionallyCompose(failure -> {
@@ -62,13 +65,13 @@ final class LeaderCaller {
                         leader = following;
                     }
                     long pauseNanos = (failures + 1) % members.size() == 0 ? pause().toNanos() : 0;
-                    if (System.nanoTime() + pauseNanos - deadlineNanos > 0) {
+                    if (env.nanoTime() + pauseNanos - deadlineNanos > 0) {
                         return CompletableFuture.failedFuture(failure);
                     }
                     return CompletableFuture.completedFuture(following)
                             .thenComposeAsync(
                                     next -> callFrom(next, failures + 1, ask, deadlineNanos),
-                                    CompletableFuture.delayedExecutor(pauseNanos, TimeUnit.NANOSECONDS));
+                                    env.after(Duration.ofNanos(pauseNanos)));
                 });
     }
 }

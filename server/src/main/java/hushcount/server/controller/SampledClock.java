@@ -1,11 +1,11 @@
 package hushcount.server.controller;
 
+import hushcount.env.Clock;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -24,17 +24,17 @@ public final class SampledClock implements ClusterClock {
     private record Sample(long millis, long atNanos) {}
 
     private final Peers peers;
-    private final InstantSource wallClock;
+    private final Clock machine;
     private final Map<String, Sample> samples = new ConcurrentHashMap<>();
     private final Map<String, Long> askedAtNanos = new ConcurrentHashMap<>();
 
-    public SampledClock(Peers peers, InstantSource wallClock) {
+    public SampledClock(Clock machine, Peers peers) {
         this.peers = peers;
-        this.wallClock = wallClock;
+        this.machine = machine;
         peers.register(
                 PeerMethod.CLOCK,
                 _ -> CompletableFuture.completedFuture(ByteBuffer.allocate(Long.BYTES)
-                        .putLong(wallClock.millis())
+                        .putLong(machine.currentTimeMillis())
                         .array()));
     }
 
@@ -43,7 +43,8 @@ public final class SampledClock implements ClusterClock {
         long[] readings = new long[nodes.size()];
         int known = 0;
         for (String node : nodes) {
-            OptionalLong reading = node.equals(peers.self()) ? OptionalLong.of(wallClock.millis()) : read(node);
+            OptionalLong reading =
+                    node.equals(peers.self()) ? OptionalLong.of(machine.currentTimeMillis()) : read(node);
             if (reading.isPresent()) {
                 readings[known++] = reading.getAsLong();
             }
@@ -54,13 +55,13 @@ public final class SampledClock implements ClusterClock {
     }
 
     private OptionalLong read(String node) {
-        long nanos = System.nanoTime();
+        long nanos = machine.nanoTime();
         Long asked = askedAtNanos.get(node);
         if (asked == null || nanos - asked > REFRESH.toNanos()) {
             askedAtNanos.put(node, nanos);
             var _ = peers.call(Peers.Lane.CONTROL, node, PeerMethod.CLOCK, Protocol.NOTHING, REFRESH)
                     .thenAccept(answer ->
-                            samples.put(node, new Sample(ByteBuffer.wrap(answer).getLong(), System.nanoTime())));
+                            samples.put(node, new Sample(ByteBuffer.wrap(answer).getLong(), machine.nanoTime())));
         }
         Sample sample = samples.get(node);
         return sample == null || nanos - sample.atNanos() > VALID.toNanos()

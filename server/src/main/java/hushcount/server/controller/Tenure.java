@@ -1,5 +1,6 @@
 package hushcount.server.controller;
 
+import hushcount.env.Environment;
 import hushcount.privacy.DaySecret;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.NodeReport;
@@ -18,7 +19,6 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -29,7 +29,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -63,20 +62,26 @@ final class Tenure {
             ClusterClock clock,
             Inquest inquest) {}
 
+    private final Environment env;
     private final Office office;
     private final Census census = new Census();
     private ControllerState state;
     private int witnessedMinute = -1;
     private long planAtMillis;
-    private long listedMillis = steadyMillis();
+    private long listedMillis;
+
     /** Whether the state or a report has changed since the last round of planning. */
     private boolean unplannedNews;
 
-    private long lastOnTimeMillis = steadyMillis();
+    private long lastOnTimeMillis;
     private @Nullable Double lastReleaseLagSeconds;
 
-    Tenure(Office office, Roster roster) throws ExecutionException, InterruptedException, TimeoutException {
+    Tenure(Environment env, Office office, Roster roster)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        this.env = env;
         this.office = office;
+        listedMillis = steadyMillis();
+        lastOnTimeMillis = steadyMillis();
         await(office.replica().readBarrier());
         if (office.machine().state() == null) {
             Long testClock = office.genesis().testClockMillis();
@@ -117,7 +122,7 @@ final class Tenure {
             lastOnTimeMillis = steadyMillis();
         }
         if (now.isPresent()) {
-            commit(Calendar.freeze(state, now.getAsLong(), () -> DaySecret.generate(new SecureRandom())));
+            commit(Calendar.freeze(state, now.getAsLong(), () -> DaySecret.generate(env.secureRandom())));
         }
         boolean releasing =
                 !office.genesis().onTestClock() && lagMillis(now) >= 0 && lagMillis(now) < RELEASE_FIRST_MILLIS;
@@ -277,12 +282,11 @@ final class Tenure {
                         .agreedMillis(state.topology().roster().controller().members());
     }
 
-    private static <T> T await(CompletableFuture<T> future)
-            throws ExecutionException, InterruptedException, TimeoutException {
-        return future.get(STEP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    private <T> T await(CompletableFuture<T> future) throws ExecutionException, InterruptedException, TimeoutException {
+        return env.await(future, STEP_TIMEOUT);
     }
 
-    private static long steadyMillis() {
-        return System.nanoTime() / 1_000_000;
+    private long steadyMillis() {
+        return env.nanoTime() / 1_000_000;
     }
 }

@@ -1,5 +1,7 @@
 package hushcount.server.counter;
 
+import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.Worker;
@@ -27,17 +29,18 @@ final class Caretaker implements AutoCloseable {
     /** Scrubbing takes about a hundredth of one core and of the disk's time. */
     private static final int PAUSE_PER_SCRUB = 100;
 
+    private final Environment env;
     private final Copies copies;
     private final ClusterView views;
     private final PeerFiles peerFiles;
     private final Runnable onChange;
-    private final Worker worker = new Worker("counter-archives", this::step);
-    private final Lanes lanes = new Lanes("counter-archives", MOST_LANES);
+    private final Worker worker;
+    private final Lanes lanes;
     private final List<ShardDay> toRepair = new ArrayList<>();
     private final List<ShardDay> toScrub = new ArrayList<>();
-    private long nextArchiveNanos = System.nanoTime();
-    private long nextRepairNanos = System.nanoTime();
-    private long nextScrubNanos = System.nanoTime() + BETWEEN_ROUNDS.toNanos();
+    private long nextArchiveNanos;
+    private long nextRepairNanos;
+    private long nextScrubNanos;
     private Retention enforced = new Retention(0, 0);
     private boolean warnedOfRepair;
 
@@ -45,7 +48,13 @@ final class Caretaker implements AutoCloseable {
 
     private record ShardDay(Archivist shard, int day) {}
 
-    Caretaker(Copies copies, ClusterView views, PeerFiles peerFiles, Runnable onChange) {
+    Caretaker(Environment env, Copies copies, ClusterView views, PeerFiles peerFiles, Runnable onChange) {
+        this.env = env;
+        worker = new Worker(env, "counter-archives", this::step);
+        lanes = new Lanes(env, "counter-archives", Urgency.BULK, MOST_LANES);
+        nextArchiveNanos = env.nanoTime();
+        nextRepairNanos = env.nanoTime();
+        nextScrubNanos = env.nanoTime() + BETWEEN_ROUNDS.toNanos();
         this.copies = copies;
         this.views = views;
         this.peerFiles = peerFiles;
@@ -75,13 +84,13 @@ final class Caretaker implements AutoCloseable {
             }
             enforced = due;
         }
-        if (System.nanoTime() - nextArchiveNanos >= 0) {
+        if (env.nanoTime() - nextArchiveNanos >= 0) {
             archive(shards.stream().filter(shard -> shard.hasClosedDays(view)).toList(), view);
         }
-        if (System.nanoTime() - nextRepairNanos >= 0) {
+        if (env.nanoTime() - nextRepairNanos >= 0) {
             repair(shards, view);
         }
-        if (System.nanoTime() - nextScrubNanos >= 0) {
+        if (env.nanoTime() - nextScrubNanos >= 0) {
             scrub(shards, view);
         }
         return toRepair.isEmpty() ? REST : Duration.ZERO;
@@ -90,7 +99,7 @@ final class Caretaker implements AutoCloseable {
     private void archive(List<Archivist> shards, View view) {
         lanes.tryEach(shards, shard -> shard.archiveClosedDays(view)).ifPresent(failure -> {
             LOG.warn("Counters cannot archive a closed day, and will try again: {}", failure.toString());
-            nextArchiveNanos = System.nanoTime() + BETWEEN_ROUNDS.toNanos();
+            nextArchiveNanos = env.nanoTime() + BETWEEN_ROUNDS.toNanos();
         });
         if (!shards.isEmpty()) {
             onChange.run();
@@ -115,7 +124,7 @@ final class Caretaker implements AutoCloseable {
             }
         }
         if (toRepair.isEmpty()) {
-            nextRepairNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+            nextRepairNanos = env.nanoTime() + Duration.ofSeconds(1).toNanos();
         }
     }
 
@@ -123,14 +132,14 @@ final class Caretaker implements AutoCloseable {
         if (toScrub.isEmpty()) {
             shards.forEach(shard -> shard.daysOnDisk().forEach(day -> toScrub.add(new ShardDay(shard, day))));
             // So that a node that restarts often still reaches every file.
-            Collections.shuffle(toScrub);
+            Collections.shuffle(toScrub, env.random());
         }
-        long started = System.nanoTime();
-        while (!toScrub.isEmpty() && System.nanoTime() - started < TURN.toNanos()) {
+        long started = env.nanoTime();
+        while (!toScrub.isEmpty() && env.nanoTime() - started < TURN.toNanos()) {
             ShardDay next = toScrub.removeLast();
             next.shard().scrub(view, next.day());
         }
-        long now = System.nanoTime();
+        long now = env.nanoTime();
         nextScrubNanos = now + PAUSE_PER_SCRUB * (now - started) + (toScrub.isEmpty() ? BETWEEN_ROUNDS.toNanos() : 0);
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.counter;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.Placement;
 import hushcount.server.cluster.View;
 import hushcount.server.counter.copy.OpenArchives;
@@ -14,25 +15,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
 
 /** The copies that the topology gives this node, each in a directory named by its shard. */
 final class Copies implements AutoCloseable {
     /** Closed minutes that wait for a checkpoint may take this part of the heap's size, mostly outside it. */
     private static final int UNSAVED_HEAP_DIVISOR = 6;
 
+    private final Environment env;
     private final Path root;
     private final String self;
     private final KeyHasher hasher;
     private final Pages pages;
     private final OpenArchives openArchives = new OpenArchives();
     private final Map<Integer, ShardCopy> byShard = new ConcurrentSkipListMap<>();
+
+    /** More threads than processors would starve the compiler at a node's start, and so run slow code for longer. */
+    private final Semaphore restoring;
+
     private boolean closed;
 
-    Copies(Path root, String self, KeyHasher hasher) {
+    Copies(Environment env, Path root, String self, KeyHasher hasher) {
+        this.env = env;
+        restoring = new Semaphore(env.processors());
         this.root = root;
         this.self = self;
         this.hasher = hasher;
-        this.pages = new Pages(root);
+        this.pages = new Pages(root, env.memoryBytes());
     }
 
     Pages pages() {
@@ -50,7 +59,7 @@ final class Copies implements AutoCloseable {
 
     /** For each copy. */
     long mostUnsavedBytes() {
-        return Runtime.getRuntime().maxMemory() / UNSAVED_HEAP_DIVISOR / Math.max(1, byShard.size());
+        return env.maxHeapBytes() / UNSAVED_HEAP_DIVISOR / Math.max(1, byShard.size());
     }
 
     /** Opens the copies that are new, and deletes those that have moved away. */
@@ -58,7 +67,9 @@ final class Copies implements AutoCloseable {
         List<Placement> placements = view.topology().counters();
         for (int shard = 0; shard < placements.size() && !closed; shard++) {
             if (placements.get(shard).heldBy(self) && !byShard.containsKey(shard)) {
-                byShard.put(shard, new ShardCopy(new ShardStore(shard, directory(shard), hasher, pages, openArchives)));
+                byShard.put(
+                        shard,
+                        new ShardCopy(new ShardStore(shard, directory(shard), hasher, pages, openArchives, restoring)));
             }
         }
         // A controller that was rolled back may have forgotten a move, and this copy may be the last.

@@ -1,5 +1,6 @@
 package hushcount.server.counter;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.NodeReport.CounterCopy;
 import hushcount.server.cluster.View;
@@ -35,6 +36,7 @@ public final class CounterService implements AutoCloseable {
     private final Backups backups;
 
     public CounterService(
+            Environment env,
             Genesis genesis,
             Path directory,
             ClusterView views,
@@ -44,14 +46,15 @@ public final class CounterService implements AutoCloseable {
             PrometheusRegistry metrics) {
         KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
-        copies = new Copies(directory, peers.self(), hasher);
+        copies = new Copies(env, directory, peers.self(), hasher);
         PeerFiles peerFiles = new PeerFiles(peers, copier, copies::get);
-        driver = new Driver(copies, views, feed, peerFiles, new MinuteDelays(metrics));
-        saver = new Saver(copies, views, driver::wake);
-        caretaker = new Caretaker(copies, views, peerFiles, driver::wake);
-        server = new ReadServer(peers, views, hasher, shard -> copies.get(shard).map(ShardCopy::store));
-        reader = new ClusterReader(genesis, peers);
-        backups = new Backups(directory.resolve("backups"), peers, copier, peerFiles, views, hasher, copies::get);
+        driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
+        saver = new Saver(env, copies, views, driver::wake);
+        caretaker = new Caretaker(env, copies, views, peerFiles, driver::wake);
+        server = new ReadServer(
+                env, peers, views, hasher, shard -> copies.get(shard).map(ShardCopy::store));
+        reader = new ClusterReader(env, genesis, peers);
+        backups = new Backups(env, directory.resolve("backups"), peers, copier, peerFiles, views, hasher, copies::get);
         gauge(
                 metrics,
                 "missing_days",

@@ -1,5 +1,6 @@
 package hushcount.server.counter;
 
+import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
@@ -15,9 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The thread on a release's path: it feeds the copies and closes their minutes, and never waits for a disk. */
@@ -26,21 +25,30 @@ final class Driver implements AutoCloseable {
     private static final int RECOVERY_THREADS = 4;
     private static final Duration REST = Duration.ofMillis(500);
 
+    private final Environment env;
     private final Copies copies;
     private final ClusterView views;
     private final PeerFiles peerFiles;
-    private final Worker worker = new Worker("counter", Urgency.RELEASE, this::step);
-    private final Lanes lanes = new Lanes("counter", MOST_LANES);
+    private final Worker worker;
+    private final Lanes lanes;
     private final Pulls pulls;
     private final AtomicBoolean woken = new AtomicBoolean();
     private final MinuteDelays delays;
     private final Set<ShardCopy> recovering = ConcurrentHashMap.newKeySet();
-    private final ScheduledExecutorService recoveries = Executors.newScheduledThreadPool(
-            RECOVERY_THREADS,
-            Thread.ofPlatform().daemon().name("counter-recovery-", 1).factory());
+    private final ExecutorService recoveries;
     private boolean inLull;
 
-    Driver(Copies copies, ClusterView views, DeltaFeed feed, PeerFiles peerFiles, MinuteDelays delays) {
+    Driver(
+            Environment env,
+            Copies copies,
+            ClusterView views,
+            DeltaFeed feed,
+            PeerFiles peerFiles,
+            MinuteDelays delays) {
+        this.env = env;
+        worker = new Worker(env, "counter", Urgency.RELEASE, this::step);
+        lanes = new Lanes(env, "counter", Urgency.RELEASE, MOST_LANES);
+        recoveries = env.pool("counter-recovery", Urgency.RELEASE, RECOVERY_THREADS);
         this.delays = delays;
         this.copies = copies;
         this.views = views;
@@ -91,7 +99,7 @@ final class Driver implements AutoCloseable {
             pulls.doubt();
             views.reportSoon();
         }
-        Lull lull = Lull.now();
+        Lull lull = new Lull(env.currentTimeMillis());
         pulls.renew(awake(held, lull), arrivals);
         held.forEach(this::recoverIfOrdered);
         return inLull ? Collections.min(List.of(REST, lull.left())) : REST;
@@ -113,7 +121,7 @@ final class Driver implements AutoCloseable {
         if (!recovering.contains(copy)) {
             copy.recoveryDelay().ifPresent(delay -> {
                 recovering.add(copy);
-                var _ = recoveries.schedule(() -> recover(copy), delay.toMillis(), TimeUnit.MILLISECONDS);
+                env.schedule(delay, () -> recoveries.execute(() -> recover(copy)));
             });
         }
     }

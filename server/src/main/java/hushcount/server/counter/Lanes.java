@@ -1,5 +1,7 @@
 package hushcount.server.counter;
 
+import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,7 +11,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
@@ -18,6 +19,7 @@ final class Lanes implements AutoCloseable {
     /** Waking a thread costs tens of microseconds, so short work is not shared. */
     private static final long ALONE_NANOS = 3_000_000;
 
+    private final Environment env;
     private final int count;
     private final ExecutorService threads;
 
@@ -25,17 +27,17 @@ final class Lanes implements AutoCloseable {
         void run(T item) throws IOException;
     }
 
-    Lanes(String name, int most) {
-        count = Math.min(most, Runtime.getRuntime().availableProcessors());
-        threads = Executors.newFixedThreadPool(
-                count, Thread.ofPlatform().daemon().name(name + "-", 1).factory());
+    Lanes(Environment env, String name, Urgency urgency, int most) {
+        this.env = env;
+        count = Math.min(most, env.processors());
+        threads = env.pool(name, urgency, count);
     }
 
     /** Returns when all are done. */
     <T> void forEach(Collection<T> items, Consumer<T> action) {
         Queue<T> left = new ConcurrentLinkedQueue<>(items);
-        long started = System.nanoTime();
-        while (!left.isEmpty() && System.nanoTime() - started < ALONE_NANOS) {
+        long started = env.nanoTime();
+        while (!left.isEmpty() && env.nanoTime() - started < ALONE_NANOS) {
             action.accept(left.remove());
         }
         Runnable lane = () -> {

@@ -11,10 +11,6 @@ import java.time.Duration;
 record Lull(long nowMillis) {
     private static final long MILLIS = 1000;
 
-    static Lull now() {
-        return new Lull(System.currentTimeMillis());
-    }
-
     Duration left() {
         return Duration.ofMillis(Math.max(0, Minutes.startMillis(Minutes.of(nowMillis)) + MILLIS - nowMillis));
     }

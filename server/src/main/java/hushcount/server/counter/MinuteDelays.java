@@ -1,15 +1,18 @@
 package hushcount.server.counter;
 
+import hushcount.env.Clock;
 import hushcount.server.config.Minutes;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 
 /** Shows where a release's lag comes from: how long after a minute's end this node's counters reached each stage. */
 final class MinuteDelays {
+    private final Clock clock;
     private final Gauge delays;
     private int newestSeal;
 
-    MinuteDelays(PrometheusRegistry registry) {
+    MinuteDelays(Clock clock, PrometheusRegistry registry) {
+        this.clock = clock;
         delays = Gauge.builder()
                 .name("hushcount_counter_minute_delay_seconds")
                 .help(
@@ -31,6 +34,6 @@ final class MinuteDelays {
     }
 
     private void note(String stage) {
-        delays.labelValues(stage).set(Minutes.secondsSinceEnd(newestSeal, System.currentTimeMillis()));
+        delays.labelValues(stage).set(Minutes.secondsSinceEnd(newestSeal, clock.currentTimeMillis()));
     }
 }

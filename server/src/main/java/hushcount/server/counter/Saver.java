@@ -1,5 +1,7 @@
 package hushcount.server.counter;
 
+import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.Worker;
@@ -20,14 +22,19 @@ final class Saver implements AutoCloseable {
     /** A slow disk is left to the ledgers for most of the time. */
     private static final int PAUSE_PER_WORK = 2;
 
+    private final Environment env;
     private final Copies copies;
     private final ClusterView views;
     private final Runnable onChange;
-    private final Worker worker = new Worker("counter-saver", this::step);
-    private final Lanes lanes = new Lanes("counter-saver", MOST_LANES);
-    private long nextRoundNanos = System.nanoTime();
+    private final Worker worker;
+    private final Lanes lanes;
+    private long nextRoundNanos;
 
-    Saver(Copies copies, ClusterView views, Runnable onChange) {
+    Saver(Environment env, Copies copies, ClusterView views, Runnable onChange) {
+        this.env = env;
+        worker = new Worker(env, "counter-saver", this::step);
+        lanes = new Lanes(env, "counter-saver", Urgency.BULK, MOST_LANES);
+        nextRoundNanos = env.nanoTime();
         this.copies = copies;
         this.views = views;
         this.onChange = onChange;
@@ -54,11 +61,11 @@ final class Saver implements AutoCloseable {
         }
         copies.follow(view);
         onChange.run();
-        Lull lull = Lull.now();
+        Lull lull = new Lull(env.currentTimeMillis());
         if (lull.follows(view.progress().nextMinute() - 1)) {
             return lull.left();
         }
-        long started = System.nanoTime();
+        long started = env.nanoTime();
         boolean due = started - nextRoundNanos >= 0;
         long crowded = copies.mostUnsavedBytes() / 2;
         List<ShardCopy> chosen = copies.all().stream()
@@ -70,7 +77,7 @@ final class Saver implements AutoCloseable {
                     .ifPresent(
                             e -> LOG.warn("Counters cannot write checkpoints, and will try again: {}", e.toString()));
             onChange.run();
-            long now = System.nanoTime();
+            long now = env.nanoTime();
             nextRoundNanos =
                     due ? now + Math.max(LEAST_PAUSE.toNanos(), PAUSE_PER_WORK * (now - started)) : nextRoundNanos;
         }

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.ControllerClient;
@@ -63,7 +64,7 @@ public final class HttpApi implements AutoCloseable {
             BooleanSupplier ready,
             PrometheusRegistry registry)
             throws IOException {
-        Releases releases = new Releases(views, controller);
+        Releases releases = new Releases(Environment.SYSTEM, views, controller);
         routes = Stream.of(
                         new IngestEndpoints(ingest).routes(),
                         new ReadEndpoints(releases, counters).routes(),

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.ControllerClient;
 import hushcount.server.cluster.Publication;
@@ -99,7 +100,7 @@ final class OperatorEndpoints {
                 + String.join(
                         ", ", releases.view().topology().roster().controller().members())
                 + (seen == null ? "." : ". The last release seen here is " + Minutes.format(seen.minute()) + ".");
-        exchange.reply().json(Waiting.await(controller.status(), FOR_CONTROLLER, silence));
+        exchange.reply().json(Waiting.await(Environment.SYSTEM, controller.status(), FOR_CONTROLLER, silence));
     }
 
     private void metrics(Exchange exchange) throws IOException {
@@ -128,6 +129,7 @@ final class OperatorEndpoints {
         AdminRequest request =
                 parse(exchange.segment(), exchange.body(1, HEAP_PER_BYTE).readAllBytes());
         JsonNode answer = Waiting.await(
+                Environment.SYSTEM,
                 controller.admin(exchange.token().name(), request),
                 FOR_CONTROLLER,
                 "The controller did not answer. The request may or may not have been carried out.");
@@ -138,6 +140,7 @@ final class OperatorEndpoints {
         }
         if (request instanceof AdminRequest.SetClock(Instant now)) {
             Waiting.await(
+                    Environment.SYSTEM,
                     awaitTime.apply(now.toEpochMilli()),
                     FOR_CLOCK,
                     "The clock was moved, but not every ledger has followed yet. Ask again.");

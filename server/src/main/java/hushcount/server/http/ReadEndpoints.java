@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
@@ -46,9 +47,9 @@ final class ReadEndpoints {
 
     ReadEndpoints(Releases releases, CounterReader counters) {
         this.releases = releases;
-        lookUps = new LookUps(counters);
-        series = new Series(counters);
-        listings = new Listings(counters);
+        lookUps = new LookUps(Environment.SYSTEM, counters);
+        series = new Series(Environment.SYSTEM, counters);
+        listings = new Listings(Environment.SYSTEM, counters);
         privacy = new PrivacyReport(releases);
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.View.Unreadable;
@@ -32,7 +33,7 @@ final class ReleaseStream {
 
     ReleaseStream(Releases releases, CounterReader counters) {
         this.releases = releases;
-        listings = new Listings(counters);
+        listings = new Listings(Environment.SYSTEM, counters);
     }
 
     List<Route> routes() {

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.ControllerClient;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Token;
@@ -57,7 +58,7 @@ final class Tokens {
             throw new Refusal(503, UNSURE);
         }
         try {
-            return Waiting.await(controller.freshView(), FOR_FRESH_VIEW, UNSURE)
+            return Waiting.await(Environment.SYSTEM, controller.freshView(), FOR_FRESH_VIEW, UNSURE)
                     .topology()
                     .authenticate(secret);
         } finally {

@@ -57,6 +57,7 @@ public final class IngestService implements AutoCloseable {
     /** A day's verdicts on all nodes but the missing ones, which did not answer. */
     public record Totals(Tally tally, List<String> missingNodes) {}
 
+    private final Environment env;
     private final Genesis genesis;
     private final ClusterView views;
     private final Peers peers;
@@ -70,6 +71,7 @@ public final class IngestService implements AutoCloseable {
 
     /** Serves from the moment it is made. */
     public IngestService(
+            Environment env,
             NodeConfig config,
             SSLContext tls,
             Path directory,
@@ -78,11 +80,12 @@ public final class IngestService implements AutoCloseable {
             RpcHandler ledger,
             PrometheusRegistry registry)
             throws IOException {
+        this.env = env;
         genesis = config.genesis();
         this.views = views;
         this.peers = peers;
         this.ledger = ledger;
-        totals = new VerdictTotals(directory);
+        totals = new VerdictTotals(env, directory);
         events = Counter.builder()
                 .name("hushcount_ingest_events_total")
                 .help("Verdicts that this node gave to producers")
@@ -161,7 +164,7 @@ public final class IngestService implements AutoCloseable {
 
     private synchronized IngestEngine engine() {
         if (engine == null || engine.hasFailed()) {
-            engine = new IngestEngine(new PeerTransport(), route(), new Limits(Integer.MAX_VALUE, DEADLINE));
+            engine = new IngestEngine(env, new PeerTransport(), route(), new Limits(Integer.MAX_VALUE, DEADLINE));
         }
         return engine;
     }
@@ -180,7 +183,7 @@ public final class IngestService implements AutoCloseable {
     /** The day that verdicts are filed under now. */
     public int today() {
         return Minutes.day(
-                Minutes.of(genesis.onTestClock() ? view().progress().testClockMillis() : System.currentTimeMillis()));
+                Minutes.of(genesis.onTestClock() ? view().progress().testClockMillis() : env.currentTimeMillis()));
     }
 
     /** Asks every node, and waits a few seconds at most. */

@@ -1,5 +1,7 @@
 package hushcount.server.ingest;
 
+import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import hushcount.server.config.Json;
 import hushcount.server.config.Minutes;
 import hushcount.server.store.AtomicFile;
@@ -16,9 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutorService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,16 +31,26 @@ final class VerdictTotals implements AutoCloseable {
     private static final FileFormat FORMAT = new FileFormat("VTOT", 1);
     private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
 
+    private final Environment env;
     private final Path directory;
     private final Map<Integer, Tally> unsaved = new ConcurrentHashMap<>();
     // One thread reads and writes the files, so a tally is never seen in both places or in neither.
-    private final ScheduledExecutorService files = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("verdict-totals").daemon().factory());
+    private final ExecutorService files;
 
-    VerdictTotals(Path directory) throws IOException {
+    VerdictTotals(Environment env, Path directory) throws IOException {
+        this.env = env;
+        files = env.pool("verdict-totals", Urgency.BULK, 1);
         this.directory = Directories.create(directory);
-        var _ = files.scheduleWithFixedDelay(
-                this::save, SAVE_EVERY.toMillis(), SAVE_EVERY.toMillis(), TimeUnit.MILLISECONDS);
+        saveSoon();
+    }
+
+    private void saveSoon() {
+        env.schedule(
+                SAVE_EVERY,
+                () -> files.execute(() -> {
+                    saveSoon();
+                    save();
+                }));
     }
 
     void add(int day, Tally tally) {

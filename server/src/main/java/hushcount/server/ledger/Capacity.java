@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.env.Environment;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.Footprint;
 import hushcount.server.store.MemoryShares;
@@ -9,14 +10,16 @@ import java.util.function.LongSupplier;
 
 /** Whether this node has the memory and the disk for more events, and for more copies. {@link Room} tells the others. */
 final class Capacity {
-    private static final long MOST_BYTES = MemoryShares.THIS_MACHINE.listenersAndCounters();
+
     /** A copy's snapshot and log take up to this many times its memory. */
     private static final int DISK_PER_MEMORY = 3;
     /** The smallest events take about twice as many bytes in a log as in a table. */
     private static final int LOG_PER_MEMORY = 2;
 
+    private final Environment env;
     private final DiskGuard disk;
-    private final Footprint footprint = new Footprint();
+    private final long mostBytes;
+    private final Footprint footprint;
     private volatile LongSupplier counterBytes = () -> 0;
     private volatile BooleanSupplier countersHaveRoom = () -> true;
     private volatile long listenerBytes;
@@ -24,7 +27,10 @@ final class Capacity {
     private volatile long spareFootprint = Long.MAX_VALUE;
     private volatile boolean hasDisk = true;
 
-    Capacity(DiskGuard disk) {
+    Capacity(Environment env, DiskGuard disk) {
+        this.env = env;
+        mostBytes = new MemoryShares(env.memoryBytes()).listenersAndCounters();
+        footprint = new Footprint(env);
         this.disk = disk;
     }
 
@@ -35,7 +41,7 @@ final class Capacity {
 
     /** Takes note of each ledger copy's memory and of what their logs will add to it, and looks at the disk. */
     void measure(LongSummaryStatistics copyBytes, long unappliedBytes) {
-        spareFootprint = footprint.spareBytes(unappliedBytes / LOG_PER_MEMORY, System.nanoTime());
+        spareFootprint = footprint.spareBytes(unappliedBytes / LOG_PER_MEMORY, env.nanoTime());
         long largest = Math.max(0, copyBytes.getMax());
         listenerBytes = copyBytes.getSum();
         largestCopyBytes = largest;
@@ -63,6 +69,6 @@ final class Capacity {
     }
 
     private long spareMemory() {
-        return Math.min(spareFootprint, MOST_BYTES - listenerBytes - counterBytes.getAsLong());
+        return Math.min(spareFootprint, mostBytes - listenerBytes - counterBytes.getAsLong());
     }
 }

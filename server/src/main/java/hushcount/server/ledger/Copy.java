@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.View;
@@ -36,12 +37,18 @@ final class Copy implements FeedServer.Source {
     private final RescueProof rescueProof = new RescueProof();
     private volatile @Nullable String conflict;
 
-    Copy(LedgerShard shard, LedgerMachine machine, Replica replica, Stamina stamina, Runnable wakeLeader) {
+    Copy(
+            Environment env,
+            LedgerShard shard,
+            LedgerMachine machine,
+            Replica replica,
+            Stamina stamina,
+            Runnable wakeLeader) {
         this.shard = shard;
         this.machine = machine;
         this.replica = replica;
-        this.proposer = new Proposer(replica, wakeLeader);
-        this.steward = new Steward(replica, stamina);
+        this.proposer = new Proposer(env, replica, wakeLeader);
+        this.steward = new Steward(env, replica, stamina);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.Topology;
 import hushcount.server.cluster.View;
@@ -13,11 +14,11 @@ import hushcount.server.store.FileFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,13 +26,12 @@ import org.slf4j.LoggerFactory;
 /** Opens the copies that the topology gives this node, removes the others, and obeys rescue orders. */
 final class Keeper {
     private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
-    /** A node writes one snapshot at a time. */
-    private static final long MOST_UNDO_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 512 << 20);
 
     private static final long NO_VERSION = -1;
-    private static final long RESCUE_SECONDS = 30;
+    private static final Duration FOR_RESCUE = Duration.ofSeconds(30);
     private static final FileFormat RESCUE_FORMAT = new FileFormat("HCLR", 1);
 
+    private final Environment env;
     private final Genesis genesis;
     private final String self;
     private final Path directory;
@@ -43,6 +43,7 @@ final class Keeper {
     private long followedVersion = NO_VERSION;
 
     Keeper(
+            Environment env,
             Genesis genesis,
             String self,
             Stamina stamina,
@@ -51,6 +52,7 @@ final class Keeper {
             Map<Integer, Copy> copies,
             LedgerMachine.Surroundings surroundings,
             Runnable wakeLeader) {
+        this.env = env;
         this.genesis = genesis;
         this.self = self;
         this.stamina = stamina;
@@ -104,7 +106,7 @@ final class Keeper {
         } else if (shard.placement().members().size() == 1) {
             LOG.warn("Ledger {} goes on from this node's copy alone, on the operator's order", shard.id());
             try {
-                open(view, shard).continueAlone().get(RESCUE_SECONDS, TimeUnit.SECONDS);
+                env.await(open(view, shard).continueAlone(), FOR_RESCUE);
             } catch (ExecutionException | TimeoutException e) {
                 throw new IOException("cannot go on alone with ledger " + shard.id(), e);
             }
@@ -120,17 +122,18 @@ final class Keeper {
         LedgerMachine machine = copy != null
                 ? copy.machine
                 : new LedgerMachine(
+                        env,
                         genesis,
                         topology.origin(),
                         shard.id(),
                         scratch().resolve("shard-" + shard.id()),
                         surroundings,
-                        MOST_UNDO_BYTES);
+                        mostUndoBytes());
         boolean mayStartEmpty = shard.parent() == 0
                 && view.progress().nextMinute() <= topology.origin().firstMinute();
         Replica replica = raft.open(shard.id(), shard.placement().members(), mayStartEmpty, machine);
         if (copy == null) {
-            copies.put(shard.id(), new Copy(shard, machine, replica, stamina, wakeLeader));
+            copies.put(shard.id(), new Copy(env, shard, machine, replica, stamina, wakeLeader));
         } else {
             copy.shard = shard;
         }
@@ -164,6 +167,11 @@ final class Keeper {
             copy.proposer.close();
             copy.machine.close();
         }
+    }
+
+    /** A node writes one snapshot at a time. */
+    private long mostUndoBytes() {
+        return Math.min(env.maxHeapBytes() / 16, 512 << 20);
     }
 
     private Path scratch() {

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.Origin;
 import hushcount.server.config.Genesis;
 import hushcount.server.ledger.outbox.Chunk;
@@ -59,14 +60,20 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
 
     /** @param mostUndoBytes the heap that events may take while a snapshot is being written, or a half copied */
     LedgerMachine(
-            Genesis genesis, Origin origin, int shard, Path directory, Surroundings surroundings, long mostUndoBytes) {
+            Environment env,
+            Genesis genesis,
+            Origin origin,
+            int shard,
+            Path directory,
+            Surroundings surroundings,
+            long mostUndoBytes) {
         this.mostUndoBytes = mostUndoBytes;
         this.genesis = genesis;
         this.origin = origin;
         this.shard = shard;
         this.directory = directory;
         this.surroundings = surroundings;
-        this.outbox = new Outbox(directory.resolve("outbox"));
+        this.outbox = new Outbox(env, directory.resolve("outbox"));
         this.halves = new Halves(genesis, directory.resolve("child"), surroundings, mostUndoBytes);
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.ClusterView;
@@ -52,8 +53,8 @@ public final class LedgerService implements AutoCloseable {
     private final ClusterClock clock;
     private final Capacity capacity;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
-    private final Worker upkeep = new Worker("ledger-upkeep", this::keepUp);
-    private final Worker leader = new Worker("ledger-leader", Urgency.VERDICT, this::lead);
+    private final Worker upkeep;
+    private final Worker leader;
     private final Keeper keeper;
     private final Splits splits;
     private final Room room;
@@ -66,6 +67,7 @@ public final class LedgerService implements AutoCloseable {
 
     /** Starts at once. The directory must be on the same file system as Raft's, which links to files in it. */
     public LedgerService(
+            Environment env,
             Genesis genesis,
             Path directory,
             RaftHost raft,
@@ -74,24 +76,28 @@ public final class LedgerService implements AutoCloseable {
             ClusterClock clock,
             DiskGuard disk,
             PrometheusRegistry registry) {
+
+        upkeep = new Worker(env, "ledger-upkeep", this::keepUp);
+        leader = new Worker(env, "ledger-leader", Urgency.VERDICT, this::lead);
         this.genesis = genesis;
         this.cluster = cluster;
         this.clock = clock;
-        capacity = new Capacity(disk);
-        feedServer = new FeedServer(peers, copies);
-        feed = new PeerFeed(peers, cluster);
-        barrier = new TimeBarrier(peers, cluster, copies);
+        capacity = new Capacity(env, disk);
+        feedServer = new FeedServer(env, peers, copies);
+        feed = new PeerFeed(env, peers, cluster);
+        barrier = new TimeBarrier(env, peers, cluster, copies);
         metrics = new LedgerMetrics(registry, copies.values());
-        room = new Room(peers, capacity::hasDisk, capacity::hasMemory);
+        room = new Room(env, peers, capacity::hasDisk, capacity::hasMemory);
         // A node that would refuse all events is not fit to lead.
         Stamina stamina = new Stamina(
+                env,
                 peers,
                 shard -> Optional.ofNullable(copies.get(shard))
                         .filter(_ -> capacity.hasDisk() && !stopping)
                         .map(copy -> copy.replica));
-        splits = new Splits(peers.self(), copies, cluster, clock, genesis.onTestClock());
+        splits = new Splits(env, peers.self(), copies, cluster, clock, genesis.onTestClock());
         keeper = new Keeper(
-                genesis, peers.self(), stamina, directory, raft, copies, new Surroundings(raft), leader::wake);
+                env, genesis, peers.self(), stamina, directory, raft, copies, new Surroundings(raft), leader::wake);
         peers.register(PeerMethod.INGEST, this::ingest);
         cluster.onChange(upkeep::wake);
         upkeep.start();

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.env.Clock;
 import hushcount.server.cluster.Placement;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -20,12 +21,14 @@ final class Room {
 
     private record Answer(boolean disk, boolean memory, long atNanos) {}
 
+    private final Clock clock;
     private final Peers peers;
     private final Map<String, Answer> answers = new ConcurrentHashMap<>();
     private final Map<String, Long> askedAtNanos = new ConcurrentHashMap<>();
 
     /** The two say whether this node has room. */
-    Room(Peers peers, BooleanSupplier disk, BooleanSupplier memory) {
+    Room(Clock clock, Peers peers, BooleanSupplier disk, BooleanSupplier memory) {
+        this.clock = clock;
         this.peers = peers;
         peers.register(
                 PeerMethod.ROOM,
@@ -58,7 +61,7 @@ final class Room {
     }
 
     private Optional<Answer> recentAnswer(String node) {
-        long now = System.nanoTime();
+        long now = clock.nanoTime();
         Long asked = askedAtNanos.get(node);
         if (asked == null || now - asked > REFRESH.toNanos()) {
             askedAtNanos.put(node, now);
@@ -68,9 +71,9 @@ final class Room {
         return Optional.ofNullable(answers.get(node)).filter(answer -> now - answer.atNanos() < VALID.toNanos());
     }
 
-    private static Answer read(byte[] bytes) {
+    private Answer read(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         in.expectVersion(VERSION, "an answer about room");
-        return new Answer(in.readBoolean(), in.readBoolean(), System.nanoTime());
+        return new Answer(in.readBoolean(), in.readBoolean(), clock.nanoTime());
     }
 }

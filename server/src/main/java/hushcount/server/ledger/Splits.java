@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.LedgerShard;
@@ -34,10 +35,17 @@ final class Splits implements AutoCloseable {
     private final ClusterClock clock;
     private final boolean onTestClock;
     private final Map<Integer, Ledger> firstStates = new ConcurrentHashMap<>();
-    private final Worker worker = new Worker("ledger-splits", this::step);
+    private final Worker worker;
 
     /** Starts at once. */
-    Splits(String self, Map<Integer, Copy> copies, ClusterView cluster, ClusterClock clock, boolean onTestClock) {
+    Splits(
+            Environment env,
+            String self,
+            Map<Integer, Copy> copies,
+            ClusterView cluster,
+            ClusterClock clock,
+            boolean onTestClock) {
+        worker = new Worker(env, "ledger-splits", this::step);
         this.self = self;
         this.copies = copies;
         this.cluster = cluster;

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.ledger.state.Standing;
@@ -13,22 +14,22 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 
 /** Waits until every shard judges events by a given time. One replica that has applied it shows that it is committed. */
 final class TimeBarrier {
     private static final int VERSION = 1;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
-    private static final Executor SOON = CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS);
+    private static final Duration SOON = Duration.ofMillis(5);
     private static final int MOST_LOOKS = 40;
 
+    private final Environment env;
     private final Peers peers;
     private final ClusterView cluster;
     private final Map<Integer, Copy> copies;
 
-    TimeBarrier(Peers peers, ClusterView cluster, Map<Integer, Copy> copies) {
+    TimeBarrier(Environment env, Peers peers, ClusterView cluster, Map<Integer, Copy> copies) {
+        this.env = env;
         this.peers = peers;
         this.cluster = cluster;
         this.copies = copies;
@@ -54,7 +55,7 @@ final class TimeBarrier {
             return CompletableFuture.completedFuture(shardsThatReached(millis));
         }
         return CompletableFuture.completedFuture(looksLeft - 1)
-                .thenComposeAsync(left -> answerOnceLedShardsReach(millis, left), SOON);
+                .thenComposeAsync(left -> answerOnceLedShardsReach(millis, left), env.after(SOON));
     }
 
     private static boolean hasReached(Copy copy, long millis) {
@@ -74,10 +75,9 @@ final class TimeBarrier {
     }
 
     private final class Wait {
-        final CompletableFuture<Void> done =
-                new CompletableFuture<Void>().orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        final CompletableFuture<Void> done = env.within(PATIENCE, new CompletableFuture<Void>());
 
-        private final long startNanos = System.nanoTime();
+        private final long startNanos = env.nanoTime();
         private final byte[] request;
         private final Set<Integer> reached = ConcurrentHashMap.newKeySet();
         private final Set<String> asking = ConcurrentHashMap.newKeySet();
@@ -100,9 +100,8 @@ final class TimeBarrier {
             }
             if (!done.isDone()) {
                 // A shard without a leader may take long, and constant asking would slow down its recovery.
-                long pauseNanos = (System.nanoTime() - startNanos) / 10;
-                CompletableFuture.delayedExecutor(pauseNanos, TimeUnit.NANOSECONDS, SOON)
-                        .execute(this::round);
+                long pauseNanos = (env.nanoTime() - startNanos) / 10;
+                env.after(SOON.plusNanos(pauseNanos)).execute(this::round);
             }
         }
 

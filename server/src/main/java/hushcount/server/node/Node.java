@@ -1,5 +1,6 @@
 package hushcount.server.node;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.View;
@@ -30,7 +31,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
@@ -61,6 +61,7 @@ public final class Node implements AutoCloseable {
     }
 
     private void wire(NodeDirectory directory, NodeConfig config) throws IOException {
+        Environment env = Environment.SYSTEM;
         Genesis genesis = config.genesis();
         NodeAddress self = config.self();
         Path data = directory.data();
@@ -70,26 +71,26 @@ public final class Node implements AutoCloseable {
         PrometheusRegistry metrics = new PrometheusRegistry();
 
         PeerNetwork peers = keep(new PeerNetwork(self.id(), new InetSocketAddress(self.host(), self.peerPort()), tls));
-        FileCopier copier = keep(new FileCopier(peers));
+        FileCopier copier = keep(new FileCopier(env, peers));
         RaftHost raft = keep(new RatisHost(data.resolve("raft"), peers, copier, metrics));
         RosterKeeper rosters = new RosterKeeper(config, directory.roster(), peers, peers::know);
-        ControllerLink link = keep(new ControllerLink(peers, rosters, directory.witness()));
-        ClusterClock wallClock = new SampledClock(peers, InstantSource.system());
+        ControllerLink link = keep(new ControllerLink(env, peers, rosters, directory.witness()));
+        ClusterClock wallClock = new SampledClock(env, peers);
         ClusterClock clock = genesis.onTestClock() ? _ -> testClock(link.current()) : wallClock;
 
         LedgerService ledger =
-                keep(new LedgerService(genesis, data.resolve("ledger"), raft, peers, link, clock, disk, metrics));
+                keep(new LedgerService(env, genesis, data.resolve("ledger"), raft, peers, link, clock, disk, metrics));
         // Replicas must stop before the ledger frees the memory that they apply entries to.
         running.remove(raft);
         keep(raft);
-        CounterService counter =
-                keep(new CounterService(genesis, data.resolve("counter"), link, peers, ledger.feed(), copier, metrics));
+        CounterService counter = keep(
+                new CounterService(env, genesis, data.resolve("counter"), link, peers, ledger.feed(), copier, metrics));
         ledger.shareMemory(counter::residentBytes, counter::hasRoom);
         ControllerService controller = keep(new ControllerService(
-                genesis, peers, raft, rosters, wallClock, new Inquest(peers, link, ledger, counter)));
+                env, genesis, peers, raft, rosters, wallClock, new Inquest(env, peers, link, ledger, counter)));
         IngestService ingest =
-                keep(new IngestService(config, tls, data.resolve("ingest"), link, peers, ledger::ingest, metrics));
-        Readiness ready = new Readiness(self.id(), link, controller::ready, ledger::report);
+                keep(new IngestService(env, config, tls, data.resolve("ingest"), link, peers, ledger::ingest, metrics));
+        Readiness ready = new Readiness(env, self.id(), link, controller::ready, ledger::report);
         new NodeMetrics(metrics, link).register(directory, disk, peers, controller);
         SealedBackups backups = new SealedBackups(genesis, link, counter.backups());
         keep(new HttpApi(

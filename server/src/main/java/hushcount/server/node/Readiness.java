@@ -1,5 +1,6 @@
 package hushcount.server.node;
 
+import hushcount.env.Clock;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.View;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Readiness implements BooleanSupplier {
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
+    private final Clock clock;
     private final String self;
     private final ClusterView views;
     private final BooleanSupplier controllerReady;
@@ -26,10 +28,12 @@ final class Readiness implements BooleanSupplier {
     private boolean ready;
 
     Readiness(
+            Clock clock,
             String self,
             ClusterView views,
             BooleanSupplier controllerReady,
             Supplier<List<NodeReport.LedgerCopy>> ledgers) {
+        this.clock = clock;
         this.self = self;
         this.views = views;
         this.controllerReady = controllerReady;
@@ -40,8 +44,8 @@ final class Readiness implements BooleanSupplier {
     public synchronized boolean getAsBoolean() {
         View view = views.current();
         if (!ready && view != null) {
-            firstViewNanos = Objects.requireNonNullElse(firstViewNanos, System.nanoTime());
-            ready = System.nanoTime() - firstViewNanos > LONGEST_WAIT.toNanos() || pastEveryGate(view);
+            firstViewNanos = Objects.requireNonNullElse(firstViewNanos, clock.nanoTime());
+            ready = clock.nanoTime() - firstViewNanos > LONGEST_WAIT.toNanos() || pastEveryGate(view);
         }
         return ready && view != null && view.topology().roster().node(self).isPresent();
     }

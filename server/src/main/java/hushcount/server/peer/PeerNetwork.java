@@ -133,8 +133,8 @@ public final class PeerNetwork implements Peers, AutoCloseable {
             return CompletableFuture.failedFuture(
                     new RpcException(RpcException.Kind.REMOTE, "method " + method + " is not served yet"));
         }
-        return Deadlines.within(
-                        timeout, CompletableFuture.completedFuture(request).thenComposeAsync(handler::handle, thread))
+        return Environment.SYSTEM
+                .within(timeout, CompletableFuture.completedFuture(request).thenComposeAsync(handler::handle, thread))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new RpcException(
                         failure instanceof TimeoutException ? RpcException.Kind.TIMEOUT : RpcException.Kind.REMOTE,
                         RpcException.describe(failure))));

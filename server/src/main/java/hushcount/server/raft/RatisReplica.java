@@ -1,6 +1,6 @@
 package hushcount.server.raft;
 
-import hushcount.server.peer.Deadlines;
+import hushcount.env.Environment;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.Manifest;
 import java.io.IOException;
@@ -124,7 +124,7 @@ final class RatisReplica implements Replica {
         CompletableFuture<byte[]> answer = CompletableFuture.completedFuture(request)
                 .thenComposeAsync(bytes -> dispatch(run.get(), method, bytes), parts.pool());
         // Ratis never completes the appends that were waiting when its log failed.
-        return Deadlines.within(parts.link().tuning().patience(), answer);
+        return Environment.SYSTEM.within(parts.link().tuning().patience(), answer);
     }
 
     /** The snapshot's files, for a follower. If they have rotted, its copy fails, and the next is of a new snapshot. */

@@ -1,5 +1,6 @@
 package hushcount.server.read;
 
+import hushcount.env.Environment;
 import hushcount.privacy.Interval;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Minutes;
@@ -31,9 +32,11 @@ public final class Listings {
     private static final int CANDIDATES_PER_ROW = 4;
     private static final int LEAST_CANDIDATES = 200;
 
+    private final Environment env;
     private final CounterReader counters;
 
-    public Listings(CounterReader counters) {
+    public Listings(Environment env, CounterReader counters) {
+        this.env = env;
         this.counters = counters;
     }
 
@@ -72,7 +75,7 @@ public final class Listings {
             largest(span, filter, n, each).forEach(row -> candidates.add(row.key()));
             LookUps.requireRoom(candidates.size(), period.spans());
         }
-        return new LookUps(counters)
+        return new LookUps(env, counters)
                 .readings(release, period, List.copyOf(candidates))
                 .filter(reading -> reading.change() != null)
                 .sorted(Comparator.comparingLong(

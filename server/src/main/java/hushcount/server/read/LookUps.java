@@ -1,5 +1,6 @@
 package hushcount.server.read;
 
+import hushcount.env.Environment;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.cluster.Refusal;
@@ -23,9 +24,11 @@ public final class LookUps {
     /** Keys times the published counts that each needs. */
     private static final int MOST_VALUES = 3 * Catalogue.MOST_KEYS;
 
+    private final Environment env;
     private final CounterReader counters;
 
-    public LookUps(CounterReader counters) {
+    public LookUps(Environment env, CounterReader counters) {
+        this.env = env;
         this.counters = counters;
     }
 
@@ -96,7 +99,7 @@ public final class LookUps {
             stddevs = forEachKey(release::stddev);
             changeVariances = forEachKey(index ->
                     spans.stream().mapToDouble(span -> span.variance(index)).sum());
-            SteadyLookUp lookUp = new SteadyLookUp(counters);
+            SteadyLookUp lookUp = new SteadyLookUp(env, counters);
             if (!keys.isEmpty()) {
                 spans.forEach(span -> lookUp.ask(span.end(), keys, span.minutes()));
             }

@@ -1,5 +1,6 @@
 package hushcount.server.read;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.ControllerClient;
 import hushcount.server.cluster.Publication;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -26,12 +26,14 @@ public final class Releases {
     private static final String UNSURE =
             "This node cannot tell what is published just now. Try again, or ask another node.";
 
+    private final Environment env;
     private final ClusterView views;
     private final ControllerClient controller;
     private final AtomicReference<CompletableFuture<Boolean>> nextChange =
             new AtomicReference<>(new CompletableFuture<>());
 
-    public Releases(ClusterView views, ControllerClient controller) {
+    public Releases(Environment env, ClusterView views, ControllerClient controller) {
+        this.env = env;
         this.views = views;
         this.controller = controller;
         views.onChange(() -> nextChange.getAndSet(new CompletableFuture<>()).complete(true));
@@ -54,7 +56,7 @@ public final class Releases {
     }
 
     public View freshView() {
-        return Waiting.await(controller.freshView(), FOR_CONTROLLER, UNSURE);
+        return Waiting.await(env, controller.freshView(), FOR_CONTROLLER, UNSURE);
     }
 
     /** A view whose answer for this minute, and so for all earlier ones, is true now. */
@@ -84,8 +86,8 @@ public final class Releases {
         return answer != null && guess != null && guess.minute() == latest.minute() ? answer : read.apply(latest);
     }
 
-    private static Release confirmed(CompletableFuture<View> fresh) {
-        return latestIn(Waiting.await(fresh, FOR_CONTROLLER, UNSURE));
+    private Release confirmed(CompletableFuture<View> fresh) {
+        return latestIn(Waiting.await(env, fresh, FOR_CONTROLLER, UNSURE));
     }
 
     private static Release latestIn(View view) {
@@ -123,18 +125,16 @@ public final class Releases {
 
     /** The view, once it is past the minute or the time is up. */
     public View awaitPast(int minute, Duration most) {
-        long deadline = System.nanoTime() + most.toNanos();
+        long deadline = env.nanoTime() + most.toNanos();
         while (true) {
             CompletableFuture<Boolean> change = Objects.requireNonNull(nextChange.get());
             View view = view();
-            long left = deadline - System.nanoTime();
+            long left = deadline - env.nanoTime();
             if (view.progress().nextMinute() > minute || left <= 0) {
                 return view;
             }
             Waiting.await(
-                    change.copy().completeOnTimeout(false, left, TimeUnit.NANOSECONDS),
-                    most.plus(FOR_CONTROLLER),
-                    UNSURE);
+                    env, env.within(Duration.ofNanos(left), change.copy(), false), most.plus(FOR_CONTROLLER), UNSURE);
         }
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.read;
 
+import hushcount.env.Environment;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.cluster.Refusal;
@@ -23,9 +24,11 @@ public final class Series {
     public static final int MOST_POINTS = 50_000;
     private static final int MOST_DAYS = 400;
 
+    private final Environment env;
     private final CounterReader counters;
 
-    public Series(CounterReader counters) {
+    public Series(Environment env, CounterReader counters) {
+        this.env = env;
         this.counters = counters;
     }
 
@@ -120,7 +123,7 @@ public final class Series {
         boolean changes = period != null;
         List<byte[]> encoded =
                 parts.stream().map(part -> part.day().keys().encode(key)).toList();
-        SteadyLookUp lookUp = new SteadyLookUp(counters);
+        SteadyLookUp lookUp = new SteadyLookUp(env, counters);
         for (int day = 0; day < parts.size(); day++) {
             lookUp.ask(
                     parts.get(day).day(),

@@ -1,9 +1,9 @@
 package hushcount.server.read;
 
+import hushcount.env.Environment;
 import hushcount.server.counter.query.CounterReader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * One request's look-ups. They end at a deadline that depends on their size alone, so that the time does not tell a
@@ -14,12 +14,15 @@ final class SteadyLookUp {
     private static final long NANOS_PER_KEY = 2_000;
     private static final long NANOS_PER_VALUE = 1_000;
 
+    private final Environment env;
     private final CounterReader counters;
-    private final long startNanos = System.nanoTime();
+    private final long startNanos;
     private final List<DayLookUp> asked = new ArrayList<>();
     private long stepNanos = BASE_NANOS;
 
-    SteadyLookUp(CounterReader counters) {
+    SteadyLookUp(Environment env, CounterReader counters) {
+        this.env = env;
+        startNanos = env.nanoTime();
         this.counters = counters;
     }
 
@@ -34,9 +37,9 @@ final class SteadyLookUp {
         try {
             return asked.stream().map(DayLookUp::await).toList();
         } finally {
-            long deadline = startNanos + Math.ceilDiv(System.nanoTime() - startNanos, stepNanos) * stepNanos;
-            while (deadline - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
-                LockSupport.parkNanos(deadline - System.nanoTime());
+            long deadline = startNanos + Math.ceilDiv(env.nanoTime() - startNanos, stepNanos) * stepNanos;
+            while (deadline - env.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
+                env.parkNanos(deadline - env.nanoTime());
             }
         }
     }

@@ -1,26 +1,28 @@
 package hushcount.server.read;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.Refusal;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Waits for other nodes on a request's thread. */
 public final class Waiting {
     private static final Logger LOG = LoggerFactory.getLogger(Waiting.class);
-    private static final Duration FOR_COUNTERS = Duration.ofSeconds(30);
 
     private Waiting() {}
 
     /** A failure that is not a {@link Refusal} becomes a 503, whose detail is all that the caller learns of it. */
-    public static <T> T await(CompletableFuture<T> future, Duration most, String detail) {
+    public static <T> T await(Environment env, CompletableFuture<T> future, Duration most, String detail) {
+        return await(env.within(most, future.copy()), detail);
+    }
+
+    private static <T> T await(CompletableFuture<T> future, String detail) {
         try {
-            return future.get(most.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (ExecutionException | TimeoutException e) {
+            return future.get();
+        } catch (ExecutionException e) {
             if (e.getCause() instanceof Refusal refusal) {
                 throw refusal;
             }
@@ -31,8 +33,8 @@ public final class Waiting {
         throw new Refusal(503, detail);
     }
 
+    /** A read of the counters has a time limit of its own. */
     static <T> T awaitCounters(CompletableFuture<T> future) {
-        return await(
-                future, FOR_COUNTERS, "The release cannot be read whole just now. Try again, or ask another node.");
+        return await(future, "The release cannot be read whole just now. Try again, or ask another node.");
     }
 }

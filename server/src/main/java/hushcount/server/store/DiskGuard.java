@@ -1,6 +1,8 @@
 package hushcount.server.store;
 
-import java.io.File;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
 
@@ -19,9 +21,19 @@ public final class DiskGuard {
     }
 
     /** Guards the disk of an existing directory, reserving an eighth of it, or 2 GiB if that is less. */
-    public static DiskGuard of(Path directory) {
-        File file = directory.toFile();
-        return new DiskGuard(file::getUsableSpace, Math.min(MAX_RESERVE_BYTES, file.getTotalSpace() / RESERVE_DIVISOR));
+    public static DiskGuard of(Path directory) throws IOException {
+        FileStore disk = Files.getFileStore(directory);
+        return new DiskGuard(
+                () -> usableBytes(disk), Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / RESERVE_DIVISOR));
+    }
+
+    /** A disk that does not answer has no room. */
+    private static long usableBytes(FileStore disk) {
+        try {
+            return disk.getUsableSpace();
+        } catch (IOException e) {
+            return 0;
+        }
     }
 
     /** Sets the part of the reserve that grows with the node's state. */

@@ -3,6 +3,7 @@ package hushcount.server.store;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import hushcount.env.Environment;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
@@ -46,9 +47,9 @@ public final class FileCopier implements AutoCloseable {
     }
 
     /** One per node. */
-    public FileCopier(Peers peers) {
+    public FileCopier(Environment env, Peers peers) {
         this.peers = peers;
-        this.lender = new FileLender(peers);
+        this.lender = new FileLender(env, peers);
     }
 
     /** Lets other nodes fetch one kind of thing, such as "snapshot". */

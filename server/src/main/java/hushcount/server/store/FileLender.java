@@ -1,5 +1,6 @@
 package hushcount.server.store;
 
+import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -11,51 +12,51 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 
 /** The serving end of {@link FileCopier}. A loan holds its files open, so that deleting them does not break a copy. */
 final class FileLender implements AutoCloseable {
     private static final int PIECE_BYTES = 1 << 20;
     private static final int MOST_LOANS = 32;
     private static final int THREADS = 4;
-    private static final int IDLE_SECONDS = 15;
+    private static final Duration IDLE = Duration.ofSeconds(15);
 
+    private final Environment env;
     private final Map<String, FileCopier.Source> sources = new ConcurrentHashMap<>();
     private final Map<Long, Loan> loans = new ConcurrentHashMap<>();
     private final Semaphore freeLoans = new Semaphore(MOST_LOANS);
 
-    private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
-            THREADS, Urgency.BULK.daemons().name("file-lender-", 0).factory());
+    private final ExecutorService threads;
 
     private record OpenFile(FileChannel channel, long size) {}
 
-    private static final class Loan {
+    private final class Loan {
         final List<OpenFile> files = new ArrayList<>();
-        volatile long usedNanos = System.nanoTime();
+        volatile long usedNanos = env.nanoTime();
     }
 
     private interface Handler {
         byte[] answer(ByteReader request) throws IOException;
     }
 
-    FileLender(Peers peers) {
+    FileLender(Environment env, Peers peers) {
+        this.env = env;
+        threads = env.pool("file-lender", Urgency.BULK, THREADS);
         register(peers, PeerMethod.OPEN_FILES, this::open);
         register(peers, PeerMethod.READ_FILE, this::read);
         register(peers, PeerMethod.RELEASE_FILES, request -> {
             release(request.readLong());
             return new byte[0];
         });
-        var _ = threads.scheduleWithFixedDelay(this::releaseIdle, IDLE_SECONDS, IDLE_SECONDS, TimeUnit.SECONDS);
+        env.after(IDLE).execute(this::releaseIdle);
     }
 
     void serve(String kind, FileCopier.Source source) {
@@ -93,7 +94,7 @@ final class FileLender implements AutoCloseable {
             throw new IOException("this node is already serving " + MOST_LOANS + " copies");
         }
         // Random, so that a loan from before a restart is not mistaken for a new one.
-        long id = ThreadLocalRandom.current().nextLong();
+        long id = env.random().nextLong();
         var loan = new Loan();
         loans.put(id, loan);
         try {
@@ -116,7 +117,7 @@ final class FileLender implements AutoCloseable {
         if (loan == null) {
             throw new IOException("the copy has expired");
         }
-        loan.usedNanos = System.nanoTime();
+        loan.usedNanos = env.nanoTime();
         OpenFile file = loan.files.get(request.readVarint());
         long offset = request.readVarlong();
         var piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, file.size() - offset));
@@ -127,8 +128,11 @@ final class FileLender implements AutoCloseable {
     }
 
     private void releaseIdle() {
+        if (!threads.isShutdown()) {
+            env.after(IDLE).execute(this::releaseIdle);
+        }
         loans.forEach((id, loan) -> {
-            if (System.nanoTime() - loan.usedNanos > TimeUnit.SECONDS.toNanos(IDLE_SECONDS)) {
+            if (env.nanoTime() - loan.usedNanos > IDLE.toNanos()) {
                 release(id);
             }
         });

@@ -1,9 +1,6 @@
 package hushcount.server.store;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import hushcount.env.Environment;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -17,13 +14,14 @@ public final class Footprint {
     private final long limit;
     private final LongSupplier usedBytes;
     private final Runnable shrinkHeap;
-    private long nextCollectionNanos = System.nanoTime();
+    private long nextCollectionNanos;
 
-    public Footprint() {
-        this(MemoryShares.THIS_MACHINE.wholeNode(), Footprint::anonymousBytes, System::gc);
+    public Footprint(Environment env) {
+        this(new MemoryShares(env.memoryBytes()).wholeNode(), env::residentBytes, env::collectGarbage, env.nanoTime());
     }
 
-    Footprint(long limit, LongSupplier usedBytes, Runnable shrinkHeap) {
+    Footprint(long limit, LongSupplier usedBytes, Runnable shrinkHeap, long nowNanos) {
+        nextCollectionNanos = nowNanos;
         this.limit = limit;
         this.usedBytes = usedBytes;
         this.shrinkHeap = shrinkHeap;
@@ -39,16 +37,5 @@ public final class Footprint {
             used = usedBytes.getAsLong();
         }
         return limit - used - promisedBytes;
-    }
-
-    static long anonymousBytes() {
-        try {
-            return Files.readAllLines(Path.of("/proc/self/status")).stream()
-                    .filter(line -> line.startsWith("RssAnon:"))
-                    .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
-                    .sum();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

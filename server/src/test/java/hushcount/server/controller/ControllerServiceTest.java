@@ -2,6 +2,7 @@ package hushcount.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
 import hushcount.server.cluster.Placement;
 import hushcount.server.cluster.Roster;
@@ -54,7 +55,13 @@ class ControllerServiceTest {
         rosters.askAround();
         StagedReplica replica = new StagedReplica();
         try (var _ = new ControllerService(
-                config.genesis(), peers, new Host(replica), rosters, _ -> OptionalLong.empty(), null)) {
+                Environment.SYSTEM,
+                config.genesis(),
+                peers,
+                new Host(replica),
+                rosters,
+                _ -> OptionalLong.empty(),
+                null)) {
             Eventually.await("a second step", () -> replica.polls.get() > 1);
         }
         return replica.overrides.get();

@@ -2,6 +2,7 @@ package hushcount.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.NodeAddress;
 import hushcount.server.config.NodeConfig;
@@ -32,8 +33,8 @@ class LeaderCallerTest {
         peers.get(4).register(PeerMethod.STATUS, CompletableFuture::completedFuture);
         network.cut((from, to) -> !from.equals("n5") && !to.equals("n5"));
         Peers self = peers.getLast();
-        LeaderCaller caller =
-                new LeaderCaller(self, new RosterKeeper(config, dir.resolve("roster"), self, (_, _) -> {}));
+        LeaderCaller caller = new LeaderCaller(
+                Environment.SYSTEM, self, new RosterKeeper(config, dir.resolve("roster"), self, (_, _) -> {}));
 
         assertThat(IntStream.range(0, 5)
                         .anyMatch(

@@ -2,12 +2,11 @@ package hushcount.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Clock;
 import hushcount.server.peer.Peers;
 import hushcount.wire.RpcHandler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -36,6 +35,8 @@ class SampledClockTest {
         assertThat(agreed(NOW, Map.of())).isEmpty();
     }
 
+    private record Stopped(long nanoTime, long currentTimeMillis) implements Clock {}
+
     private static OptionalLong agreed(long own, Map<String, Long> others) {
         Peers peers = new Peers() {
             @Override
@@ -55,6 +56,6 @@ class SampledClockTest {
             @Override
             public void register(int method, RpcHandler handler) {}
         };
-        return new SampledClock(peers, InstantSource.fixed(Instant.ofEpochMilli(own))).agreedMillis(GROUP);
+        return new SampledClock(new Stopped(0, own), peers).agreedMillis(GROUP);
     }
 }

@@ -2,6 +2,7 @@ package hushcount.server.counter;
 
 import static hushcount.fixtures.Eventually.await;
 
+import hushcount.env.Environment;
 import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Day;
 import hushcount.server.cluster.NodeReport.CounterCopy;
@@ -80,8 +81,9 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
 
     void start(String node, DeltaFeed feed) {
         Peers peers = network.join(node);
-        FileCopier copier = new FileCopier(peers);
-        var service = new CounterService(GENESIS, directory(node), this, peers, feed, copier, new PrometheusRegistry());
+        FileCopier copier = new FileCopier(Environment.SYSTEM, peers);
+        var service = new CounterService(
+                Environment.SYSTEM, GENESIS, directory(node), this, peers, feed, copier, new PrometheusRegistry());
         running.put(node, new Running(service, copier));
     }
 

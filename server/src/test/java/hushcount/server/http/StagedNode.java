@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.env.Environment;
 import hushcount.fixtures.Loopback;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
@@ -117,7 +118,14 @@ final class StagedNode implements AutoCloseable {
         peers = new PeerNetwork(address.id(), new InetSocketAddress(address.host(), address.peerPort()), tls);
         peers.register(Ingest.METHOD, this::judge);
         ingest = new IngestService(
-                config, tls, directory.resolve("ingest"), controller, new FalliblePeers(), this::judge, registry);
+                Environment.SYSTEM,
+                config,
+                tls,
+                directory.resolve("ingest"),
+                controller,
+                new FalliblePeers(),
+                this::judge,
+                registry);
         api = new HttpApi(
                 config,
                 tls,

@@ -4,6 +4,7 @@ import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.NOON;
 
+import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
 import hushcount.privacy.Caps;
 import hushcount.privacy.DayPlan;
@@ -71,10 +72,11 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
 
     void start(String id) throws IOException {
         Peers peers = network.join(id);
-        FileCopier copier = new FileCopier(peers);
+        FileCopier copier = new FileCopier(Environment.SYSTEM, peers);
         PrometheusRegistry registry = new PrometheusRegistry();
         RatisHost raft = new RatisHost(directoryOf(id).resolve("raft"), peers, copier, registry);
         LedgerService service = new LedgerService(
+                Environment.SYSTEM,
                 GENESIS,
                 directoryOf(id).resolve("ledger"),
                 raft,

@@ -7,6 +7,7 @@ import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
 import hushcount.client.Limits;
 import hushcount.client.Transport;
+import hushcount.env.Environment;
 import hushcount.server.config.Minutes;
 import hushcount.wire.HashRange;
 import hushcount.wire.IdHasher;
@@ -36,7 +37,8 @@ class LateTryTest {
             throws IOException, InterruptedException {
         try (BareLedgers ledgers = new BareLedgers(root, List.of("a"))) {
             CompletableFuture<byte[]> held = new CompletableFuture<>();
-            try (IngestEngine engine = new IngestEngine(holdingFirst(held, ledgers), ROUTE, new Limits(10, null))) {
+            try (IngestEngine engine =
+                    new IngestEngine(Environment.SYSTEM, holdingFirst(held, ledgers), ROUTE, new Limits(10, null))) {
                 assertThat(send(engine)).isEqualTo(Verdict.EARLY);
 
                 ledgers.setClock(LATER);

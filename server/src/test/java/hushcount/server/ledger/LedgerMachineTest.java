@@ -6,6 +6,7 @@ import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.privacy.Caps;
 import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures.Event;
@@ -45,7 +46,8 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
 
     @Test
     void entriesWaitForASnapshotThatTheyHaveLeftTooFarBehind() throws Exception {
-        try (var machine = new LedgerMachine(GENESIS, Fixtures.origin(NOON, 0), 1, root.resolve("1"), this, 100_000)) {
+        try (var machine = new LedgerMachine(
+                Environment.SYSTEM, GENESIS, Fixtures.origin(NOON, 0), 1, root.resolve("1"), this, 100_000)) {
             machine.reset();
             play(machine, 1);
             Path snapshot = Files.createDirectory(root.resolve("snapshot"));
@@ -168,7 +170,13 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
 
     private LedgerMachine machine(int shard) {
         return new LedgerMachine(
-                GENESIS, Fixtures.origin(NOON, 0), shard, root.resolve("shard-" + shard), this, 1 << 20);
+                Environment.SYSTEM,
+                GENESIS,
+                Fixtures.origin(NOON, 0),
+                shard,
+                root.resolve("shard-" + shard),
+                this,
+                1 << 20);
     }
 
     private static void split(LedgerMachine parent) throws IOException {

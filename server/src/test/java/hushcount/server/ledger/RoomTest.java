@@ -3,6 +3,7 @@ package hushcount.server.ledger;
 import static hushcount.server.ledger.BareLedgers.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.Placement;
 import hushcount.server.store.MemoryNetwork;
 import java.util.List;
@@ -29,7 +30,7 @@ class RoomTest {
     }
 
     private Room node(String id, boolean disk, boolean memory) {
-        return new Room(network.join(id), () -> disk, () -> memory);
+        return new Room(Environment.SYSTEM, network.join(id), () -> disk, () -> memory);
     }
 
     private static Placement on(String first, String second) {

@@ -4,6 +4,7 @@ import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.privacy.Caps;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.Placement;
@@ -29,7 +30,7 @@ class SplitsTest {
     @Test
     void aChildThatWillNeverStartGivesBackItsListeners() throws Exception {
         try (var views = new BareLedgers(root, List.of());
-                var splits = new Splits("n1", Map.of(), views, _ -> OptionalLong.of(T0), false)) {
+                var splits = new Splits(Environment.SYSTEM, "n1", Map.of(), views, _ -> OptionalLong.of(T0), false)) {
             views.place(new LedgerShard(1, HashRange.ALL, Placement.on(List.of("n1")), 0, 3, null));
             splits.keepFirstState(3, withOneListener());
             Ledger orphan = withOneListener();

@@ -3,6 +3,7 @@ package hushcount.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
@@ -70,7 +71,7 @@ final class TestGroup implements AutoCloseable {
 
     Node start(String name) {
         Peers peers = network.join(name);
-        var copier = new FileCopier(peers);
+        var copier = new FileCopier(Environment.SYSTEM, peers);
         var host = new RatisHost(disk(name), peers, copier, new PrometheusRegistry(), TUNING);
         var machine = new NumberList();
         var node = new Node(host, copier, host.open(id, members, mayStartEmpty, machine), machine);

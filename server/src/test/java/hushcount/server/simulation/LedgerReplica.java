@@ -1,5 +1,6 @@
 package hushcount.server.simulation;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.Origin;
 import hushcount.server.ledger.feed.DeltaFeed;
 import hushcount.server.ledger.outbox.Chunk;
@@ -57,7 +58,7 @@ final class LedgerReplica implements AutoCloseable {
             ledger = rebuild.take();
         }
         applied = from == null ? 0 : from.applied();
-        outbox = new Outbox(world.newPath());
+        outbox = new Outbox(Environment.SYSTEM, world.newPath());
         outbox.restart(ledger.end(), from == null ? null : from.chunks());
     }
 

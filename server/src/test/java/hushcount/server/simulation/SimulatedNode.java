@@ -1,5 +1,6 @@
 package hushcount.server.simulation;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.NodeReport.CounterCopy;
@@ -27,6 +28,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 
 /** A node without threads: each method is one step that some thread of a real node would take. */
 final class SimulatedNode implements Peers, AutoCloseable {
@@ -49,7 +51,7 @@ final class SimulatedNode implements Peers, AutoCloseable {
         this.world = world;
         this.id = id;
         this.disk = world.newPath();
-        this.copier = new FileCopier(this);
+        this.copier = new FileCopier(Environment.SYSTEM, this);
         this.peerFiles = new PeerFiles(this, copier, shard -> Optional.ofNullable(counters.get(shard)));
     }
 
@@ -103,7 +105,13 @@ final class SimulatedNode implements Peers, AutoCloseable {
             } else if (!counters.containsKey(shard)) {
                 counters.put(
                         shard,
-                        new ShardCopy(new ShardStore(shard, directory, world.hasher, new Pages(directory), archives)));
+                        new ShardCopy(new ShardStore(
+                                shard,
+                                directory,
+                                world.hasher,
+                                new Pages(directory, Environment.SYSTEM.memoryBytes()),
+                                archives,
+                                new Semaphore(1))));
             }
         }
         for (LedgerReplica replica : ledgers.values()) {

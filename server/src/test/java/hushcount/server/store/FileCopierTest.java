@@ -3,6 +3,7 @@ package hushcount.server.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.env.Environment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,10 +18,10 @@ class FileCopierTest {
     private final MemoryNetwork network = new MemoryNetwork();
 
     @AutoClose
-    private final FileCopier lender = new FileCopier(network.join("a"));
+    private final FileCopier lender = new FileCopier(Environment.SYSTEM, network.join("a"));
 
     @AutoClose
-    private final FileCopier borrower = new FileCopier(network.join("b"));
+    private final FileCopier borrower = new FileCopier(Environment.SYSTEM, network.join("b"));
 
     private final byte[] large = new byte[2_500_000];
     private Path source;

@@ -1,5 +1,6 @@
 package hushcount.server.counter.copy;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.counter.file.DamageException;
@@ -50,6 +51,7 @@ public final class Backups {
     }
 
     public Backups(
+            Environment env,
             Path scratch,
             Peers peers,
             FileCopier copier,
@@ -67,7 +69,7 @@ public final class Backups {
         copier.serve(KIND, _ -> new FileCopier.Offer(scratch, List.of(offered)));
         peers.register(
                 PeerMethod.RESTORE_COUNTS,
-                request -> CompletableFuture.supplyAsync(() -> receive(request), Thread::startVirtualThread));
+                request -> CompletableFuture.supplyAsync(() -> receive(request), env::spawn));
     }
 
     /** The archive's bytes, for the caller to close. Throws if no holder has a sound archive yet. */

@@ -38,14 +38,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShardStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardStore.class);
-    /** More threads than processors would starve the compiler at a node's start, and so run slow code for longer. */
-    private static final Semaphore RESTORING =
-            new Semaphore(Runtime.getRuntime().availableProcessors());
 
     final ShardDirectory directory;
     final KeyHasher hasher;
 
     private final int shard;
+    private final Semaphore restoring;
     private final Pages pages;
     private final OpenArchives openArchives;
     private final NavigableMap<Integer, LiveDay> live = new ConcurrentSkipListMap<>();
@@ -54,8 +52,10 @@ public final class ShardStore implements AutoCloseable {
     private volatile @Nullable String saveFailure;
     private volatile boolean closed;
 
-    public ShardStore(int shard, Path root, KeyHasher hasher, Pages pages, OpenArchives openArchives)
+    public ShardStore(
+            int shard, Path root, KeyHasher hasher, Pages pages, OpenArchives openArchives, Semaphore restoring)
             throws IOException {
+        this.restoring = restoring;
         this.shard = shard;
         this.directory = new ShardDirectory(root);
         this.hasher = hasher;
@@ -246,11 +246,11 @@ public final class ShardStore implements AutoCloseable {
     }
 
     private DayTally restore(DayContents contents, Plan plan) {
-        RESTORING.acquireUninterruptibly();
+        restoring.acquireUninterruptibly();
         try {
             return DayTally.restore(contents, plan, hasher, pages);
         } finally {
-            RESTORING.release();
+            restoring.release();
         }
     }
 

@@ -122,10 +122,6 @@ public final class Pages {
     }
 
     /** Scratch files go in the directory, and have no name once they are open. */
-    public Pages(Path directory) {
-        this(directory, MemoryShares.THIS_MACHINE.machine());
-    }
-
     public Pages(Path directory, long machineBytes) {
         this.directory = directory;
         this.shares = new MemoryShares(machineBytes);

@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.Topology;
 import hushcount.server.counter.query.UnavailableException;
 import hushcount.server.counter.serve.ReadRequest.Part;
@@ -18,7 +19,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,23 +33,24 @@ final class ClusterRead {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
     private static final Duration RETRY_FOR = Duration.ofSeconds(2);
 
+    private final Environment env;
     private final Peers peers;
     private final Preference preference;
     private final Topology topology;
     private final ReadRequest whole;
     private final long hedgeNanos;
-    private final long startNanos = System.nanoTime();
+    private final long startNanos;
     private final CompletableFuture<Map<Integer, byte[]>> result = new CompletableFuture<>();
     private final Map<Integer, Wanted> wanted = new TreeMap<>();
     private final Map<Integer, byte[]> answers = new HashMap<>();
     private final Map<String, CompletableFuture<byte[]>> pings = new HashMap<>();
     private String lastRefusal = "no copy answered in time";
 
-    private static final class Wanted {
+    private final class Wanted {
         final Part part;
         final List<String> untried = new ArrayList<>();
         final Set<String> waitingFor = new HashSet<>();
-        long nextAskNanos = System.nanoTime();
+        long nextAskNanos = env.nanoTime();
 
         Wanted(Part part) {
             this.part = part;
@@ -57,7 +58,10 @@ final class ClusterRead {
     }
 
     /** @param hedge how long one copy may be silent before another is considered */
-    ClusterRead(Peers peers, Preference preference, Topology topology, ReadRequest whole, Duration hedge) {
+    ClusterRead(
+            Environment env, Peers peers, Preference preference, Topology topology, ReadRequest whole, Duration hedge) {
+        this.env = env;
+        startNanos = env.nanoTime();
         this.peers = peers;
         this.preference = preference;
         this.topology = topology;
@@ -79,10 +83,9 @@ final class ClusterRead {
                 all = List.copyOf(wanted.values());
             }
             advance(all);
-            boolean early = System.nanoTime() - startNanos < RETRY_PAUSE.toNanos();
+            boolean early = env.nanoTime() - startNanos < RETRY_PAUSE.toNanos();
             long pause = Math.min(early ? hedgeNanos : Long.MAX_VALUE, RETRY_PAUSE.toNanos());
-            CompletableFuture.delayedExecutor(pause, TimeUnit.NANOSECONDS, Runnable::run)
-                    .execute(this::tick);
+            env.schedule(Duration.ofNanos(pause), this::tick);
         }
     }
 
@@ -98,7 +101,7 @@ final class ClusterRead {
 
     /** What to ask of which node now; empty once every shard has answered. */
     private synchronized Optional<Map<String, List<Part>>> choose(Collection<Wanted> shards) {
-        long now = System.nanoTime();
+        long now = env.nanoTime();
         if (wanted.isEmpty()) {
             return Optional.empty();
         }
@@ -163,7 +166,7 @@ final class ClusterRead {
     private synchronized List<Wanted> take(
             String node, List<Part> parts, List<Optional<byte[]>> found, @Nullable Throwable failure) {
         List<Wanted> refused = new ArrayList<>();
-        long now = System.nanoTime();
+        long now = env.nanoTime();
         for (int i = 0; i < parts.size(); i++) {
             int number = parts.get(i).shard();
             Wanted shard = wanted.get(number);

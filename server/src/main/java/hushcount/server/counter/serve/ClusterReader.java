@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.Publication;
 import hushcount.server.cluster.Topology;
 import hushcount.server.cluster.View.Published;
@@ -24,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
@@ -44,9 +44,8 @@ public final class ClusterReader implements CounterReader {
     private static final int MOST_EAGER_VALUES = 64;
     private static final Duration SMALL_HEDGE = Duration.ofMillis(20);
     private static final Duration LONG_HEDGE = Duration.ofMillis(250);
-    private static final Executor THREADS =
-            task -> Thread.ofVirtual().name("counter-reader").start(task);
 
+    private final Environment env;
     private final Genesis genesis;
     private final KeyHasher hasher;
     private final Peers peers;
@@ -54,11 +53,12 @@ public final class ClusterReader implements CounterReader {
     private final RecentTallies tallies = new RecentTallies();
     private final AtomicInteger lookUpsInHand = new AtomicInteger();
 
-    public ClusterReader(Genesis genesis, Peers peers) {
+    public ClusterReader(Environment env, Genesis genesis, Peers peers) {
+        this.env = env;
         this.genesis = genesis;
         this.hasher = new KeyHasher(genesis.countKey());
         this.peers = peers;
-        this.preference = new Preference(peers.self());
+        this.preference = new Preference(env, peers.self());
     }
 
     @Override
@@ -114,7 +114,7 @@ public final class ClusterReader implements CounterReader {
         Duration hedge = bulk ? LONG_HEDGE : eager ? EAGER_HEDGE : SMALL_HEDGE;
         return gather(topology, new ReadRequest(false, bulk, proof.minute(), parts), hedge)
                 .whenComplete((_, _) -> lookUpsInHand.decrementAndGet())
-                .thenApplyAsync(found -> inOrder(found, shards, minutes), bulk ? THREADS : Runnable::run);
+                .thenApplyAsync(found -> inOrder(found, shards, minutes), bulk ? env::spawn : Runnable::run);
     }
 
     private static List<KeyCounts> inOrder(Map<Integer, byte[]> found, int[] shards, int[] minutes) {
@@ -153,7 +153,7 @@ public final class ClusterReader implements CounterReader {
                 .toList();
         boolean bulk = scan.limit() > MOST_SMALL_TOP_ROWS;
         return gather(topology, new ReadRequest(true, bulk, proof.minute(), parts), LONG_HEDGE)
-                .thenApplyAsync(answers -> merge(scan, answers.values()), THREADS);
+                .thenApplyAsync(answers -> merge(scan, answers.values()), env::spawn);
     }
 
     /** Every shard's next rows, as far as no shard can have another in between. */
@@ -174,7 +174,7 @@ public final class ClusterReader implements CounterReader {
     }
 
     private CompletableFuture<Map<Integer, byte[]>> gather(Topology topology, ReadRequest request, Duration hedge) {
-        return new ClusterRead(peers, preference, topology, request, hedge).gather();
+        return new ClusterRead(env, peers, preference, topology, request, hedge).gather();
     }
 
     private static Part part(Publication proof, int shard, byte[] question) {

@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import hushcount.env.Clock;
 import hushcount.server.cluster.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,10 +13,12 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Preference {
     private static final Duration AVOID_FOR = Duration.ofSeconds(5);
 
+    private final Clock clock;
     private final String self;
     private final Map<String, Long> avoidedUntilNanos = new ConcurrentHashMap<>();
 
-    Preference(String self) {
+    Preference(Clock clock, String self) {
+        this.clock = clock;
         this.self = self;
     }
 
@@ -30,7 +33,7 @@ final class Preference {
         topology.counters().get(shard).target().stream()
                 .filter(node -> !nodes.contains(node))
                 .forEach(nodes::add);
-        long now = System.nanoTime();
+        long now = clock.nanoTime();
         List<String> avoided = nodes.stream()
                 .filter(node -> avoidedUntilNanos.getOrDefault(node, now) - now > 0)
                 .toList();
@@ -40,7 +43,7 @@ final class Preference {
     }
 
     void avoid(String node) {
-        avoidedUntilNanos.put(node, System.nanoTime() + AVOID_FOR.toNanos());
+        avoidedUntilNanos.put(node, clock.nanoTime() + AVOID_FOR.toNanos());
     }
 
     void trust(String node) {

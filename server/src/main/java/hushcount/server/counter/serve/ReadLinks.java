@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.Worker;
@@ -21,10 +22,11 @@ final class ReadLinks implements AutoCloseable {
 
     private final Peers peers;
     private final ClusterView views;
-    private final Worker worker = new Worker("read-links", this::pingNext);
+    private final Worker worker;
     private int turn;
 
-    ReadLinks(Peers peers, ClusterView views) {
+    ReadLinks(Environment env, Peers peers, ClusterView views) {
+        worker = new Worker(env, "read-links", this::pingNext);
         this.peers = peers;
         this.views = views;
         turn = peers.self().hashCode();

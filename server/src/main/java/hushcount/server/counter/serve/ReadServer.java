@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 
@@ -26,36 +26,42 @@ import java.util.function.IntFunction;
  * so readers take a bounded part of the machine, and a download does not delay a look-up.
  */
 public final class ReadServer implements AutoCloseable {
-    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
     /** A queue has room for this many small requests, since every node may ask for a top at a minute's end. */
     private static final int ROOM = 4096;
 
     private static final int ROOM_OF_BULK_REQUEST = 64;
 
+    private final Environment env;
     private final ClusterView views;
     private final KeyHasher hasher;
     private final IntFunction<Optional<ShardStore>> stores;
     private final ReadLinks links;
-    private final ShardReleases releases = new ShardReleases();
-    private final Queue small = new Queue("counter-read-", Urgency.RELEASE);
-    private final Queue bulk = new Queue("counter-bulk-read-", Urgency.VERDICT);
+    private final ShardReleases releases;
+    private final Queue small;
+    private final Queue bulk;
 
     private record Queue(ExecutorService threads, Semaphore room) {
-        Queue(String name, Urgency urgency) {
-            this(
-                    Executors.newFixedThreadPool(
-                            THREADS, urgency.daemons().name(name, 1).factory()),
-                    new Semaphore(ROOM));
+        Queue(Environment env, String name, Urgency urgency) {
+            this(env.pool(name, urgency, Math.clamp(env.processors() / 2, 1, 8)), new Semaphore(ROOM));
         }
     }
 
-    public ReadServer(Peers peers, ClusterView views, KeyHasher hasher, IntFunction<Optional<ShardStore>> stores) {
+    public ReadServer(
+            Environment env,
+            Peers peers,
+            ClusterView views,
+            KeyHasher hasher,
+            IntFunction<Optional<ShardStore>> stores) {
+        this.env = env;
+        releases = new ShardReleases(env.maxHeapBytes() / 8);
+        small = new Queue(env, "counter-read", Urgency.RELEASE);
+        bulk = new Queue(env, "counter-bulk-read", Urgency.VERDICT);
         this.views = views;
         this.hasher = hasher;
         this.stores = stores;
         peers.register(PeerMethod.READ_COUNTS, bytes -> handle(ReadRequest.decode(bytes)));
-        links = new ReadLinks(peers, views);
+        links = new ReadLinks(env, peers, views);
     }
 
     @Override
@@ -71,7 +77,7 @@ public final class ReadServer implements AutoCloseable {
         if (!queue.room().tryAcquire(room)) {
             return CompletableFuture.failedFuture(new IllegalStateException("it has too many reads waiting"));
         }
-        long deadline = System.nanoTime() + request.timeout().toNanos();
+        long deadline = env.nanoTime() + request.timeout().toNanos();
         // A large read takes turns with others, a shard at a time. A small one is not worth a second thread.
         List<List<Part>> tasks = request.quick()
                 ? List.of(request.parts())
@@ -87,7 +93,7 @@ public final class ReadServer implements AutoCloseable {
 
     private List<Optional<byte[]>> answer(ReadRequest request, List<Part> parts, long deadlineNanos) {
         return parts.stream()
-                .map(part -> System.nanoTime() - deadlineNanos < 0 ? answer(request, part) : Optional.<byte[]>empty())
+                .map(part -> env.nanoTime() - deadlineNanos < 0 ? answer(request, part) : Optional.<byte[]>empty())
                 .toList();
     }
 

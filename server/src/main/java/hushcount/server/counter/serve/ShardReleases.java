@@ -7,11 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The most recently scanned releases. Published counts never change, so none is ever stale. */
 final class ShardReleases {
-    private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
     private static final long ENTRY_BYTES = 1024;
 
     private final LinkedHashMap<Name, Slot> recent = new LinkedHashMap<>(16, 0.75f, true);
     private final SpanTotals totals = new SpanTotals();
+    private final long mostBytes;
     private long bytes;
 
     /** The plan's fingerprint stands for the day. */
@@ -22,6 +23,10 @@ final class ShardReleases {
         ShardRelease release;
 
         long bytes;
+    }
+
+    ShardReleases(long mostBytes) {
+        this.mostBytes = mostBytes;
     }
 
     ShardRelease get(int shard, History history, Scan scan) {
@@ -46,7 +51,7 @@ final class ShardReleases {
             slot.bytes = slotBytes;
             bytes += slotBytes;
         }
-        while (bytes > MOST_BYTES) {
+        while (bytes > mostBytes) {
             bytes -= recent.pollFirstEntry().getValue().bytes;
         }
     }

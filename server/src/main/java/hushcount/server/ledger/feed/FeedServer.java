@@ -1,5 +1,6 @@
 package hushcount.server.ledger.feed;
 
+import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.cluster.Worker;
 import hushcount.server.ledger.outbox.Cursor;
@@ -45,17 +46,21 @@ public final class FeedServer implements AutoCloseable {
         Optional<String> leader();
     }
 
+    private final Environment env;
     private final Map<Integer, ? extends Source> sources;
     private final BlockingQueue<Held> arrivals = new LinkedBlockingQueue<>(MOST_POLLS);
     private final List<Held> held = new ArrayList<>();
     private final ByteWriter buffer = new ByteWriter();
-    private final Worker worker = new Worker("ledger-feed-server", Urgency.RELEASE, this::step);
+    private final Worker worker;
     private final BlockingQueue<Held> forDisk = new LinkedBlockingQueue<>(MOST_POLLS);
-    private final Worker diskWorker = new Worker("ledger-feed-disk", Urgency.RELEASE, this::answerFromDisk);
+    private final Worker diskWorker;
     private final AtomicBoolean grown = new AtomicBoolean();
 
     /** Serves the replicas that the map holds, by shard, at the time of each poll. */
-    public FeedServer(Peers peers, Map<Integer, ? extends Source> sources) {
+    public FeedServer(Environment env, Peers peers, Map<Integer, ? extends Source> sources) {
+        this.env = env;
+        worker = new Worker(env, "ledger-feed-server", Urgency.RELEASE, this::step);
+        diskWorker = new Worker(env, "ledger-feed-disk", Urgency.RELEASE, this::answerFromDisk);
         this.sources = sources;
         peers.register(PeerMethod.POLL_ROWS, this::receive);
         worker.start();
@@ -85,7 +90,7 @@ public final class FeedServer implements AutoCloseable {
         int firstNew = held.size();
         arrivals.drainTo(held, MOST_POLLS - held.size());
         long gatheringNanos = SEAL_GATHERING_NANOS + held.size() * GATHERING_NANOS_PER_POLL;
-        long now = System.nanoTime();
+        long now = env.nanoTime();
         for (Held poll : held.subList(grown.getAndSet(false) ? 0 : firstNew, held.size())) {
             poll.review(now, gatheringNanos);
         }
@@ -103,7 +108,7 @@ public final class FeedServer implements AutoCloseable {
             }
         }
         held.removeIf(poll -> poll.dueNanos - now <= 0);
-        return Duration.ofNanos(now + rest - System.nanoTime());
+        return Duration.ofNanos(now + rest - env.nanoTime());
     }
 
     private Duration answerFromDisk() {
@@ -156,7 +161,7 @@ public final class FeedServer implements AutoCloseable {
 
         Held(Poll poll) {
             asks = poll.asks();
-            dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(poll.waitMillis());
+            dueNanos = env.nanoTime() + TimeUnit.MILLISECONDS.toNanos(poll.waitMillis());
         }
 
         /** Brings the answer forward, if the outboxes have something that should not wait. */

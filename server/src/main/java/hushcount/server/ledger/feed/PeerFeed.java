@@ -1,5 +1,6 @@
 package hushcount.server.ledger.feed;
 
+import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.LedgerShard;
@@ -37,12 +38,13 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
     /** From this long before a minute's end, leaders are asked, which have the seals first. */
     private static final int CLOSING_MILLIS = 5_000;
 
+    private final Environment env;
     private final Peers peers;
     private final ClusterView cluster;
     /** Holds a task for each open pull and each poll at most. */
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
 
-    private final Worker worker = new Worker("ledger-feed", Urgency.RELEASE, this::step);
+    private final Worker worker;
     private final List<Pull> pulls = new ArrayList<>();
     private final Map<String, Draft> drafts = new HashMap<>();
     private final Map<Integer, String> leaders = new HashMap<>();
@@ -65,7 +67,9 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         }
     }
 
-    public PeerFeed(Peers peers, ClusterView cluster) {
+    public PeerFeed(Environment env, Peers peers, ClusterView cluster) {
+        this.env = env;
+        worker = new Worker(env, "ledger-feed", Urgency.RELEASE, this::step);
         this.peers = peers;
         this.cluster = cluster;
         worker.start();
@@ -106,7 +110,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         long now = steadyMillis();
         follow(view, now);
         long testMillis = view.progress().testClockMillis();
-        int lastOver = Math.max(newestSeal, Minutes.of(testMillis == 0 ? System.currentTimeMillis() : testMillis) - 1);
+        int lastOver = Math.max(newestSeal, Minutes.of(testMillis == 0 ? env.currentTimeMillis() : testMillis) - 1);
         long next = Math.min(draft(view, lastOver, now), sendDue(view, lastOver, now));
         return Duration.ofMillis(Math.max(1, next - now));
     }
@@ -256,11 +260,11 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         return view.progress().testClockMillis() != 0;
     }
 
-    private static int untilMinuteEnds() {
-        return (int) (Minutes.MILLIS - System.currentTimeMillis() % Minutes.MILLIS);
+    private int untilMinuteEnds() {
+        return (int) (Minutes.MILLIS - env.currentTimeMillis() % Minutes.MILLIS);
     }
 
-    private static long steadyMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    private long steadyMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(env.nanoTime());
     }
 }

@@ -1,10 +1,10 @@
 package hushcount.server.ledger.leader;
 
+import hushcount.env.Environment;
 import hushcount.server.config.Minutes;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Standing;
-import hushcount.server.peer.Deadlines;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
 import hushcount.wire.EventBatch;
@@ -44,24 +44,28 @@ public final class Proposer {
      */
     public record Orders(long timeMillis, boolean exactTime, List<DayRules> days, int splitChild) {}
 
+    private final Environment env;
     private final Replica replica;
     private final Runnable wake;
     private final Backlog backlog = new Backlog();
-    private final Pace pace = new Pace(System.nanoTime());
+    private final Pace pace;
     private final AtomicInteger inFlight = new AtomicInteger();
     private volatile boolean sealing;
     /** When it was last idle, or gave a verdict promptly. */
-    private volatile long easeNanos = System.nanoTime();
+    private volatile long easeNanos;
 
     /** Runs {@code wake} when {@link #lead} has new work. */
-    public Proposer(Replica replica, Runnable wake) {
+    public Proposer(Environment env, Replica replica, Runnable wake) {
+        this.env = env;
+        pace = new Pace(env.nanoTime());
+        easeNanos = env.nanoTime();
         this.replica = replica;
         this.wake = wake;
     }
 
     /** Queues a batch that is valid and not empty. The future never fails. */
     public CompletableFuture<Ingest.Outcome> submit(EventBatch batch) {
-        Part part = backlog.offer(batch, System.nanoTime());
+        Part part = backlog.offer(batch, env.nanoTime());
         if (part == null) {
             return CompletableFuture.completedFuture(BUSY);
         }
@@ -73,7 +77,7 @@ public final class Proposer {
 
     /** Proposes what is due, and returns the nanoseconds until more is. */
     public long lead(Standing committed, Orders orders) {
-        long now = System.nanoTime();
+        long now = env.nanoTime();
         answerAll(backlog.takeArrivedBefore(now - PATIENCE_NANOS), BUSY);
         if (backlog.bytes() == 0 && inFlight.get() == 0) {
             easeNanos = now;
@@ -103,7 +107,7 @@ public final class Proposer {
 
     /** Turns away what waits, when the replica does not lead or must log nothing. */
     public void standBy() {
-        easeNanos = System.nanoTime();
+        easeNanos = env.nanoTime();
         if (backlog.bytes() > 0) {
             answerAll(backlog.take(Backlog.MOST_BYTES * 2), replica.isLeader() ? BUSY : notLeader());
         }
@@ -116,7 +120,7 @@ public final class Proposer {
     }
 
     public boolean isStrained() {
-        return System.nanoTime() - easeNanos > STRAIN_NANOS;
+        return env.nanoTime() - easeNanos > STRAIN_NANOS;
     }
 
     public Ingest.Outcome notLeader() {
@@ -149,7 +153,7 @@ public final class Proposer {
                     wake.run();
                 })
                 .thenApply(Entry::decodeAnswer);
-        var _ = Deadlines.within(Duration.ofNanos(PATIENCE_NANOS), judged)
+        var _ = env.within(Duration.ofNanos(PATIENCE_NANOS), judged)
                 .whenComplete((verdicts, failure) -> answer(parts, verdicts, failure));
     }
 
@@ -159,7 +163,7 @@ public final class Proposer {
             answerAll(parts, cause instanceof NotLeaderException ? notLeader() : BUSY);
             return;
         }
-        long now = System.nanoTime();
+        long now = env.nanoTime();
         if (now - parts.getFirst().arrivalNanos < PROMPT_NANOS) {
             easeNanos = now;
         }

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.leader;
 
+import hushcount.env.Clock;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.Replica;
@@ -18,12 +19,15 @@ public final class Stamina {
     /** A replica that keeps up trails its own log by the entries in flight, and no more. */
     private static final int MOST_UNAPPLIED = 6;
 
+    private final Clock clock;
     private final Peers peers;
     private final IntFunction<Optional<Replica>> replicas;
-    private volatile long strainedNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
+    private volatile long strainedNanos;
 
     /** The function gives this node's replica of a shard. */
-    public Stamina(Peers peers, IntFunction<Optional<Replica>> replicas) {
+    public Stamina(Clock clock, Peers peers, IntFunction<Optional<Replica>> replicas) {
+        this.clock = clock;
+        strainedNanos = clock.nanoTime() - Duration.ofDays(1).toNanos();
         this.peers = peers;
         this.replicas = replicas;
         peers.register(PeerMethod.LEDGER_STAMINA, request -> CompletableFuture.completedFuture(answer(request)));
@@ -35,7 +39,7 @@ public final class Stamina {
 
     /** Notes that this node is too slow for a shard that it leads. */
     void strained() {
-        strainedNanos = System.nanoTime();
+        strainedNanos = clock.nanoTime();
     }
 
     /** Whether that node applies the shard's log as it comes, and has not been strained for so long. Never fails. */
@@ -55,7 +59,7 @@ public final class Stamina {
                 .filter(status -> status.role() == ReplicaStatus.Role.FOLLOWER)
                 .filter(status -> status.lastIndex() - status.appliedIndex() <= MOST_UNAPPLIED)
                 .isPresent();
-        boolean rested = System.nanoTime() - strainedNanos >= in.readVarlong();
+        boolean rested = clock.nanoTime() - strainedNanos >= in.readVarlong();
         return new ByteWriter().writeBoolean(keepsUp && rested).toByteArray();
     }
 }

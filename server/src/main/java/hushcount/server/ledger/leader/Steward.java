@@ -1,5 +1,6 @@
 package hushcount.server.ledger.leader;
 
+import hushcount.env.Clock;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.config.Minutes;
 import hushcount.server.raft.Replica;
@@ -26,13 +27,16 @@ public final class Steward {
     /** Before it relieves another. When all are strained, nothing moves. */
     private static final Duration SHORT_REST = Duration.ofSeconds(20);
 
+    private final Clock clock;
     private final Replica replica;
     private final Stamina stamina;
     private long gapNanos = SHORTEST_GAP_NANOS;
-    private long lastTryNanos = System.nanoTime() - SHORTEST_GAP_NANOS;
+    private long lastTryNanos;
     private int reliefTries;
 
-    public Steward(Replica replica, Stamina stamina) {
+    public Steward(Clock clock, Replica replica, Stamina stamina) {
+        this.clock = clock;
+        lastTryNanos = clock.nanoTime() - SHORTEST_GAP_NANOS;
         this.replica = replica;
         this.stamina = stamina;
     }
@@ -70,7 +74,7 @@ public final class Steward {
 
     /** Tries ever more rarely, so that a node that keeps losing the lead does not keep getting it. */
     private synchronized boolean mayTryHandOver() {
-        long since = System.nanoTime() - lastTryNanos;
+        long since = clock.nanoTime() - lastTryNanos;
         if (since < gapNanos) {
             return false;
         }

@@ -27,7 +27,6 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +43,6 @@ final class ChunkSegment implements AutoCloseable {
     private static final int VERSION = 1;
     private static final int PREFIX_BYTES = 2 * Integer.BYTES;
     private static final int CACHED_HEADERS = 16;
-
-    private static final Executor SAVERS = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("outbox-saver-", 0).factory());
 
     /** A chunk's header, and where in the file its slices start. */
     record Stored(Chunk.Header header, long bodyPosition) {}
@@ -158,10 +154,10 @@ final class ChunkSegment implements AutoCloseable {
     }
 
     /** Ends the filling, and writes the file in the background. */
-    void save() {
+    void save(Executor saver) {
         HugePages source = Objects.requireNonNull(memory);
         int length = (int) bytes;
-        saving = CompletableFuture.supplyAsync(() -> write(file, source, length), SAVERS);
+        saving = CompletableFuture.supplyAsync(() -> write(file, source, length), saver);
     }
 
     /** Waits until the file is saved, and hands the memory on. Later reads go to the file. */

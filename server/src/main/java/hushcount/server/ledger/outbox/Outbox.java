@@ -1,5 +1,7 @@
 package hushcount.server.ledger.outbox;
 
+import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.HugePages;
@@ -44,6 +46,7 @@ public final class Outbox implements AutoCloseable {
      */
     public record Reading(Relation relation, Cursor next, int child) {}
 
+    private final Environment env;
     private final Path directory;
     private @Nullable ChunkSegment writing;
     /** The segments that still have their memory, oldest first. */
@@ -91,7 +94,8 @@ public final class Outbox implements AutoCloseable {
         }
     }
 
-    public Outbox(Path directory) {
+    public Outbox(Environment env, Path directory) {
+        this.env = env;
         this.directory = directory;
     }
 
@@ -211,7 +215,8 @@ public final class Outbox implements AutoCloseable {
 
     private void endSegment() {
         if (writing != null) {
-            writing.save();
+            writing.save(task ->
+                    env.threads("outbox-saver", Urgency.BULK).newThread(task).start());
             writing = null;
         }
     }

@@ -2,6 +2,7 @@ package hushcount.server.counter.serve;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
 import hushcount.server.cluster.Origin;
@@ -53,9 +54,10 @@ class ReadWorkTest {
     @Test
     void aReadTouchesTheSameRunsWheneverItsKeysWereLastPlayed() throws IOException {
         List<Consumer<History>> reads = List.of(
-                history -> scan(new ShardReleases(), history, top(LAST)),
-                history -> scan(new ShardReleases(), history, new Scan(LAST, 200, KeyFilter.all(0), true, null, 1)),
-                history -> scan(new ShardReleases(), history, download(LAST)),
+                history -> scan(new ShardReleases(1 << 28), history, top(LAST)),
+                history ->
+                        scan(new ShardReleases(1 << 28), history, new Scan(LAST, 200, KeyFilter.all(0), true, null, 1)),
+                history -> scan(new ShardReleases(1 << 28), history, download(LAST)),
                 history -> LookUps.one(history, HASHER, TALLIES.getFirst(), MIDNIGHT + LAST));
         try (Day without = new Day(-1);
                 Day with = new Day(315)) {
@@ -93,13 +95,13 @@ class ReadWorkTest {
     @Test
     void laterReleasesSkipEarlierSpansAndAnswerTheSame() throws IOException {
         try (Day day = new Day(LAST)) {
-            ShardReleases shared = new ShardReleases();
+            ShardReleases shared = new ShardReleases(1 << 28);
             for (int minute : new int[] {290, 310, 325, 150, 329, 300, 0}) {
                 assertThat(scan(shared, day.history(), download(minute)))
-                        .isEqualTo(scan(new ShardReleases(), day.history(), download(minute)));
+                        .isEqualTo(scan(new ShardReleases(1 << 28), day.history(), download(minute)));
             }
             assertThat(runsRead(day.history(), history -> {
-                        ShardReleases warm = new ShardReleases();
+                        ShardReleases warm = new ShardReleases(1 << 28);
                         scan(warm, day.history(), top(LAST - 1));
                         scan(warm, history, top(LAST));
                     }))
@@ -151,7 +153,13 @@ class ReadWorkTest {
             Origin origin = new Origin(MIDNIGHT, 0, List.of(new Origin.Shard(1, HashRange.ALL)));
             Identity identity = new Identity(0, DAY, MIDNIGHT, PLAN.fingerprint());
             log = new DayLog(root.resolve("day" + targetsMinute));
-            tally = new DayTally(identity, PLAN, HASHER, new Pages(root), MIDNIGHT, Position.of(origin));
+            tally = new DayTally(
+                    identity,
+                    PLAN,
+                    HASHER,
+                    new Pages(root, Environment.SYSTEM.memoryBytes()),
+                    MIDNIGHT,
+                    Position.of(origin));
             for (int minute = 0; minute <= LAST; minute++) {
                 ByteWriter rows = new ByteWriter();
                 play(rows, HITS, minute == 0 ? 10_000 : minute == targetsMinute ? 1 : 0);

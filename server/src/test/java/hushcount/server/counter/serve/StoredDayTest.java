@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import hushcount.env.Environment;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Origin;
@@ -134,7 +135,7 @@ class StoredDayTest {
             beforeClose = tally.history();
         }
         assertThatIllegalStateException()
-                .isThrownBy(() -> new ShardReleases()
+                .isThrownBy(() -> new ShardReleases(1 << 28)
                         .get(0, beforeClose, new Scan(39, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1)));
     }
 
@@ -166,7 +167,7 @@ class StoredDayTest {
                 if (minute % 500 == 300) {
                     DayContents saved = log.append(tally.checkpoint(MIDNIGHT + minute));
                     tally.close();
-                    tally = DayTally.restore(saved, PLAN, HASHER, new Pages(root));
+                    tally = DayTally.restore(saved, PLAN, HASHER, new Pages(root, Environment.SYSTEM.memoryBytes()));
                 }
             }
             List<Integer> ordinals = ordinals(tally.history());
@@ -189,15 +190,18 @@ class StoredDayTest {
                 DayLog log = new DayLog(root.resolve("day"))) {
             // Over the floor, so that the keys' bytes are saved, and far from being listed.
             countOneMinute(first, keys, 25);
-            try (DayTally second =
-                    DayTally.restore(log.append(first.checkpoint(MIDNIGHT)), PLAN, HASHER, new Pages(root))) {
+            try (DayTally second = DayTally.restore(
+                    log.append(first.checkpoint(MIDNIGHT)),
+                    PLAN,
+                    HASHER,
+                    new Pages(root, Environment.SYSTEM.memoryBytes()))) {
                 countOneMinute(second, keys, 10_000);
                 Archive.write(log.append(second.checkpoint(MIDNIGHT + 1)), root.resolve("archive"));
             }
         }
         try (Archive archive = Archive.open(root.resolve("archive"))) {
             Scan scan = new Scan(1, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1 << 16);
-            assertThat(new ShardReleases()
+            assertThat(new ShardReleases(1 << 28)
                             .get(0, History.ofArchive(PLAN, archive.contents()), scan)
                             .scan(scan)
                             .rows())
@@ -272,12 +276,14 @@ class StoredDayTest {
                 Arrays.fill(torn, hole, Math.min(length, hole + (trial % 3) * 64), (byte) 0);
                 Path survivor = Files.write(root.resolve("torn"), torn);
                 try (DayLog reopened = recovered(survivor);
-                        DayTally tally = DayTally.restore(reopened.contents(), PLAN, HASHER, new Pages(root))) {
+                        DayTally tally = DayTally.restore(
+                                reopened.contents(), PLAN, HASHER, new Pages(root, Environment.SYSTEM.memoryBytes()))) {
                     assertThat(tally.savedMinute() - MIDNIGHT).isEqualTo(Arrays.equals(torn, written) ? 14 : 9);
                     save(tally, reopened, 20);
                 }
                 try (DayLog reopened = recovered(survivor);
-                        DayTally tally = DayTally.restore(reopened.contents(), PLAN, HASHER, new Pages(root))) {
+                        DayTally tally = DayTally.restore(
+                                reopened.contents(), PLAN, HASHER, new Pages(root, Environment.SYSTEM.memoryBytes()))) {
                     assertThat(read(tally.history(), 20)).isEqualTo(read(whole.history(), 20));
                 }
             }
@@ -301,7 +307,8 @@ class StoredDayTest {
                 tally.saved(log.append(tally.checkpoint(MIDNIGHT + 2)));
                 assertThat(tally.savedMinute()).isEqualTo(reached);
             }
-            try (DayTally restored = DayTally.restore(log.contents(), PLAN, HASHER, new Pages(root))) {
+            try (DayTally restored =
+                    DayTally.restore(log.contents(), PLAN, HASHER, new Pages(root, Environment.SYSTEM.memoryBytes()))) {
                 assertThat(restored.keyCount()).isEqualTo(600_000);
             }
         }
@@ -404,7 +411,7 @@ class StoredDayTest {
                 new Identity(0, DAY, MIDNIGHT, PLAN.fingerprint()),
                 PLAN,
                 HASHER,
-                new Pages(root),
+                new Pages(root, Environment.SYSTEM.memoryBytes()),
                 MIDNIGHT,
                 Position.of(origin));
     }
@@ -469,7 +476,7 @@ class StoredDayTest {
     private static byte[] read(History history, int last) {
         byte[] question = LookUp.question(IntStream.rangeClosed(0, last).toArray(), KEYS);
         Scan scan = new Scan(last, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1000);
-        Scan.Answer release = new ShardReleases().get(0, history, scan).scan(scan);
+        Scan.Answer release = new ShardReleases(1 << 28).get(0, history, scan).scan(scan);
         assertThat(release.rows()).isNotEmpty();
         return new ByteWriter()
                 .writeRaw(LookUp.answer(history, last, HASHER, new ByteReader(question)))

@@ -2,6 +2,7 @@ package hushcount.server.counter.serve;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
@@ -66,7 +67,9 @@ class WideReadTest implements Peers {
                     null),
             new Publication(0, Collections.nCopies(SHARDS, 0L)));
     private final ClusterReader reader = new ClusterReader(
-            new Genesis("test", SECRET, SECRET, SECRET, SHARDS, List.of(), Settings.DEFAULT, List.of(), 1L), this);
+            Environment.SYSTEM,
+            new Genesis("test", SECRET, SECRET, SECRET, SHARDS, List.of(), Settings.DEFAULT, List.of(), 1L),
+            this);
     private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicInteger parts = new AtomicInteger();
 

@@ -3,6 +3,7 @@ package hushcount.server.counter.tally;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.env.Environment;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyId;
 import hushcount.server.counter.file.KeyIndex;
@@ -153,7 +154,7 @@ class KeyTableTest {
 
     @Test
     void aCountOfAnySizeIsKept() {
-        try (Pages.Lease pages = new Pages(root).lease()) {
+        try (Pages.Lease pages = new Pages(root, Environment.SYSTEM.memoryBytes()).lease()) {
             Entries entries = new Entries(pages);
             long entry = entries.at(entries.append(7, 8));
             for (long count : new long[] {1, 0xffff_fffeL, 0xffff_ffffL, 1L << 32, 1L << 40}) {
@@ -166,7 +167,7 @@ class KeyTableTest {
 
     @Test
     void aDamagedEntryNeverMakesItsKeyLookAbsent() {
-        try (KeyTable table = new KeyTable(new Pages(root).lease(), 0)) {
+        try (KeyTable table = new KeyTable(new Pages(root, Environment.SYSTEM.memoryBytes()).lease(), 0)) {
             intern(table, 0, 1);
             KeyId key = id(0);
             for (int bit = 0; bit < Long.SIZE; bit++) {

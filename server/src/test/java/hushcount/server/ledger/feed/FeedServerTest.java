@@ -4,6 +4,7 @@ import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.ledger.outbox.RowSums;
@@ -42,7 +43,9 @@ class FeedServerTest implements Peers {
         slow = sealedOnce(1);
         other = sealedOnce(2);
         server = new FeedServer(
-                this, Map.of(1, new Source(slow, Optional.of(self())), 2, new Source(other, Optional.of(self()))));
+                Environment.SYSTEM,
+                this,
+                Map.of(1, new Source(slow, Optional.of(self())), 2, new Source(other, Optional.of(self()))));
     }
 
     @AfterEach
@@ -117,7 +120,7 @@ class FeedServerTest implements Peers {
     }
 
     private Outbox sealedOnce(int shard) throws IOException {
-        Outbox outbox = new Outbox(root.resolve(Integer.toString(shard)));
+        Outbox outbox = new Outbox(Environment.SYSTEM, root.resolve(Integer.toString(shard)));
         outbox.restart(Cursor.first(shard, NOON), null);
         seal(outbox);
         return outbox;

@@ -4,6 +4,7 @@ import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.privacy.Caps;
 import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures;
@@ -35,7 +36,7 @@ class ProposerTest {
 
     private final List<Entry> entries = new ArrayList<>();
     private final List<CompletableFuture<byte[]>> answers = new ArrayList<>();
-    private final Proposer proposer = new Proposer(replicaThatNeverCommits(), () -> {});
+    private final Proposer proposer = new Proposer(Environment.SYSTEM, replicaThatNeverCommits(), () -> {});
 
     @Test
     void aLonePartGoesAtOnceAndThoseBehindItMerge() {

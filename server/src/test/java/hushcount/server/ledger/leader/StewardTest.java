@@ -2,6 +2,7 @@ package hushcount.server.ledger.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.Placement;
 import hushcount.server.raft.Replica;
@@ -30,7 +31,7 @@ class StewardTest {
     @Test
     void aStrainedLeaderHandsOverToAFollowerThatKeepsUpAndIsNotHandedBack() throws InterruptedException {
         assertThat(c.isFit("a", 1, Duration.ofMinutes(5)).join()).isTrue();
-        Steward steward = new Steward(replica(0), a);
+        Steward steward = new Steward(Environment.SYSTEM, replica(0), a);
         steward.tend(SHARD, at(30_000), true);
         steward.tend(SHARD, at(30_000), true);
         assertThat(commands.poll(30, TimeUnit.SECONDS)).isEqualTo("transferLeadership c");
@@ -40,7 +41,7 @@ class StewardTest {
     @Test
     void membersChangeOnlyAwayFromTheMinutesEnd() {
         LedgerShard moving = SHARD.with(new Placement(NODES, List.of("b", "c", "d")));
-        Steward steward = new Steward(replica(0), b);
+        Steward steward = new Steward(Environment.SYSTEM, replica(0), b);
         steward.tend(moving, at(58_000), false);
         assertThat(commands).isEmpty();
         steward.tend(moving, at(70_000), false);
@@ -52,7 +53,7 @@ class StewardTest {
     }
 
     private Stamina node(String id, int unapplied) {
-        return new Stamina(network.join(id), _ -> Optional.of(replica(unapplied)));
+        return new Stamina(Environment.SYSTEM, network.join(id), _ -> Optional.of(replica(unapplied)));
     }
 
     private Replica replica(int unapplied) {

@@ -5,6 +5,7 @@ import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.env.Environment;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.outbox.Outbox.Relation;
 import hushcount.server.store.DamagedFileException;
@@ -30,7 +31,7 @@ class OutboxTest {
 
     @BeforeEach
     void open() throws IOException {
-        outbox = new Outbox(root.resolve("outbox"));
+        outbox = new Outbox(Environment.SYSTEM, root.resolve("outbox"));
         outbox.restart(START, null);
     }
 
