@@ -22,6 +22,12 @@ So small requests are rationed. An idle client has credit to reach every node at
 producer sends each node under five requests a second. On a real three-node cluster, 40 lone events took 12–44 ms, with
 a median of 18, apart from the first at 142 ms.
 
+The limits that `DispatcherTest` first set for this, under five requests a second and no wait of 300 ms, were later widened three
+times (450, 400, 550 ms) to follow a longer round. They are back, and the round at 48 nodes is 0.27 s again. That has a price: 200
+producers send each of 48 servers 740 requests a second instead of 380, for half the wait. The test's limit on what a busy shard is
+sent in a minute had also gone from 80,000 events to 100,000, since the window never fell below 512: it sent 90,470. A window
+that is refused at 512 now falls to 64, and the first limit holds.
+
 ## A silent leader
 
 A short time-out finds a paused leader quickly, but it also resends everything to a leader that is only slow, just when

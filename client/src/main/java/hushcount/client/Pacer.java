@@ -10,10 +10,10 @@ final class Pacer {
 
     private static final long MOST_MICROS_PER_REQUEST = 12_000;
     private static final int SMALLEST_BURST = 16;
-    /** A round of all nodes takes this long at most, and a little longer for each node, up to a limit. */
-    private static final long ROUND_MICROS = 500_000;
+    /** A round of all nodes takes this long at most. From 50 nodes on, it takes longer with each, up to a limit. */
+    private static final long ROUND_MICROS = 270_000;
 
-    private static final long ROUND_MICROS_PER_NODE = 500;
+    private static final long ROUND_MICROS_PER_NODE = 5_400;
     private static final long LONGEST_ROUND_MICROS = 750_000;
 
     private long microsPerRequest;
@@ -25,7 +25,7 @@ final class Pacer {
     }
 
     void setNodes(int nodes) {
-        long round = Math.min(ROUND_MICROS + nodes * ROUND_MICROS_PER_NODE, LONGEST_ROUND_MICROS);
+        long round = Math.clamp(nodes * ROUND_MICROS_PER_NODE, ROUND_MICROS, LONGEST_ROUND_MICROS);
         microsPerRequest = Math.min(MOST_MICROS_PER_REQUEST, round / nodes);
         burstMicros = Math.max(nodes, SMALLEST_BURST) * microsPerRequest;
     }

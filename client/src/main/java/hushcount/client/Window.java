@@ -22,10 +22,10 @@ final class Window {
         events = events < safeEvents ? Math.min(8 * events, safeEvents) : Math.min(events + events / 4, MOST_EVENTS);
     }
 
-    /** The leader had no room for so many. */
+    /** The leader had no room for so many. If even the least that is worth sending was too much, it takes nothing now. */
     void overflowed(int sentEvents) {
         safeEvents = Math.max(Pacer.WORTHWHILE_EVENTS, sentEvents / 4);
-        events = safeEvents;
+        events = sentEvents <= Pacer.WORTHWHILE_EVENTS ? QUESTION_EVENTS : safeEvents;
     }
 
     /** Until a leader is found, a try is only a question. */

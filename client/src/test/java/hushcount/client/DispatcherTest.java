@@ -159,9 +159,9 @@ class DispatcherTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"48, 3, 550", "800, 2, 900"})
-    void aBusyClientSendsEachNodeFewRequests(int nodes, int mostPerSecond, int longestWaitMillis) {
-        Simulation sim = new Simulation(1, nodes, 2 * nodes, null);
+    @CsvSource({"48, 144, 5, 300", "800, 1600, 2, 900"})
+    void aBusyClientSendsEachNodeFewRequests(int nodes, int shards, int mostPerSecond, int longestWaitMillis) {
+        Simulation sim = new Simulation(1, nodes, shards, null);
         List<Long> waits = new ArrayList<>();
         for (int millis = 0; millis < 5000; millis += 5) {
             Submission submission = sim.send(37);
@@ -201,7 +201,7 @@ class DispatcherTest {
         Submission backlog = sim.send(50_000);
         sim.run(60_000);
 
-        assertThat(sim.eventsOnTheWire).isLessThan(100_000);
+        assertThat(sim.eventsOnTheWire).isLessThan(80_000);
         assertThat(sim.requests).isLessThan(100);
 
         sim.killed.clear();
