@@ -20,6 +20,9 @@ public interface Environment extends Clock {
     @SuppressWarnings("ClassInitializationDeadlock") // Nothing else names that class, so it is never initialized first.
     Environment SYSTEM = new SystemEnvironment();
 
+    /** The system property that gives a process only so many bytes of the real machine. */
+    String MEMORY_PROPERTY = "hushcount.memory.bytes";
+
     /** A task that is yet to run. */
     interface Alarm {
         void cancel();
@@ -46,7 +49,7 @@ public interface Environment extends Clock {
 
     long maxHeapBytes();
 
-    /** All of the machine's memory. */
+    /** The part of the machine's memory that is this process's: as a rule, all. */
     long memoryBytes();
 
     /** The memory that the system cannot take back from this process. */

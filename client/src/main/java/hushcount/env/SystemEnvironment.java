@@ -84,7 +84,9 @@ final class SystemEnvironment implements Environment {
 
     @Override
     public long memoryBytes() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Long.getLong(
+                MEMORY_PROPERTY,
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package hushcount.bench.audit;
 
+import hushcount.env.Environment;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
@@ -26,7 +27,6 @@ import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;
-import hushcount.server.store.MemoryShares;
 import hushcount.wire.ByteReader;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
@@ -63,7 +63,7 @@ final class Pipeline implements AutoCloseable {
 
     /** The seed fixes the day's secret. */
     Pipeline(Calibration calibration, Bug bug, long seed) throws IOException {
-        this(calibration, bug, seed, MemoryShares.THIS_MACHINE.machine());
+        this(calibration, bug, seed, Environment.SYSTEM.memoryBytes());
     }
 
     Pipeline(Calibration calibration, Bug bug, long seed, long machineBytes) throws IOException {

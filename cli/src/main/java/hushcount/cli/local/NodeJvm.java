@@ -1,6 +1,6 @@
 package hushcount.cli.local;
 
-import hushcount.server.store.MemoryShares;
+import hushcount.env.Environment;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ final class NodeJvm {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + Path.of(root, "bin", "node.options").toAbsolutePath());
         long share = memoryShareBytes(nodesOnMachine);
-        command.add("-D" + MemoryShares.PROPERTY + "=" + share);
+        command.add("-D" + Environment.MEMORY_PROPERTY + "=" + share);
         command.add("-Xmx" + Math.clamp(share / MIB / 4, LEAST_HEAP_MIB, MOST_HEAP_MIB) + "m");
         // Nodes that share a machine take memory only as they need it. A small -Xms would shrink the young generation.
         command.addAll(List.of("-Xms0", "-XX:InitialRAMPercentage=0", "-XX:-AlwaysPreTouch"));
@@ -37,7 +37,7 @@ final class NodeJvm {
 
     /** With less than twice its heap a node would refuse every event, so very many nodes do overbook the machine. */
     private static long memoryShareBytes(int nodesOnMachine) {
-        long machine = MemoryShares.THIS_MACHINE.machine();
+        long machine = Environment.SYSTEM.memoryBytes();
         return Math.min(machine, Math.max(machine / nodesOnMachine, 2 * LEAST_HEAP_MIB * MIB));
     }
 

@@ -11,10 +11,10 @@ import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.cli.setup.ClusterDirectory;
 import hushcount.client.HushcountClient;
+import hushcount.env.Environment;
 import hushcount.server.cluster.Status;
 import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
-import hushcount.server.store.MemoryShares;
 import hushcount.server.tls.TlsFiles;
 import hushcount.wire.Program;
 import hushcount.wire.TrustedCertificates;
@@ -89,7 +89,7 @@ class NoisyClusterIT {
         assertThat(cli.run("status", "--dir", dir).ok()).contains(Program.VERSION);
         String metrics = cluster.api(Role.OPERATOR).get("/metrics").text();
         assertThat(metrics).contains("hushcount_build_info{format=\"2\",version=\"" + Program.VERSION + "\"} 1");
-        long share = Math.max(MemoryShares.THIS_MACHINE.machine() / 3, 1536L << 20);
+        long share = Math.max(Environment.SYSTEM.memoryBytes() / 3, 1536L << 20);
         assertThat(metrics).contains("hushcount_memory_share_bytes " + (double) share);
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.node;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
@@ -7,7 +8,6 @@ import hushcount.server.config.NodeDirectory;
 import hushcount.server.controller.ControllerService;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.store.DiskGuard;
-import hushcount.server.store.MemoryShares;
 import hushcount.server.tls.TlsFiles;
 import hushcount.wire.Program;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -31,7 +31,7 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
                 .labelNames("version", "format")
                 .register(registry)
                 .addLabelValues(Program.VERSION, Integer.toString(DataFolder.FORMAT.version()));
-        gauge("memory_share_bytes", "The memory that the node counts on", MemoryShares.THIS_MACHINE::machine);
+        gauge("memory_share_bytes", "The memory that the node counts on", Environment.SYSTEM::memoryBytes);
         registerReleaseDelay();
         ofView(
                 "next_release_due_timestamp_seconds",

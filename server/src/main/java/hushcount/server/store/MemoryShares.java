@@ -1,17 +1,7 @@
 package hushcount.server.store;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
-
 /** How a node divides its machine's memory, in bytes. The heap takes a quarter, and the page cache what is left. */
 public record MemoryShares(long machine) {
-    /** The system property that gives a node only so many bytes of its machine. */
-    public static final String PROPERTY = "hushcount.memory.bytes";
-
-    public static final MemoryShares THIS_MACHINE = new MemoryShares(Long.getLong(
-            PROPERTY,
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()));
-
     /** From here on, the counters' pages that may be paged out come from a scratch file. */
     public long countersBeforeSpilling() {
         return machine / 6;
