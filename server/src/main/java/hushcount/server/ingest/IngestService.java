@@ -13,21 +13,17 @@ import hushcount.server.config.Genesis;
 import hushcount.server.config.Json;
 import hushcount.server.config.Minutes;
 import hushcount.server.config.NodeAddress;
-import hushcount.server.config.NodeConfig;
 import hushcount.server.config.Role;
 import hushcount.server.config.Token;
-import hushcount.server.peer.IncompatibleCallers;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.Ingest;
 import hushcount.wire.RouteTable;
 import hushcount.wire.RpcHandler;
-import hushcount.wire.RpcServer;
 import hushcount.wire.Verdicts;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +33,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,16 +59,13 @@ public final class IngestService implements AutoCloseable {
     private final RpcHandler ledger;
     private final VerdictTotals totals;
     private final Counter events;
-    private final RpcServer port;
-    private final IncompatibleCallers incompatible = new IncompatibleCallers(Environment.SYSTEM, "producer");
+
     private @Nullable IngestEngine engine;
     private @Nullable RouteTable route;
 
-    /** Serves from the moment it is made. */
     public IngestService(
             Environment env,
-            NodeConfig config,
-            SSLContext tls,
+            Genesis genesis,
             Path directory,
             ClusterView views,
             Peers peers,
@@ -81,7 +73,7 @@ public final class IngestService implements AutoCloseable {
             PrometheusRegistry registry)
             throws IOException {
         this.env = env;
-        genesis = config.genesis();
+        this.genesis = genesis;
         this.views = views;
         this.peers = peers;
         this.ledger = ledger;
@@ -94,20 +86,6 @@ public final class IngestService implements AutoCloseable {
         peers.register(
                 PeerMethod.VERDICT_TOTALS,
                 day -> totals.of(Json.read(day, Integer.class)).thenApply(Json::write));
-        InetSocketAddress address =
-                new InetSocketAddress(config.self().host(), config.self().ingestPort());
-        port = new RpcServer(
-                address,
-                config.plainHttp() ? null : tls,
-                secret -> producer(secret).isPresent());
-        port.whenIncompatible(
-                (secret, reason) -> producer(secret).ifPresent(token -> incompatible.refused(token.name(), reason)));
-        port.registerWithToken(Ingest.METHOD, this::ingestBatches);
-        port.register(Ingest.ROUTE_METHOD, _ -> CompletableFuture.completedFuture(route().encode()));
-    }
-
-    public List<String> incompatibleCallers() {
-        return incompatible.recent();
     }
 
     private View view() {
@@ -118,7 +96,7 @@ public final class IngestService implements AutoCloseable {
         return view;
     }
 
-    private Optional<Token> producer(String secret) {
+    public Optional<Token> producer(String secret) {
         return view().topology().authenticate(secret).filter(token -> token.role() == Role.INGEST);
     }
 
@@ -130,7 +108,8 @@ public final class IngestService implements AutoCloseable {
         return route;
     }
 
-    private CompletableFuture<byte[]> ingestBatches(String secret, byte[] request) {
+    /** Answers an {@link Ingest} request from the binary port. */
+    public CompletableFuture<byte[]> ingestBatches(String secret, byte[] request) {
         String source = producer(secret).orElseThrow().name();
         return ledger.handle(request).thenApply(answer -> {
             List<Verdicts> judged = new ArrayList<>();
@@ -211,7 +190,7 @@ public final class IngestService implements AutoCloseable {
 
     @Override
     public void close() {
-        port.close();
+
         synchronized (this) {
             if (engine != null) {
                 engine.close();

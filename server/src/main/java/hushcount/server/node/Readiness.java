@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * stopping one of them too soon would stall its shard. If a peer is down anyway, the node must still serve reads, so it
  * counts as ready after a while regardless.
  */
-final class Readiness implements BooleanSupplier {
+public final class Readiness implements BooleanSupplier {
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
     private final Clock clock;

@@ -13,6 +13,7 @@ import hushcount.server.config.Role;
 import hushcount.server.config.Settings;
 import hushcount.server.config.Token;
 import hushcount.server.ingest.IngestService;
+import hushcount.server.node.ProducerPort;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.peer.Peers;
 import hushcount.server.tls.Certificates;
@@ -96,6 +97,7 @@ final class StagedNode implements AutoCloseable {
 
     private final PeerNetwork peers;
     private final IngestService ingest;
+    private final ProducerPort producers;
 
     /** A port that was probed as free can be taken before it is used, so the whole start is what is tried again. */
     static StagedNode start(Path directory, Parameters parameters, boolean plain) throws Exception {
@@ -119,13 +121,13 @@ final class StagedNode implements AutoCloseable {
         peers.register(Ingest.METHOD, this::judge);
         ingest = new IngestService(
                 Environment.SYSTEM,
-                config,
-                tls,
+                config.genesis(),
                 directory.resolve("ingest"),
                 controller,
                 new FalliblePeers(),
                 this::judge,
                 registry);
+        producers = new ProducerPort(config, tls, ingest);
         api = new HttpApi(
                 config,
                 tls,
@@ -216,6 +218,7 @@ final class StagedNode implements AutoCloseable {
     public void close() {
         client.shutdownNow();
         api.close();
+        producers.close();
         ingest.close();
         peers.close();
     }

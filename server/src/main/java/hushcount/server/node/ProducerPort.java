@@ -1,0 +1,42 @@
+package hushcount.server.node;
+
+import hushcount.env.Environment;
+import hushcount.server.config.NodeConfig;
+import hushcount.server.ingest.IngestService;
+import hushcount.server.peer.IncompatibleCallers;
+import hushcount.wire.Ingest;
+import hushcount.wire.RpcServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+
+/** The socket that the Java client sends its batches to. */
+public final class ProducerPort implements AutoCloseable {
+    private final IncompatibleCallers incompatible = new IncompatibleCallers(Environment.SYSTEM, "producer");
+    private final RpcServer port;
+
+    /** Serves from the moment it is made. */
+    public ProducerPort(NodeConfig config, SSLContext tls, IngestService ingest) throws IOException {
+        port = new RpcServer(
+                new InetSocketAddress(config.self().host(), config.self().ingestPort()),
+                config.plainHttp() ? null : tls,
+                secret -> ingest.producer(secret).isPresent());
+        port.whenIncompatible((secret, reason) ->
+                ingest.producer(secret).ifPresent(token -> incompatible.refused(token.name(), reason)));
+        port.registerWithToken(Ingest.METHOD, ingest::ingestBatches);
+        port.register(
+                Ingest.ROUTE_METHOD,
+                _ -> CompletableFuture.completedFuture(ingest.route().encode()));
+    }
+
+    List<String> incompatibleCallers() {
+        return incompatible.recent();
+    }
+
+    @Override
+    public void close() {
+        port.close();
+    }
+}

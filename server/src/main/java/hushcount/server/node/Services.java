@@ -1,0 +1,123 @@
+package hushcount.server.node;
+
+import hushcount.env.Environment;
+import hushcount.server.cluster.ClusterClock;
+import hushcount.server.cluster.NodeReport;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.NodeAddress;
+import hushcount.server.config.NodeConfig;
+import hushcount.server.config.NodeDirectory;
+import hushcount.server.controller.ControllerLink;
+import hushcount.server.controller.ControllerService;
+import hushcount.server.controller.Inquest;
+import hushcount.server.controller.RosterKeeper;
+import hushcount.server.controller.SampledClock;
+import hushcount.server.controller.SealedBackups;
+import hushcount.server.counter.CounterService;
+import hushcount.server.ingest.IngestService;
+import hushcount.server.ledger.LedgerService;
+import hushcount.server.peer.Peers;
+import hushcount.server.raft.RaftHost;
+import hushcount.server.store.DiskGuard;
+import hushcount.server.store.FileCopier;
+import hushcount.wire.Program;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/** All of a node but its sockets. It runs the same on a real machine and on a simulated one. */
+public final class Services implements AutoCloseable {
+    /** Makes the host of a node's replicas. */
+    public interface Raft {
+        RaftHost open(Path directory, FileCopier copier) throws IOException;
+    }
+
+    private final Running running = new Running();
+    private final String self;
+    private final RaftHost raft;
+
+    public final DiskGuard disk;
+    public final ControllerLink link;
+    public final LedgerService ledger;
+    public final CounterService counter;
+    public final ControllerService controller;
+    public final IngestService ingest;
+    public final SealedBackups backups;
+    public final Readiness ready;
+
+    /** Starts the services in the order that they depend on each other. See {@link RosterKeeper} for the address book. */
+    public Services(
+            Environment env,
+            NodeDirectory directory,
+            NodeConfig config,
+            Peers peers,
+            BiConsumer<List<NodeAddress>, List<NodeAddress>> addressBook,
+            Raft replicas,
+            PrometheusRegistry metrics)
+            throws IOException {
+        Genesis genesis = config.genesis();
+        Path data = directory.data();
+        self = config.self().id();
+        DataFolder.claim(data, genesis.clusterId(), self);
+        disk = DiskGuard.of(data);
+        try {
+            FileCopier copier = running.keep(new FileCopier(env, peers));
+            raft = running.keep(replicas.open(data.resolve("raft"), copier));
+            RosterKeeper rosters = new RosterKeeper(config, directory.roster(), peers, addressBook);
+            link = running.keep(new ControllerLink(env, peers, rosters, directory.witness()));
+            ClusterClock wallClock = new SampledClock(env, peers);
+            ClusterClock clock = genesis.onTestClock() ? _ -> testClock() : wallClock;
+            ledger = running.keep(
+                    new LedgerService(env, genesis, data.resolve("ledger"), raft, peers, link, clock, disk, metrics));
+            // Replicas must stop before the ledger frees the memory that they apply entries to.
+            running.keep(raft);
+            counter = running.keep(new CounterService(
+                    env, genesis, data.resolve("counter"), link, peers, ledger.feed(), copier, metrics));
+            ledger.shareMemory(counter::residentBytes, counter::hasRoom);
+            controller = running.keep(new ControllerService(
+                    env, genesis, peers, raft, rosters, wallClock, new Inquest(env, peers, link, ledger, counter)));
+            ingest = running.keep(
+                    new IngestService(env, genesis, data.resolve("ingest"), link, peers, ledger::ingest, metrics));
+            ready = new Readiness(env, self, link, controller::ready, ledger::report);
+            backups = new SealedBackups(genesis, link, counter.backups());
+        } catch (IOException | RuntimeException e) {
+            running.close();
+            throw e;
+        }
+    }
+
+    /** Begins to follow the controller, and to report to it. */
+    public void join(Supplier<List<String>> incompatibleCallers) {
+        link.start(() -> new NodeReport(
+                self,
+                Program.VERSION,
+                incompatibleCallers.get(),
+                !disk.hasRoom(),
+                ledger.roomBytes(),
+                ledger.report(),
+                counter.report()));
+    }
+
+    /** Each group that this node still leads when it stops would wait for an election. */
+    public void resign() {
+        ledger.declineToLead();
+        raft.resign();
+    }
+
+    @Override
+    public void close() {
+        running.close();
+    }
+
+    private OptionalLong testClock() {
+        View view = link.current();
+        return view == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(view.progress().testClockMillis());
+    }
+}
