@@ -1,14 +1,14 @@
 package hushcount.bench.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import hushcount.fixtures.Lengthy;
+import hushcount.fixtures.Prerequisite;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
@@ -22,30 +22,30 @@ class FaultsIT {
     }
 
     @Test
-    @EnabledIfSystemProperty(named = "long", matches = "true")
+    @Lengthy
     void theyHoldWithRealNoiseThroughASpikeAndACrashDuringAMove() {
         assertThat(check("--mode=NOISY", "--faults=SPIKE,CRASH_DURING_MOVE,KILL_CONTROLLER"))
                 .isZero();
     }
 
     @Test
-    @EnabledIfSystemProperty(named = "long", matches = "true")
+    @Lengthy
     void theyHoldThroughPowerLossAndAHungDisk() {
-        assumeTrue(Volume.isAvailable(), "needs the right to mount a file");
+        Prerequisite.require(Volume.isAvailable(), "the right to mount a file");
 
         assertThat(check("--config=" + ROOT.resolve("bench/faults/squared.toml"), "--faults=BLACKOUT,HUNG_DISK"))
                 .isZero();
     }
 
     @Test
-    @EnabledIfSystemProperty(named = "long", matches = "true")
+    @Lengthy
     void theyHoldAcrossCutSlowAndLossyLinks(@TempDir Path work) throws IOException, InterruptedException {
-        assumeTrue(
+        Prerequisite.require(
                 new ProcessBuilder("sh", "-c", "unshare --net sh -c 'nft list tables && tc qdisc' >/dev/null 2>&1")
                                 .start()
                                 .waitFor()
                         == 0,
-                "needs root, iproute2 and nftables");
+                "root, iproute2 and nftables");
         Path log = work.resolve("log");
         ProcessBuilder script = new ProcessBuilder(
                         ROOT.resolve("bench/network-faults").toString(), "120")

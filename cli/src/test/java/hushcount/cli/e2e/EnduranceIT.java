@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalNode;
 import hushcount.cli.setup.ClusterDirectory;
+import hushcount.fixtures.Lengthy;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.Role;
 import hushcount.server.store.Directories;

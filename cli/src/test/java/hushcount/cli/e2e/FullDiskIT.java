@@ -2,9 +2,10 @@ package hushcount.cli.e2e;
 
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hushcount.cli.local.LocalNode;
+import hushcount.fixtures.Lengthy;
+import hushcount.fixtures.Prerequisite;
 import hushcount.server.config.Role;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,7 +41,8 @@ class FullDiskIT {
 
     @Test
     void aFullDiskCostsOnlyTimeAndHealsWhenSpaceReturns() throws Exception {
-        assumeTrue(shell("mount -t tmpfs tmpfs \"$0\" && umount \"$0\"", work) == 0, "cannot mount a tmpfs");
+        Prerequisite.require(
+                shell("mount -t tmpfs tmpfs \"$0\" && umount \"$0\"", work) == 0, "the right to mount a tmpfs");
         try (Drill drill = new Drill(work, 3, Drill.EXACT, START)) {
             drill.running().forEach(LocalNode::kill);
             for (LocalNode node : drill.cluster.nodes()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.cli.api.Api;
+import hushcount.fixtures.Lengthy;
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.Status;
 import hushcount.server.config.Role;

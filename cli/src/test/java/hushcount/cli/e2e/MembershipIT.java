@@ -3,6 +3,7 @@ package hushcount.cli.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalNode;
+import hushcount.fixtures.Lengthy;
 import hushcount.server.cluster.Status;
 import hushcount.server.config.Role;
 import java.nio.file.Path;

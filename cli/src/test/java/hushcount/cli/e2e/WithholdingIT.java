@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hushcount.cli.api.Api;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.Lengthy;
 import hushcount.server.cluster.Status;
 import hushcount.server.config.Role;
 import hushcount.server.store.Directories;

@@ -3,13 +3,14 @@ package hushcount.cli.e2e;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.Lengthy;
+import hushcount.fixtures.Prerequisite;
 import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
 import java.io.IOException;
@@ -33,7 +34,8 @@ class WrongClockIT {
 
     @Test
     void clocksThatAreWrongByADayOrBySecondsCloseNothingEarlyAndReopenNothing() throws Exception {
-        assumeTrue(new ProcessBuilder("sh", "-c", "command -v faketime").start().waitFor() == 0, "needs faketime");
+        Prerequisite.require(
+                new ProcessBuilder("sh", "-c", "command -v faketime").start().waitFor() == 0, "faketime");
         Tally tally = new Tally();
         Map<Map<String, ?>, JsonNode> answers = new HashMap<>();
         try (LocalCluster cluster = LocalCluster.builder(work)

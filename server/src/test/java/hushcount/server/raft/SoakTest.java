@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.fixtures.Lengthy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,7 +11,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.ratis.util.function.CheckedRunnable;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -18,10 +18,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Random faults under load, run by hand: {@code ./mvnw -pl server -am test -Dtest=SoakTest -Dsoak.rounds=200}. The seed
+ * Random faults under load. For a longer run: {@code ./mvnw -pl server -am test -Dtest=SoakTest -Dsoak.rounds=200}. The seed
  * fixes the faults, but not the threads' timing. One disk at a time forgets, which is the most that the gate can cover.
  */
-@EnabledIfSystemProperty(named = "soak.rounds", matches = "\\d+")
+@Lengthy
 @Execution(ExecutionMode.CONCURRENT)
 class SoakTest {
     private static final List<String> NODES = List.of("a", "b", "c", "d", "e", "f");
@@ -62,7 +62,7 @@ class SoakTest {
                         }
                     }));
             try {
-                for (int round = 0; round < Integer.getInteger("soak.rounds"); round++) {
+                for (int round = 0; round < Integer.getInteger("soak.rounds", 25); round++) {
                     round(group, random);
                 }
             } catch (AssertionError e) {
