@@ -1,5 +1,7 @@
 package hushcount.client;
 
+import hushcount.wire.Bounds;
+
 /** How long a lane waits for an answer, and how long it pauses after a try that failed. */
 final class Backoff {
     private static final long FIRST_PAUSE_MILLIS = 10;
@@ -22,7 +24,7 @@ final class Backoff {
      * widespread is more likely overload than an election.
      */
     static long askingGapMillis(long troubleMillis, int troubledShards) {
-        long gap = Math.clamp(troubleMillis / 8, SHORTEST_ASKING_GAP_MILLIS, LONGEST_ASKING_GAP_MILLIS);
+        long gap = Bounds.clamp(troubleMillis / 8, SHORTEST_ASKING_GAP_MILLIS, LONGEST_ASKING_GAP_MILLIS);
         return Math.max(gap, troubledShards * ASKING_MILLIS_PER_SHARD);
     }
 

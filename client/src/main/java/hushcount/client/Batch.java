@@ -1,5 +1,6 @@
 package hushcount.client;
 
+import hushcount.wire.Bounds;
 import hushcount.wire.EventBatch;
 import hushcount.wire.Stamp;
 import hushcount.wire.Verdicts;
@@ -27,7 +28,7 @@ final class Batch {
     private record Run(Submission owner, int start) {}
 
     Batch(List<String> fields, int expectedEvents) {
-        int capacity = Math.clamp(expectedEvents, 4, FULL_BYTES / USUAL_EVENT_BYTES);
+        int capacity = Bounds.clamp(expectedEvents, 4, FULL_BYTES / USUAL_EVENT_BYTES);
         this.fields = fields;
         writer = new EventBatch.Writer(fields, capacity * USUAL_EVENT_BYTES);
         indexes = new int[capacity];
@@ -43,7 +44,7 @@ final class Batch {
 
     /** When the first event was handed to the client. */
     long sinceMillis() {
-        return runs.getFirst().owner().sentMillis;
+        return runs.get(0).owner().sentMillis;
     }
 
     /** Adds an event, unless it turns out to need no sending. */
@@ -92,10 +93,10 @@ final class Batch {
     List<Batch> cut(int events) {
         List<Batch> pieces = new ArrayList<>(List.of(new Batch(fields, events)));
         forEach((owner, index) -> {
-            if (pieces.getLast().count() == events) {
+            if (pieces.get(pieces.size() - 1).count() == events) {
                 pieces.add(new Batch(fields, events));
             }
-            pieces.getLast().add(owner, index);
+            pieces.get(pieces.size() - 1).add(owner, index);
         });
         return pieces;
     }

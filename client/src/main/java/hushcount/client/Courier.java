@@ -79,7 +79,7 @@ final class Courier {
             probedMillis = now;
             Map<Node, List<Attempt>> probes = new LinkedHashMap<>();
             for (Attempt attempt : silent) {
-                probes.computeIfAbsent(attempt.lane.nextReplica(), _ -> new ArrayList<>())
+                probes.computeIfAbsent(attempt.lane.nextReplica(), node -> new ArrayList<>())
                         .add(attempt);
             }
             probes.forEach((node, attempts) -> probe(node, attempts, fields));
@@ -87,7 +87,7 @@ final class Courier {
     }
 
     private void send(List<ShardLane> group, boolean holdsNode, long now) {
-        Node node = group.getFirst().leader();
+        Node node = group.get(0).leader();
         List<Part> parts = new ArrayList<>();
         List<Attempt> attempts = new ArrayList<>();
         int bytes = 0;
@@ -98,7 +98,7 @@ final class Courier {
             Attempt attempt = lane.begin(now);
             attempts.add(attempt);
             parts.add(new Part(lane.shard().id(), attempt.batch.encoded(attempt.stamp)));
-            bytes += parts.getLast().batch().size();
+            bytes += parts.get(parts.size() - 1).batch().size();
         }
         if (holdsNode) {
             heldSinceMillis.put(node, now);
@@ -121,7 +121,7 @@ final class Courier {
     private void call(
             Node node, List<Part> parts, Duration timeout, BiConsumer<List<Outcome>, @Nullable Throwable> then) {
         int expected = parts.size();
-        var _ = transport
+        var unused = transport
                 .ingest(node, Ingest.encodeRequest(parts), timeout)
                 .thenApply(answer -> {
                     List<Outcome> outcomes = Ingest.decodeAnswer(answer);
@@ -139,29 +139,33 @@ final class Courier {
         lane.backoff().noteAnswer(now - attempt.sentMillis);
         // The other outcomes without verdicts can come from a leader whose entry may still commit.
         attempt.turnedAway = outcome instanceof Ingest.StaleRoute || outcome instanceof Ingest.Fenced;
-        switch (outcome) {
-            case Ingest.Judged(var verdicts)
-            when verdicts.size() == attempt.batch.count() -> lane.finish(attempt, verdicts, now);
-            case Ingest.Judged _ -> retry(attempt, lane.nextReplica(), "the verdicts do not match the batch");
-            case Ingest.Busy _ -> {
-                lane.retrySmaller(now);
-                noteFailure(attempt, "it is busy");
+        if (outcome instanceof Ingest.Judged judged) {
+            if (judged.verdicts().size() == attempt.batch.count()) {
+                lane.finish(attempt, judged.verdicts(), now);
+            } else {
+                retry(attempt, lane.nextReplica(), "the verdicts do not match the batch");
             }
-            case Ingest.Fenced(long floor) -> {
-                stamper.reach(floor);
-                retry(attempt, attempt.node, "it does not take the try's number");
-            }
-            case Ingest.NotLeader _, Ingest.StaleRoute _ -> {
-                Node leader = leaderShownBy(outcome, attempt.node, lane);
-                String problem = outcome instanceof Ingest.NotLeader ? "it is not the leader" : "the route is stale";
-                retry(attempt, leader == null ? lane.nextReplica() : leader, problem);
-                if (outcome instanceof Ingest.StaleRoute) {
-                    routes.outdated();
-                    lane.backoff().awaitRoute(now);
-                } else if (leader != null && !leader.equals(attempt.node)) {
-                    lane.backoff().hurry(now);
-                }
-            }
+        } else if (outcome instanceof Ingest.Busy) {
+            lane.retrySmaller(now);
+            noteFailure(attempt, "it is busy");
+        } else if (outcome instanceof Ingest.Fenced fenced) {
+            stamper.reach(fenced.floor());
+            retry(attempt, attempt.node, "it does not take the try's number");
+        } else {
+            redirect(attempt, outcome, now);
+        }
+    }
+
+    private void redirect(Attempt attempt, Outcome outcome, long now) {
+        ShardLane lane = attempt.lane;
+        Node leader = leaderShownBy(outcome, attempt.node, lane);
+        String problem = outcome instanceof Ingest.NotLeader ? "it is not the leader" : "the route is stale";
+        retry(attempt, leader == null ? lane.nextReplica() : leader, problem);
+        if (outcome instanceof Ingest.StaleRoute) {
+            routes.outdated();
+            lane.backoff().awaitRoute(now);
+        } else if (leader != null && !leader.equals(attempt.node)) {
+            lane.backoff().hurry(now);
         }
     }
 
@@ -195,7 +199,7 @@ final class Courier {
 
     /** Also doubts the route, if the outcome does not fit it. */
     private @Nullable Node leaderShownBy(Outcome outcome, Node asked, ShardLane lane) {
-        String named = outcome instanceof Ingest.NotLeader(String leader) ? leader : asked.id();
+        String named = outcome instanceof Ingest.NotLeader follower ? follower.leader() : asked.id();
         Node replica = outcome instanceof Ingest.StaleRoute ? null : lane.replica(named);
         if (replica == null && named != null) {
             routes.doubt();

@@ -10,7 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ final class Dispatcher {
     private final Lanes lanes;
     private final Pacer pacer;
     private final Courier courier;
-    private final SequencedSet<Submission> unfinished = new LinkedHashSet<>();
+    private final Set<Submission> unfinished = new LinkedHashSet<>();
     private RouteTable route;
     private long nextScanMillis;
     private long expiredMillis;
@@ -74,7 +74,7 @@ final class Dispatcher {
     void accept(Submission submission) {
         followRoute();
         unfinished.add(submission);
-        var _ = submission.result.whenComplete((_, _) -> unfinished.remove(submission));
+        var unused = submission.result.whenComplete((verdicts, failure) -> unfinished.remove(submission));
         lanes.add(submission);
     }
 
@@ -108,7 +108,7 @@ final class Dispatcher {
                 // A shard in trouble or with a backlog travels alone, so that the others' answers do not wait for it.
                 courier.sendAlone(lane, now);
             } else if (lane.isReady(now) && !courier.isHeld(lane.leader(), now)) {
-                ready.computeIfAbsent(lane.leader(), _ -> new ArrayList<>()).add(lane);
+                ready.computeIfAbsent(lane.leader(), node -> new ArrayList<>()).add(lane);
             }
         }
         if (!silent.isEmpty()) {
@@ -139,20 +139,24 @@ final class Dispatcher {
     }
 
     private void watchOldest(long now) {
-        long age = now - unfinished.getFirst().sentMillis;
+        long age = now - oldest().sentMillis;
         if (age >= WARNING_GAP_MILLIS && now - warnedMillis >= WARNING_GAP_MILLIS) {
             warnedMillis = now;
             LOG.log(Level.WARNING, "Events have waited " + age / 1000 + " s for a verdict; " + courier.lastProblem());
         }
         if (age >= deadlineMillis && now - expiredMillis >= EXPIRY_GAP_MILLIS) {
             expiredMillis = now;
-            while (!isIdle() && now - unfinished.getFirst().sentMillis >= deadlineMillis) {
-                unfinished.getFirst().abandon(null);
+            while (!isIdle() && now - oldest().sentMillis >= deadlineMillis) {
+                oldest().abandon(null);
             }
             for (ShardLane lane : lanes.all()) {
                 lane.dropGivenUp();
             }
         }
+    }
+
+    private Submission oldest() {
+        return unfinished.iterator().next();
     }
 
     private void sendShared(Map<Node, List<ShardLane>> ready, long now) {
@@ -164,7 +168,7 @@ final class Dispatcher {
             for (ShardLane lane : group) {
                 events += lane.next().count();
             }
-            groups.add(new Group(group, events, group.getFirst().next().sinceMillis()));
+            groups.add(new Group(group, events, group.get(0).next().sinceMillis()));
         }
         groups.sort(Comparator.comparingLong(Group::sinceMillis));
         for (Group group : groups) {

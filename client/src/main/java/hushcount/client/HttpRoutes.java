@@ -1,9 +1,11 @@
 package hushcount.client;
 
+import hushcount.env.Environment;
 import hushcount.wire.RouteTable;
 import hushcount.wire.RpcException;
 import hushcount.wire.RpcException.Kind;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -20,7 +22,7 @@ import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches the route from a node's HTTP address, and puts what went wrong in plain words. */
-final class HttpRoutes implements AutoCloseable {
+final class HttpRoutes {
     private static final int MAX_ROUTE_BYTES = 16 << 20;
 
     private final HttpClient http;
@@ -52,19 +54,20 @@ final class HttpRoutes implements AutoCloseable {
         HttpRequest request = HttpRequest.newBuilder(url.resolve(RouteTable.HTTP_PATH))
                 .header("Authorization", "Bearer " + token)
                 .build();
-        var response = http.sendAsync(request, BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_ROUTE_BYTES));
-        return response.thenApply(HttpRoutes::decode)
+        var response = http.sendAsync(request, BodyHandlers.ofInputStream());
+        return response.thenApplyAsync(HttpRoutes::decode, Environment.SYSTEM::spawn)
                 .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(failure -> {
                     response.cancel(true);
+                    var unused = response.thenAccept(HttpRoutes::discard);
                     Kind kind = RpcException.is(Kind.UNAUTHORIZED, failure) ? Kind.UNAUTHORIZED : Kind.UNREACHABLE;
                     throw new RpcException(kind, url + ": " + explain(RpcException.unwrap(failure)));
                 });
     }
 
-    private static RouteTable decode(HttpResponse<byte[]> response) {
+    private static RouteTable decode(HttpResponse<InputStream> response) {
         return switch (response.statusCode()) {
-            case 200 -> RouteTable.decode(response.body());
+            case 200 -> RouteTable.decode(read(response));
             case 401 -> throw new RpcException(Kind.UNAUTHORIZED, "the token is not valid");
             case 403 -> throw new RpcException(Kind.UNAUTHORIZED, "the token does not have the ingest role");
             case 503 -> throw new RpcException(Kind.REMOTE, "the node is not ready");
@@ -72,17 +75,32 @@ final class HttpRoutes implements AutoCloseable {
         };
     }
 
-    private static String explain(Throwable failure) {
-        return switch (failure) {
-            case ConnectException _ -> "cannot connect";
-            case TimeoutException _ -> "no answer in time";
-            case SSLHandshakeException _ -> "TLS failed; is the cluster's ca.pem trusted? " + failure.getMessage();
-            default -> RpcException.describe(failure);
-        };
+    /** What is longer than any route is cut short, and then fails its checksum. */
+    private static byte[] read(HttpResponse<InputStream> response) {
+        try (InputStream body = response.body()) {
+            return body.readNBytes(MAX_ROUTE_BYTES);
+        } catch (IOException e) {
+            throw new RpcException(Kind.UNREACHABLE, RpcException.describe(e));
+        }
     }
 
-    @Override
-    public void close() {
-        http.shutdownNow();
+    private static void discard(HttpResponse<InputStream> response) {
+        try {
+            response.body().close();
+        } catch (IOException alreadyBroken) {
+            // There is nothing left to release.
+        }
+    }
+
+    private static String explain(Throwable failure) {
+        if (failure instanceof ConnectException) {
+            return "cannot connect";
+        }
+        if (failure instanceof TimeoutException) {
+            return "no answer in time";
+        }
+        return failure instanceof SSLHandshakeException
+                ? "TLS failed; is the cluster's ca.pem trusted? " + failure.getMessage()
+                : RpcException.describe(failure);
     }
 }

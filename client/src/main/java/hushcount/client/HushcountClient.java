@@ -154,7 +154,7 @@ public final class HushcountClient implements AutoCloseable {
             }
             for (URI url : urls) {
                 HttpRoutes.check(url);
-                if (HttpRoutes.isSecure(url) != HttpRoutes.isSecure(urls.getFirst())) {
+                if (HttpRoutes.isSecure(url) != HttpRoutes.isSecure(urls.get(0))) {
                     throw new IOException("the URLs mix http and https");
                 }
             }
@@ -169,7 +169,7 @@ public final class HushcountClient implements AutoCloseable {
         }
 
         private @Nullable SSLContext tls() throws IOException {
-            if (!HttpRoutes.isSecure(urls.getFirst())) {
+            if (!HttpRoutes.isSecure(urls.get(0))) {
                 return null;
             }
             try {

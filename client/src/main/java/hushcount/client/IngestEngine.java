@@ -145,7 +145,7 @@ public final class IngestEngine implements AutoCloseable {
         CompletableFuture<Verdicts> verdicts = new CompletableFuture<>();
         CountDownLatch delivered = new CountDownLatch(1);
         deliveries.add(delivered);
-        var _ = result.whenComplete((judged, error) -> env.spawn(() -> {
+        var unused = result.whenComplete((judged, error) -> env.spawn(() -> {
             memory.release(charge);
             if (error == null) {
                 verdicts.complete(judged);

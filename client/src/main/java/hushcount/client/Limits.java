@@ -16,7 +16,7 @@ public record Limits(int memoryBytes, @Nullable Duration deadline) {
         if (memoryBytes <= 0) {
             throw new IllegalArgumentException("memoryBytes must be positive");
         }
-        if (deadline != null && !deadline.isPositive()) {
+        if (deadline != null && deadline.compareTo(Duration.ZERO) <= 0) {
             throw new IllegalArgumentException("deadline must be positive");
         }
     }

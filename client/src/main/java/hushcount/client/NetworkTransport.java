@@ -60,7 +60,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
                 .limit(MOST_FIRST_URLS)
                 .map(url -> http.fetch(url, FIRST_ROUTE_TIMEOUT).thenApply(first::complete))
                 .toList();
-        var _ = CompletableFuture.allOf(tries.toArray(CompletableFuture<?>[]::new))
+        var unused = CompletableFuture.allOf(tries.toArray(CompletableFuture<?>[]::new))
                 .exceptionally(failure -> {
                     first.completeExceptionally(failure);
                     return null;
@@ -70,7 +70,8 @@ final class NetworkTransport implements Transport, AutoCloseable {
         } catch (ExecutionException e) {
             throw new IOException(
                     tries.stream()
-                            .map(attempt -> RpcException.describe(attempt.exceptionNow()))
+                            .map(attempt -> attempt.handle((won, failure) -> RpcException.describe(failure))
+                                    .join())
                             .collect(Collectors.joining("; ")),
                     e.getCause());
         }
@@ -94,7 +95,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
 
     private synchronized RpcConnection connection(Node node) {
         RpcConnection connection =
-                connections.computeIfAbsent(node, _ -> new RpcConnection(node.address(), tls, token));
+                connections.computeIfAbsent(node, absent -> new RpcConnection(absent.address(), tls, token));
         if (closed) {
             connection.close();
         }
@@ -117,6 +118,5 @@ final class NetworkTransport implements Transport, AutoCloseable {
     public synchronized void close() {
         closed = true;
         connections.values().forEach(RpcConnection::close);
-        http.close();
     }
 }

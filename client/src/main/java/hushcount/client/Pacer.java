@@ -1,5 +1,7 @@
 package hushcount.client;
 
+import hushcount.wire.Bounds;
+
 /**
  * Rations small requests, which cost a server as much as hundreds of events. An idle client has credit to reach every
  * node at once. A busy one earns a request every 12 ms, so its batches grow instead, or sooner if that would take too long
@@ -25,7 +27,7 @@ final class Pacer {
     }
 
     void setNodes(int nodes) {
-        long round = Math.clamp(nodes * ROUND_MICROS_PER_NODE, ROUND_MICROS, LONGEST_ROUND_MICROS);
+        long round = Bounds.clamp(nodes * ROUND_MICROS_PER_NODE, ROUND_MICROS, LONGEST_ROUND_MICROS);
         microsPerRequest = Math.min(MOST_MICROS_PER_REQUEST, round / nodes);
         burstMicros = Math.max(nodes, SMALLEST_BURST) * microsPerRequest;
     }

@@ -57,7 +57,7 @@ final class RouteKeeper {
             fetching = true;
             gapMillis = LONGEST_GAP_MILLIS;
             askedMillis = now;
-            var _ = transport.fetchRoute().whenCompleteAsync(this::receive, inbox);
+            var unused = transport.fetchRoute().whenCompleteAsync(this::receive, inbox);
         }
     }
 

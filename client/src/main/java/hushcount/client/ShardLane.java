@@ -5,6 +5,7 @@ import hushcount.wire.RouteTable.Shard;
 import hushcount.wire.Stamp;
 import hushcount.wire.Verdicts;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,7 @@ final class ShardLane {
         this.fields = fields;
         this.stamper = stamper;
         this.shard = shard;
-        leader = shard.replicas().getFirst();
+        leader = shard.replicas().get(0);
     }
 
     Shard shard() {
@@ -126,7 +127,7 @@ final class ShardLane {
     void update(Shard newer) {
         shard = newer;
         if (!newer.replicas().contains(leader)) {
-            leader = newer.replicas().getFirst();
+            leader = newer.replicas().get(0);
             takeBackAttempt();
         }
     }
@@ -135,8 +136,9 @@ final class ShardLane {
         Batch batch = waiting.remove();
         if (batch.count() > window.events()) {
             List<Batch> pieces = batch.cut(window.events());
-            batch = pieces.removeFirst();
-            pieces.reversed().forEach(this::putFirst);
+            batch = pieces.remove(0);
+            Collections.reverse(pieces);
+            pieces.forEach(this::putFirst);
         }
         while (!waiting.isEmpty() && batch.absorb(next(), window.events())) {
             waiting.remove();

@@ -88,7 +88,7 @@ public interface Environment extends Clock {
             throws InterruptedException, ExecutionException, TimeoutException {
         if (!future.isDone()) {
             Signal done = new Signal(this);
-            var _ = future.whenComplete((_, _) -> done.raise());
+            var unused = future.whenComplete((result, failure) -> done.raise());
             if (!done.await(time)) {
                 throw new TimeoutException();
             }
@@ -98,7 +98,7 @@ public interface Environment extends Clock {
 
     private static <T extends @Nullable Object> CompletableFuture<T> unlessDone(
             CompletableFuture<T> future, Alarm alarm) {
-        var _ = future.whenComplete((_, _) -> alarm.cancel());
+        var unused = future.whenComplete((result, failure) -> alarm.cancel());
         return future;
     }
 }

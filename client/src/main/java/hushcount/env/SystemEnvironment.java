@@ -20,14 +20,14 @@ import java.util.random.RandomGenerator;
 final class SystemEnvironment implements Environment {
     /** Apart, so that a program that sets no alarm has no thread for them. */
     private static final class Timer {
-        static final ScheduledThreadPoolExecutor THREAD = new ScheduledThreadPoolExecutor(
-                1, Urgency.RELEASE.daemons().name("alarms").factory());
+        static final ScheduledThreadPoolExecutor THREAD =
+                new ScheduledThreadPoolExecutor(1, Urgency.RELEASE.daemons("alarms"));
 
         static {
             THREAD.setRemoveOnCancelPolicy(true);
             // The thread is woken only for a task that comes before all others. This one keeps it asleep through the
             // time-outs that are set and cancelled for every message.
-            var _ = THREAD.scheduleWithFixedDelay(() -> {}, 0, 1, TimeUnit.SECONDS);
+            var unused = THREAD.scheduleWithFixedDelay(() -> {}, 0, 1, TimeUnit.SECONDS);
         }
     }
 
@@ -43,12 +43,12 @@ final class SystemEnvironment implements Environment {
 
     @Override
     public ThreadFactory threads(String name, Urgency urgency) {
-        return urgency.daemons().name(name).factory();
+        return urgency.daemons(name);
     }
 
     @Override
     public void spawn(Runnable task) {
-        Thread.startVirtualThread(task);
+        LightThreads.start(task);
     }
 
     @Override

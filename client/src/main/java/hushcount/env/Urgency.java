@@ -1,5 +1,7 @@
 package hushcount.env;
 
+import java.util.concurrent.ThreadFactory;
+
 /** Which threads go first on a busy core, if bin/node.options may set priorities. A new thread inherits its maker's. */
 @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
 public enum Urgency {
@@ -20,8 +22,13 @@ public enum Urgency {
         return priority;
     }
 
-    public Thread.Builder.OfPlatform daemons() {
-        return Thread.ofPlatform().daemon().priority(priority);
+    public ThreadFactory daemons(String name) {
+        return task -> {
+            Thread thread = new Thread(task, name);
+            thread.setDaemon(true);
+            thread.setPriority(priority);
+            return thread;
+        };
     }
 
     /** Gives the calling thread this urgency. */

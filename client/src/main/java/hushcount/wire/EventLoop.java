@@ -1,5 +1,6 @@
 package hushcount.wire;
 
+import hushcount.env.Urgency;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -18,7 +19,7 @@ final class EventLoop {
     private static final Duration SWEEP_GAP = Duration.ofSeconds(10);
     private static final Duration HOGGING = Duration.ofSeconds(2);
     private static final List<EventLoop> LOOPS = IntStream.range(
-                    0, Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8))
+                    0, Bounds.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8))
             .mapToObj(EventLoop::start)
             .toList();
     private static final AtomicInteger TURN = new AtomicInteger();
@@ -30,16 +31,11 @@ final class EventLoop {
         this.selector = selector;
     }
 
-    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
     private static EventLoop start(int number) {
         try {
             EventLoop loop = new EventLoop(Selector.open());
             // Look-ups and seals pass through here. A JVM ignores priorities unless it is told otherwise, as a node is.
-            Thread.ofPlatform()
-                    .name("rpc-" + number)
-                    .priority(Thread.MAX_PRIORITY)
-                    .daemon()
-                    .start(loop::run);
+            Urgency.RELEASE.daemons("rpc-" + number).newThread(loop::run).start();
             return loop;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -51,7 +51,7 @@ public final class EventRules {
 
     /** The nearest time that an event can have. A spelled-out date has no wrong unit: a far one is just late or early. */
     public static long nearestTime(long millis) {
-        return Math.clamp(millis, FIRST_MILLIS, END_MILLIS - 1);
+        return Bounds.clamp(millis, FIRST_MILLIS, END_MILLIS - 1);
     }
 
     /** Returns why no event can have this time, or null if one can. */

@@ -1,5 +1,6 @@
 package hushcount.wire;
 
+import hushcount.env.Urgency;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
@@ -19,14 +20,8 @@ final class HandshakeQueue {
     }
 
     /** A higher priority would starve the virtual threads that carry the begun handshakes on. */
-    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
     static final HandshakeQueue SHARED = new HandshakeQueue(Executors.newFixedThreadPool(
-            Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
-            Thread.ofPlatform()
-                    .name("rpc-handshake-", 0)
-                    .priority(Thread.NORM_PRIORITY)
-                    .daemon()
-                    .factory()));
+            Math.max(1, Runtime.getRuntime().availableProcessors() / 2), Urgency.BULK.daemons("rpc-handshake")));
 
     private final Executor threads;
     private final Deque<Runnable> begun = new ArrayDeque<>();

@@ -28,22 +28,49 @@ public final class Ingest {
     public record Part(int shard, EventBatch batch) {}
 
     /** What a node did with a part. */
-    public sealed interface Outcome {}
+    public sealed interface Outcome {
+        void writeTo(ByteWriter out);
+    }
 
     /** The leader's verdicts. Some may be {@link Verdict#RETRY}. */
-    public record Judged(Verdicts verdicts) implements Outcome {}
+    public record Judged(Verdicts verdicts) implements Outcome {
+        @Override
+        public void writeTo(ByteWriter out) {
+            verdicts.writeTo(out.writeByte(JUDGED));
+        }
+    }
 
     /** This replica does not lead the shard. It names the node that it thinks does, if any. */
-    public record NotLeader(@Nullable String leader) implements Outcome {}
+    public record NotLeader(@Nullable String leader) implements Outcome {
+        @Override
+        public void writeTo(ByteWriter out) {
+            out.writeByte(NOT_LEADER).writeString(leader == null ? "" : leader);
+        }
+    }
 
     /** The node does not hold the shard, a listener is outside its range, or the batch lacks a field. */
-    public record StaleRoute() implements Outcome {}
+    public record StaleRoute() implements Outcome {
+        @Override
+        public void writeTo(ByteWriter out) {
+            out.writeByte(STALE_ROUTE);
+        }
+    }
 
     /** The leader has no verdicts now; the same events should come again after a pause. */
-    public record Busy() implements Outcome {}
+    public record Busy() implements Outcome {
+        @Override
+        public void writeTo(ByteWriter out) {
+            out.writeByte(BUSY);
+        }
+    }
 
     /** The shard takes no batch with that {@link Stamp}'s number, and names the least that it takes. */
-    public record Fenced(long floor) implements Outcome {}
+    public record Fenced(long floor) implements Outcome {
+        @Override
+        public void writeTo(ByteWriter out) {
+            out.writeByte(FENCED).writeLong(floor);
+        }
+    }
 
     private Ingest() {}
 
@@ -75,13 +102,7 @@ public final class Ingest {
     public static byte[] encodeAnswer(List<? extends Outcome> outcomes) {
         ByteWriter out = new ByteWriter(256).writeByte(VERSION).writeVarint(outcomes.size());
         for (Outcome outcome : outcomes) {
-            switch (outcome) {
-                case Judged(Verdicts verdicts) -> verdicts.writeTo(out.writeByte(JUDGED));
-                case NotLeader(String leader) -> out.writeByte(NOT_LEADER).writeString(leader == null ? "" : leader);
-                case StaleRoute _ -> out.writeByte(STALE_ROUTE);
-                case Busy _ -> out.writeByte(BUSY);
-                case Fenced(long floor) -> out.writeByte(FENCED).writeLong(floor);
-            }
+            outcome.writeTo(out);
         }
         return out.toByteArray();
     }

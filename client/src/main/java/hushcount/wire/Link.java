@@ -1,5 +1,6 @@
 package hushcount.wire;
 
+import hushcount.env.Environment;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -170,7 +171,7 @@ final class Link {
 
     /** Runs the action once, on a thread of its own, with the reason for closing. */
     void whenClosed(Consumer<String> action) {
-        var _ = closeCause.thenAcceptAsync(action, Thread::startVirtualThread);
+        var unused = closeCause.thenAcceptAsync(action, Environment.SYSTEM::spawn);
     }
 
     /** When the peer last sent something, or made room for more. */

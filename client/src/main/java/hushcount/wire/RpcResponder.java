@@ -46,7 +46,7 @@ final class RpcResponder implements FrameInput.Receiver {
         if (!acceptsToken.test(token)) {
             end();
             link.send(BAD_TOKEN);
-            var _ = Timers.after(FAREWELL.toNanos(), () -> link.close("the token was revoked"));
+            var unused = Timers.after(FAREWELL.toNanos(), () -> link.close("the token was revoked"));
         } else if (header.type == Frame.PING) {
             link.send(Frame.of(Frame.PONG, 0, ""));
         } else if (header.type != Frame.REQUEST) {
@@ -63,7 +63,7 @@ final class RpcResponder implements FrameInput.Receiver {
     public void receive(Frame request) {
         int charge = takeArrivingCharge();
         int id = request.id;
-        var _ = handle(request).whenComplete((answer, failure) -> {
+        var unused = handle(request).whenComplete((answer, failure) -> {
             requestBytes.release(charge);
             link.send(reply(id, answer, failure));
         });

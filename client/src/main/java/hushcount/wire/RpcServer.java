@@ -1,5 +1,7 @@
 package hushcount.wire;
 
+import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
@@ -32,14 +34,14 @@ public final class RpcServer implements AutoCloseable {
     private final Map<Integer, RpcHandler.WithToken> handlers = new ConcurrentHashMap<>();
     private final Set<Link> links = ConcurrentHashMap.newKeySet();
     private final ArrayDeque<Link> strangers = new ArrayDeque<>();
-    private final Semaphore requestBytes = new Semaphore(
-            Math.clamp(Runtime.getRuntime().maxMemory() / 8, RpcConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));
+    private final Semaphore requestBytes = new Semaphore((int)
+            Bounds.clamp(Runtime.getRuntime().maxMemory() / 8, RpcConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));
     private final Thread acceptor;
-    private volatile BiConsumer<String, String> onIncompatible = (_, _) -> {};
+    private volatile BiConsumer<String, String> onIncompatible = (token, reason) -> {};
 
     /** A server for peers, each of which must show a certificate that the context trusts. Its name is their token. */
     public RpcServer(InetSocketAddress address, @Nullable SSLContext tls) throws IOException {
-        this(address, tls, true, _ -> true);
+        this(address, tls, true, token -> true);
     }
 
     /**
@@ -70,7 +72,8 @@ public final class RpcServer implements AutoCloseable {
             listener.close();
             throw e;
         }
-        acceptor = Thread.ofPlatform().name("rpc-accept-" + port()).daemon().start(this::acceptAll);
+        acceptor = Urgency.BULK.daemons("rpc-accept-" + port()).newThread(this::acceptAll);
+        acceptor.start();
     }
 
     static void requireTlsOrLoopback(InetSocketAddress address, @Nullable SSLContext tls) throws IOException {
@@ -80,7 +83,7 @@ public final class RpcServer implements AutoCloseable {
     }
 
     public void register(int method, RpcHandler handler) {
-        registerWithToken(method, (_, request) -> handler.handle(request));
+        registerWithToken(method, (token, request) -> handler.handle(request));
     }
 
     public void registerWithToken(int method, RpcHandler.WithToken handler) {
@@ -122,7 +125,7 @@ public final class RpcServer implements AutoCloseable {
             return;
         }
         links.add(link);
-        link.whenClosed(_ -> links.remove(link));
+        link.whenClosed(cause -> links.remove(link));
         synchronized (strangers) {
             // The oldest makes way, so that connections that say nothing cannot lock others out.
             if (strangers.size() == MAX_STRANGERS) {
@@ -130,7 +133,7 @@ public final class RpcServer implements AutoCloseable {
             }
             strangers.add(link);
         }
-        Thread.startVirtualThread(() -> greet(link));
+        Environment.SYSTEM.spawn(() -> greet(link));
     }
 
     private void greet(Link link) {
@@ -151,7 +154,7 @@ public final class RpcServer implements AutoCloseable {
                 return;
             }
             RpcResponder responder = new RpcResponder(link, handlers, requestBytes, token, acceptsToken);
-            link.whenClosed(_ -> responder.end());
+            link.whenClosed(cause -> responder.end());
             link.attach(responder);
             link.send(protocol.greeting(Frame.WELCOME, ""));
         } catch (IOException | RuntimeException e) {

@@ -1,5 +1,6 @@
 package hushcount.wire;
 
+import hushcount.env.Environment;
 import hushcount.wire.RpcException.Kind;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -48,7 +49,7 @@ final class RpcSession implements FrameInput.Receiver {
 
     static RpcSession start(InetSocketAddress address, @Nullable SSLContext tls, WireProtocol protocol, String token) {
         RpcSession session = new RpcSession(address.getHostString() + ":" + address.getPort());
-        Thread.startVirtualThread(() -> session.connect(address, tls, protocol, token));
+        Environment.SYSTEM.spawn(() -> session.connect(address, tls, protocol, token));
         return session;
     }
 
@@ -229,7 +230,7 @@ final class RpcSession implements FrameInput.Receiver {
             pinging = true;
             link.enqueue(Frame.of(Frame.PING, 0, ""));
             Link pinged = link;
-            var _ = Timers.after(PING_NANOS, () -> judgePing(pinged, now));
+            var unused = Timers.after(PING_NANOS, () -> judgePing(pinged, now));
         }
     }
 

@@ -1,12 +1,20 @@
 package hushcount.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hushcount.cli.local.LocalCluster;
 import hushcount.server.config.Role;
+import hushcount.server.store.Directories;
 import hushcount.server.tls.TlsFiles;
+import hushcount.wire.Program;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +24,30 @@ class JavaExampleIT {
     @Test
     @Timeout(180)
     void printsAVerdictForEachEvent(@TempDir Path work) throws Exception {
+        runExample(Path.of(System.getProperty("java.home")), work);
+    }
+
+    @Test
+    @Timeout(180)
+    void runsOnJava17(@TempDir Path work) throws Exception {
+        Optional<Path> jdk = Directories.list(Path.of("/usr/lib/jvm")).stream()
+                .filter(home -> home.getFileName().toString().contains("-17-"))
+                .filter(home -> Files.exists(home.resolve("bin/javac")))
+                .findFirst();
+        assumeTrue(jdk.isPresent(), "no JDK 17 is installed under /usr/lib/jvm");
+        runExample(jdk.get(), work);
+    }
+
+    @Test
+    void theJarCarriesAPomThatNeedsNothingElse() throws IOException {
+        try (FileSystem jar = FileSystems.newFileSystem(Cli.ROOT.resolve("client/target/hushcount-client.jar"))) {
+            assertThat(Files.readString(jar.getPath("META-INF/maven/hushcount/hushcount-client/pom.xml")))
+                    .contains("<version>" + Program.VERSION + "</version>")
+                    .doesNotContain("<parent>", "<dependency>", "${");
+        }
+    }
+
+    private static void runExample(Path jdk, Path work) throws Exception {
         Path dir = work.resolve("cluster");
         try (LocalCluster cluster = LocalCluster.builder(dir)
                 .nodes(1)
@@ -23,8 +55,7 @@ class JavaExampleIT {
                 .javaOptions(LocalCluster.QUICK_START)
                 .start()) {
             ProcessBuilder example = new ProcessBuilder(
-                            Path.of(System.getProperty("java.home"), "bin", "java")
-                                    .toString(),
+                            jdk.resolve("bin/java").toString(),
                             "-cp",
                             "client/target/hushcount-client.jar",
                             "examples/SendEvents.java",

@@ -34,8 +34,7 @@ public final class PeerNetwork implements Peers, AutoCloseable {
 
     /** They stand in for the network's threads: a release waits for a node's own rows, report and witness too. */
     private static final Executor LOCAL_CALLS = Executors.newFixedThreadPool(
-            Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
-            Urgency.RELEASE.daemons().name("local-call-", 0).factory());
+            Math.max(2, Runtime.getRuntime().availableProcessors() / 2), Urgency.RELEASE.daemons("local-call"));
 
     private final String self;
     private final SSLContext tls;

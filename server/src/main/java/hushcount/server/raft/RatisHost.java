@@ -30,8 +30,7 @@ public final class RatisHost implements RaftHost {
     private final Set<Long> unborn = ConcurrentHashMap.newKeySet();
     private final Semaphore snapshotTurn = new Semaphore(1);
     /** Never shut down, so that late answers still fail their futures; its threads end when idle. */
-    private final Executor pool = Executors.newCachedThreadPool(
-            Urgency.VERDICT.daemons().name("raft-pool-", 0).factory());
+    private final Executor pool = Executors.newCachedThreadPool(Urgency.VERDICT.daemons("raft-pool"));
 
     private boolean closed;
 
