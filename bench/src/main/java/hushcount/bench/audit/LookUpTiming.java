@@ -59,6 +59,7 @@ public final class LookUpTiming implements Callable<Void> {
         if (!bare && !rankings) {
             measureOverHttp();
         }
+        RankingTiming.measureBare(figures);
         if (!bare) {
             RankingTiming.measure(figures);
         }

@@ -5,7 +5,13 @@ import hushcount.cli.api.Api;
 import hushcount.cli.local.LocalCluster;
 import hushcount.client.Event;
 import hushcount.client.HushcountClient;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Parameters;
 import hushcount.server.config.Role;
+import hushcount.server.counter.tally.History;
+import hushcount.server.counter.tally.ListedKeys;
+import hushcount.server.counter.tally.SpanTotals;
+import hushcount.wire.EventBatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +36,7 @@ final class RankingTiming {
     private static final int COIN_MINUTES = 500;
     private static final int IDLE_STEP_MINUTES = 11;
     private static final int LAST_MINUTE = 1436;
+    private static final int BARE_SAMPLES = 40_000;
 
     private final SplittableRandom coins = new SplittableRandom(1);
     private final LocalCluster cluster;
@@ -52,6 +59,48 @@ final class RankingTiming {
             timing.measureNewReleases(figures);
             timing.measureRisers(figures);
         }
+    }
+
+    /** One shard's own work for a release, with no deadline and no noise, on two days that differ by one listener. */
+    static void measureBare(Figures figures) throws IOException {
+        try (Pipeline with = bareDay(true);
+                Pipeline without = bareDay(false)) {
+            SplittableRandom coins = new SplittableRandom(1);
+            Contrast contrast = new Contrast();
+            for (int sample = 0; sample < BARE_SAMPLES; sample++) {
+                boolean played = coins.nextBoolean();
+                History history = (played ? with : without).history();
+                contrast.time(
+                        played,
+                        () -> new ListedKeys(0, history, 0, LAST_MINUTE, new SpanTotals()).countsAt(LAST_MINUTE));
+            }
+            contrast.report("bare_release", figures);
+        }
+    }
+
+    private static Pipeline bareDay(boolean played) throws IOException {
+        Pipeline day = new Pipeline(Calibration.of(Parameters.DEFAULT), Bug.NONE, 1);
+        for (int fan = 0; fan < FANS; fan++) {
+            day.send(0, batch(0, fan, "hit"));
+        }
+        for (int minute = 1; minute <= LAST_MINUTE; minute++) {
+            day.send(
+                    minute, batch(minute, FANS + minute, minute == LAST_MINUTE && played ? "hit" : minute % 100 + "-"));
+        }
+        day.send(LAST_MINUTE + 1);
+        day.save();
+        return day;
+    }
+
+    private static EventBatch batch(int minute, int listener, String prefix) {
+        EventBatch.Writer events = new EventBatch.Writer(Parameters.DEFAULT.fields());
+        long hash = new SplittableRandom(listener).nextLong();
+        for (int track = 0; track < HITS_PER_LISTENER; track++) {
+            events.add(hash, 0, hash * (2 * track + 3), Pipeline.millis(minute))
+                    .value(prefix + track)
+                    .value("US");
+        }
+        return events.finish();
     }
 
     /** A coin decides for each minute whether the targets play the keys. */

@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -55,7 +56,7 @@ public final class Listings {
 
     public Table top(Release release, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys());
-        List<Row> rows = largest(new Span(null, release), filter, n, n);
+        Supplier<List<Row>> rows = () -> largest(new Span(null, release), filter, n, n);
         return table(release, filter, Set.of(), readings(release, filter, rows, null).stream());
     }
 
@@ -63,7 +64,7 @@ public final class Listings {
         KeyFilter filter = selection.in(release.keys());
         Stream<Reading> readings = period.spans().size() > 1
                 ? risersOverDays(release, period, filter, n)
-                : readings(release, filter, largest(period.spans().getFirst(), filter, n, n), period).stream();
+                : readings(release, filter, () -> largest(period.spans().getFirst(), filter, n, n), period).stream();
         return table(release, filter, Set.of(Extra.CHANGE), readings);
     }
 
@@ -103,15 +104,24 @@ public final class Listings {
                 .table(Map.of("minute", Minutes.format(release.minute())), readings);
     }
 
-    /** @param period within the release's day */
-    private List<Reading> readings(Release release, KeyFilter filter, List<Row> rows, @Nullable Period period) {
+    /**
+     * Fetches rows and their tallies, and ends at a deadline as a look-up does.
+     *
+     * @param period within the release's day
+     */
+    private List<Reading> readings(
+            Release release, KeyFilter filter, Supplier<List<Row>> fetch, @Nullable Period period) {
+        SteadyLookUp steady = new SteadyLookUp(env, counters);
+        List<Row> rows = fetch.get();
+        if (release.parameters().estimation().enabled() && !rows.isEmpty()) {
+            steady.askTallies(release, rows);
+        }
+        DayLookUp.Answer estimates = steady.await().stream().findFirst().orElse(null);
         Integer since = period == null ? null : period.spans().getFirst().since();
         double stddevOfChange =
                 since == null ? release.stddev(filter.keyIndex()) : release.stddevSince(filter.keyIndex(), since);
         double stddev = release.stddev(filter.keyIndex());
-        DayLookUp.Answer estimates = release.parameters().estimation().enabled() && !rows.isEmpty()
-                ? DayLookUp.ofRows(counters, release, rows).await()
-                : null;
+
         return IntStream.range(0, rows.size())
                 .mapToObj(i -> new Reading(
                         rows.get(i).key(),
@@ -131,34 +141,35 @@ public final class Listings {
     /** Fetches each page while the one before it is written. */
     private static final class Pages extends Spliterators.AbstractSpliterator<Reading> {
         private final Function<byte[], CompletableFuture<Page>> fetch;
-        private final Function<List<Row>, List<Reading>> read;
+        private final Function<Supplier<List<Row>>, List<Reading>> read;
         private CompletableFuture<Page> ahead;
         private List<Reading> readings = List.of();
-        private Page page;
+        private Page page = new Page(List.of(), false);
         private int next;
 
-        Pages(Function<byte[], CompletableFuture<Page>> fetch, Function<List<Row>, List<Reading>> read) {
+        Pages(Function<byte[], CompletableFuture<Page>> fetch, Function<Supplier<List<Row>>, List<Reading>> read) {
             super(Long.MAX_VALUE, Spliterator.ORDERED);
             this.fetch = fetch;
             this.read = read;
             ahead = fetch.apply(new byte[0]);
-            page = turn();
+            turn();
         }
 
-        private Page turn() {
-            Page turned = Waiting.awaitCounters(ahead);
-            if (!turned.last()) {
-                ahead = fetch.apply(turned.next());
-            }
-            readings = read.apply(turned.rows());
+        private void turn() {
+            readings = read.apply(() -> {
+                page = Waiting.awaitCounters(ahead);
+                if (!page.last()) {
+                    ahead = fetch.apply(page.next());
+                }
+                return page.rows();
+            });
             next = 0;
-            return turned;
         }
 
         @Override
         public boolean tryAdvance(Consumer<? super Reading> action) {
             if (next == page.rows().size() && !page.last()) {
-                page = turn();
+                turn();
             }
             boolean more = next < page.rows().size();
             if (more) {

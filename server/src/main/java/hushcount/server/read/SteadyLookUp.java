@@ -2,6 +2,7 @@ package hushcount.server.read;
 
 import hushcount.env.Environment;
 import hushcount.server.counter.query.CounterReader;
+import hushcount.server.counter.query.Row;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,7 +28,14 @@ final class SteadyLookUp {
     }
 
     void ask(Release release, List<byte[]> keys, int[] minutes) {
-        DayLookUp lookUp = new DayLookUp(counters, release, keys, minutes);
+        add(new DayLookUp(counters, release, keys, minutes));
+    }
+
+    void askTallies(Release release, List<Row> rows) {
+        add(DayLookUp.ofRows(counters, release, rows));
+    }
+
+    private void add(DayLookUp lookUp) {
         stepNanos += lookUp.keysAsked() * NANOS_PER_KEY + lookUp.valuesAsked() * NANOS_PER_VALUE;
         asked.add(lookUp);
     }

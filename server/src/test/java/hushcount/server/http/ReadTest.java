@@ -299,6 +299,19 @@ class ReadTest extends WithStagedNode {
     }
 
     @Test
+    void rankingsAndDownloadsWaitForADeadlineToo() throws Exception {
+        node.counters.play(1000, 0, "hit", "US");
+        List<String> paths = List.of("/v1/top", "/v1/risers?since=2026-03-06T04:00:00Z", "/v1/releases/latest/counts");
+        for (int i = 0; i < 30; i++) {
+            long start = System.nanoTime();
+            var answer =
+                    node.client.send(node.request("analyst", paths.get(i % 3)).build(), BodyHandlers.discarding());
+            assertThat(System.nanoTime() - start).isGreaterThan(10_000_000);
+            assertThat(answer.statusCode()).isEqualTo(200);
+        }
+    }
+
+    @Test
     void withListedLookUpsAnUnlistedKeyHasNoNumbers() throws Exception {
         Parameters usual = Parameters.DEFAULT;
         restart(
