@@ -1,7 +1,8 @@
 // A key's first field is its subject, such as the track. The others, such as the region, qualify it.
 import { el } from "./dom.js";
 
-const COLUMNS = /^(key_)*(count|change|(change_)?(stddev|low|high)|change_since|missing_minutes|keys|estimate|minute|listed)$/;
+const COLUMNS =
+  /^(key_)*(count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated)|change_since|missing_minutes|keys|minute|listed)$/;
 const PLACES = ["region", "country"];
 const countries = new Intl.DisplayNames("en", { type: "region" });
 

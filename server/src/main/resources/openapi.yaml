@@ -393,11 +393,20 @@ components:
         stddev: {type: [number, "null"]}
         low: {description: "With high, a 95% interval for the capped count.", type: [integer, "null"]}
         high: {type: [integer, "null"]}
-        estimate: {description: "Of the raw, uncapped count, on days with estimates. It has no interval.", type: [integer, "null"]}
+        estimate: {description: "Of the raw, uncapped count, on days with estimates.", type: [integer, "null"]}
+        estimate_low: {description: "With estimate_high, a 95% interval for the raw count that allows for noise and bias.", type: [integer, "null"]}
+        estimate_high: {description: Null also if the estimate is saturated., type: [integer, "null"]}
+        refused_percent: {description: "The private share of events that the caps refused, in the key's group.", type: [integer, "null"]}
+        saturated: {description: "Too few events were counted or followed: the estimate is a guess with no upper bound.", type: [boolean, "null"]}
         change: {type: [integer, "null"]}
         change_stddev: {type: [number, "null"]}
         change_low: {type: [integer, "null"]}
         change_high: {type: [integer, "null"]}
+        change_estimate: {description: Of the period's raw events. The next four are as for estimate., type: [integer, "null"]}
+        change_estimate_low: {type: [integer, "null"]}
+        change_estimate_high: {type: [integer, "null"]}
+        change_refused_percent: {type: [integer, "null"]}
+        change_saturated: {type: [boolean, "null"]}
         change_since: {$ref: "#/components/schemas/Time"}
         missing_minutes: {description: "How many minutes of the period asked for have no release, and so are not in the change.", type: integer}
         listed: {type: boolean}

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 public final class Admission {
     /** Takes the events that are sampled for the {@link Tallies} of the main key or of a rollup. */
     public interface TallySink {
-        void tally(int keyIndex, boolean counted);
+        void tally(int keyIndex, int tier);
     }
 
     /** The listener's state for the day under each {@link CapRule}, the main key's first. */
@@ -24,12 +24,17 @@ public final class Admission {
     public final int[] keyStates;
 
     private final CapRule[] rules;
+    /** Empty on a day without estimates. */
+    private final TallyRule[] tallyRules;
 
     public Admission(Calibration calibration) {
         Parameters parameters = calibration.parameters();
         rules = IntStream.range(0, parameters.capRules())
                 .mapToObj(keyIndex -> new CapRule(calibration, keyIndex))
                 .toArray(CapRule[]::new);
+        tallyRules = IntStream.range(0, parameters.estimation().enabled() ? rules.length : 0)
+                .mapToObj(keyIndex -> new TallyRule(parameters, keyIndex))
+                .toArray(TallyRule[]::new);
         capStates = new long[rules.length];
         keyStates = new int[parameters.keys().size()];
     }
@@ -58,8 +63,8 @@ public final class Admission {
 
     /** Whether {@link #tally} would take a refused event. If so, the caller remembers its id, to tally it only once. */
     public boolean talliesRefusal(long fingerprint) {
-        for (int index = 0; index < rules.length; index++) {
-            if (rules[index].tallies(capStates[index], fingerprint)) {
+        for (int index = 0; index < tallyRules.length; index++) {
+            if (tallyRules[index].tierOfCapped(CapRule.tallied(capStates[index]), fingerprint) != TallyRule.NO_TIER) {
                 return true;
             }
         }
@@ -71,12 +76,18 @@ public final class Admission {
      *
      * @param countedKeys the answer of {@link #count}, or 0 for a refused event, which is missing from every rollup too
      * @param fingerprint evenly spread bits of the event's id
+     * @param listenerHash evenly spread low bits, the same for all of the listener's events
      */
-    public void tally(int countedKeys, long fingerprint, TallySink sink) {
-        for (int index = 0; index < rules.length; index++) {
-            if (rules[index].tallies(capStates[index], fingerprint)) {
-                capStates[index] = rules[index].afterTally(capStates[index]);
-                sink.tally(index, (countedKeys >>> index & 1) != 0);
+    public void tally(int countedKeys, long fingerprint, long listenerHash, TallySink sink) {
+        for (int index = 0; index < tallyRules.length; index++) {
+            TallyRule rule = tallyRules[index];
+            int tallied = CapRule.tallied(capStates[index]);
+            int tier = (countedKeys >>> index & 1) != 0
+                    ? rule.tierOfCounted(tallied, fingerprint, CapRule.spent(capStates[index]), listenerHash)
+                    : rule.tierOfCapped(tallied, fingerprint);
+            if (tier != TallyRule.NO_TIER) {
+                capStates[index] = rule.usesUpCapacity(tier) ? CapRule.afterTally(capStates[index]) : capStates[index];
+                sink.tally(index, tier);
             }
         }
     }

@@ -82,19 +82,19 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
         if (estimation.enabled()) {
             boolean own = versions.rollupsHaveOwnCaps();
             for (KeySpec key : own ? keys : keys.subList(0, 1)) {
-                parts.addAll(tallies(estimation.share() * (own ? key.share() : 1), estimation.groups(key)));
+                parts.addAll(tallies(estimation.share() * (own ? key.share() : 1), estimation.groups(key), versions));
             }
         }
         return parts;
     }
 
-    private static List<Part> tallies(double share, boolean grouped) {
+    private static List<Part> tallies(double share, boolean grouped, RuleVersions versions) {
         double ofAll = Tallies.shareOfAll(grouped);
-        Part overEveryone = new Part(Tallies.PER_LISTENER / Math.sqrt(share * ofAll), 2);
+        Part overEveryone = new Part(Tallies.NORM / Math.sqrt(share * ofAll), TallyRule.tiers(versions));
         return grouped
                 ? List.of(
                         overEveryone,
-                        new Part(Tallies.PER_LISTENER / Math.sqrt(share * (1 - ofAll)), Tallies.PER_LISTENER))
+                        new Part(Tallies.NORM / Math.sqrt(share * (1 - ofAll)), TallyRule.mostSampled(versions)))
                 : List.of(overEveryone);
     }
 }

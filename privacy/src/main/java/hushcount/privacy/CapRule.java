@@ -37,9 +37,6 @@ public final class CapRule {
     private final int perKey;
     private final int perHour;
     private final boolean spaced;
-    /** One in this many of all 32-bit numbers lies below this; 0 without estimates. */
-    private final long tallyBelow;
-
     private final int firstKey;
     /** The weight of each key that the rule covers, from the first on. */
     private final int[] shares;
@@ -62,7 +59,6 @@ public final class CapRule {
         shares = parameters.versions().rollupsHaveOwnCaps()
                 ? new int[] {KeySpec.UNITS}
                 : parameters.keys().stream().mapToInt(KeySpec::shareUnits).toArray();
-        tallyBelow = parameters.estimation().enabled() ? (1L << 32) / Tallies.stride(parameters.caps()) : 0;
         for (int level = 1; level <= Tree.LEVELS; level++) {
             int overlap = (int) Math.ceil(KeySpec.UNITS * Tree.overlap(calibration.levelShares(), level));
             overlaps[level] = Math.max(overlaps[level - 1], overlap);
@@ -100,16 +96,17 @@ public final class CapRule {
         return ((1 << shares.length) - 1) << firstKey;
     }
 
-    /**
-     * Whether a counted or capped event also adds 1 to its {@link Tallies}. If so, the caller stores {@link #afterTally}.
-     *
-     * @param fingerprint evenly spread bits of the event's id
-     */
-    public boolean tallies(long listener, long fingerprint) {
-        return fingerprint >>> 32 < tallyBelow && listener >>> TALLIED_SHIFT < Tallies.PER_LISTENER;
+    /** In thousandths of points. */
+    static long spent(long listener) {
+        return listener & SPENT_MASK;
     }
 
-    public long afterTally(long listener) {
+    /** How much of the {@link TallyRule}'s capacity the listener has used up. */
+    static int tallied(long listener) {
+        return (int) (listener >>> TALLIED_SHIFT);
+    }
+
+    static long afterTally(long listener) {
         return listener + (1L << TALLIED_SHIFT);
     }
 

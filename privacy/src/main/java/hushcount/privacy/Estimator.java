@@ -1,12 +1,24 @@
 package hushcount.privacy;
 
+import static hushcount.privacy.Belief.square;
+import static hushcount.privacy.TallyReader.MIDNIGHT;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Estimates raw, uncapped counts at one minute. It reads published values only, so it costs no privacy. Immutable.
+ * Estimates the raw, uncapped events of one group's keys in one day. It reads published values only, so it costs no
+ * privacy. One per thread. Minutes are minutes of the day.
  *
- * <p>It makes two corrections. The value at the last anchor minute has far less noise, so that value is carried forward
- * at the pace of its group. The result is scaled up by the group's ratio of all events to counted ones. Each correction
- * fades where its tallies are mostly noise. Both assume that the key behaves like its group, so an estimate has no
- * interval.
+ * <p>A running total gets two corrections. The value at the last anchor minute has far less noise, so that value is
+ * carried forward at the pace of its group. The result is scaled up by the group's ratio of all events to counted ones.
+ * A change is scaled up by the ratio of its own minutes. Each correction fades where its tallies are mostly noise.
+ *
+ * <p>All of them assume that the key's listeners are capped as often as the group's. The interval allows for the usual
+ * differences between keys. Where nearly all events are refused, the few that count may be any few, and the estimate is
+ * marked as saturated.
  */
 public final class Estimator {
     private static final int SPAN = Tree.ANCHOR_SPAN;
@@ -14,57 +26,77 @@ public final class Estimator {
     /** How far a key's present value must be from the carried one, in standard deviations, to overrule it. */
     private static final double KEY_SURPRISE = 3;
 
-    /** The same for tallies, where a false alarm moves every key of the group. */
-    private static final double TALLY_SURPRISE = 4;
+    /** What is expected of the share of events that is counted, before any tally is read. */
+    private static final Belief USUAL_KEPT_SHARE = new Belief(0.8, square(0.2));
 
-    /** The same for the change of a ratio between anchors, where a false alarm is no larger than that change. */
-    private static final double RISE_SURPRISE = 2;
+    /** Below this share of counted events, counts are taken to have stopped following the traffic. */
+    private static final double LEAST_KEPT_SHARE = 0.2;
 
-    /** How far a group's pace and its share of capped events are expected to be from everyone's, relative to those. */
-    private static final double SPREAD = 0.5;
+    /** From this {@link TallyReader#overflow} on, the tallies are. */
+    private static final double MOST_OVERFLOW = 0.4;
 
-    /** How far everyone's capped events for each counted one are expected to be from none. */
-    private static final double CAPPED_SPREAD = 0.1;
+    /** The standard deviation, between a group's keys, of the logarithm of their capped events for each counted one. */
+    private static final double TASTE_SPREAD = 0.25;
 
-    /** A tally's published values at {@link #earlierAnchor}, at {@link #anchor} and at the present minute. */
-    public record Reading(long earlier, long atAnchor, long now) {}
+    /** Refusals come in runs from one listener, so their number varies as if there were fewer, this long each. */
+    private static final double REFUSALS_IN_A_RUN = 4;
+
+    /** A day's published tallies of everyone, or of one group. */
+    public interface Published {
+        long tally(int tier, int minute);
+    }
 
     /**
-     * What a pair of {@link Tallies} says about its events.
+     * How counted events become raw ones over some minutes.
      *
-     * @param growth the counted events since the anchor minute, for each one before
-     * @param capped the capped events for each counted one
+     * @param ratio the capped events for each counted one
+     * @param down how much lower a key's ratio may be
      */
-    public record Trend(Belief growth, double capped) {}
-
-    /** A quantity that is known only roughly. */
-    public record Belief(double mean, double variance) {
-        /** The normal posterior, except that a measurement that is many standard deviations away is followed. */
-        Belief given(Belief measured, double surprise) {
-            if (Double.isInfinite(measured.variance)) {
-                return this;
-            }
-            if (measured.variance == 0) {
-                return measured;
-            }
-            double gap = measured.mean - mean;
-            double weight = Math.max(
-                    variance / (variance + measured.variance), 1 - square(surprise) * measured.variance / square(gap));
-            return new Belief(mean + weight * gap, weight * measured.variance);
+    private record Scaling(double ratio, double down, double up, boolean saturated) {
+        Estimate of(double counted, double variance) {
+            long value = Math.round(counted * (1 + ratio));
+            double chance = REFUSALS_IN_A_RUN * ratio * Math.abs((double) value);
+            return new Estimate(
+                    value,
+                    square(1 + ratio) * variance + chance,
+                    counted * down,
+                    counted * up,
+                    ratio / (1 + ratio),
+                    Math.max(1, Math.abs((double) value)),
+                    saturated);
         }
     }
 
-    private final Calibration calibration;
-    private final int minute;
-    private final int anchor;
-    /** For a scale of 1. */
-    private final double varianceOfChange;
+    /** All that the estimates of a minute's running totals need. */
+    private record Day(Trend trend, Belief kept, Belief keptLately, Scaling scaling, double anchorVariance) {}
 
-    public Estimator(Calibration calibration, int minute) {
+    private final Calibration calibration;
+    private final int keyIndex;
+    private final TallyReader tallies;
+    private final @Nullable Estimator ofAll;
+    private final Map<Integer, Day> days = new HashMap<>();
+    private final Map<Integer, Scaling> periods = new HashMap<>();
+
+    /** For the main key or a rollup, from the tallies over everyone. It serves keys that belong to no group. */
+    public Estimator(Calibration calibration, int keyIndex, Published everyones) {
+        this(calibration, keyIndex, everyones, null);
+    }
+
+    private Estimator(Calibration calibration, int keyIndex, Published published, @Nullable Estimator ofAll) {
         this.calibration = calibration;
-        this.minute = minute;
-        anchor = anchor(minute);
-        varianceOfChange = square(calibration.stddevOfChange(0, anchor, minute) / calibration.scale(0));
+        this.keyIndex = keyIndex;
+        this.ofAll = ofAll;
+        int owner = Tallies.ownerOf(calibration.parameters(), keyIndex);
+        tallies = new TallyReader(
+                calibration,
+                new TallyRule(calibration.parameters(), owner),
+                Tallies.indexOf(ofAll == null ? Tallies.ALL_COUNTED : Tallies.GROUP_COUNTED, owner),
+                published,
+                ofAll == null ? null : ofAll.tallies);
+    }
+
+    public Estimator ofGroup(Published groups) {
+        return new Estimator(calibration, keyIndex, groups, this);
     }
 
     /** The last minute so far that ends a span of 32; early in the day, when that would be too far back, the minute. */
@@ -73,85 +105,104 @@ public final class Estimator {
     }
 
     /** The anchor before the minute's own; early in the day, when there is none, its own. */
-    public static int earlierAnchor(int minute) {
+    static int earlierAnchor(int minute) {
         int anchor = anchor(minute);
         return anchor < 2 * SPAN ? anchor : anchor - SPAN;
     }
 
-    /** The trend over everyone. It serves keys that belong to no group. */
-    public Trend ofAll(Reading counted, Reading capped) {
-        Belief steady = new Belief((double) (minute - anchor) / (anchor + 1), 0);
-        return new Trend(
-                growth(Tallies.ALL_COUNTED, counted, steady),
-                capped(Tallies.ALL_COUNTED, counted, capped, new Belief(0, square(CAPPED_SPREAD))));
+    private static int halfway(int minute) {
+        return anchor(anchor(minute) / 2);
     }
 
-    /** A group's trend. The smaller the group is against the noise, the closer it stays to everyone's. */
-    public Trend ofGroup(Reading counted, Reading capped, Trend ofAll) {
-        Belief prior = new Belief(ofAll.capped, square(SPREAD * ofAll.capped));
-        return new Trend(
-                growth(Tallies.GROUP_COUNTED, counted, ofAll.growth),
-                capped(Tallies.GROUP_COUNTED, counted, capped, prior));
+    /** The minutes at which an estimate that ends at this one reads the tallies. A change also reads its start. */
+    public static IntStream tallyMinutes(int minute) {
+        return IntStream.of(halfway(minute), earlierAnchor(minute), anchor(minute), minute);
     }
 
     /**
-     * Takes a key's published values. The larger the key and the less sure the pace, the more its present value counts.
-     * Like a count, an estimate may be negative, so that sums over many small keys stay unbiased.
+     * A key's running total. The larger the key and the less sure the pace, the more its present value counts. Like a
+     * count, an estimate may be negative, so that sums over many small keys stay unbiased.
+     *
+     * @param atAnchor null if the key's value at the anchor minute is not published
      */
-    public long estimate(int keyIndex, long atAnchor, long now, Trend trend) {
-        Belief carried =
-                new Belief(atAnchor * (1 + trend.growth.mean), square((double) atAnchor) * trend.growth.variance);
-        Belief present = new Belief((double) now, square(calibration.scale(keyIndex)) * varianceOfChange);
-        return scaleUp(carried.given(present, KEY_SURPRISE).mean, trend);
-    }
-
-    /** The estimate of a key whose value at the anchor minute is not published. */
-    public static long scaleUp(double count, Trend trend) {
-        return Math.round(count * (1 + trend.capped));
-    }
-
-    private Belief growth(int tally, Reading counted, Belief usual) {
-        Belief prior = new Belief(usual.mean, usual.variance + square(SPREAD * usual.mean));
-        double noise = square(calibration.scale(tally)) * varianceOfChange;
-        Belief growth = prior.given(ratio(counted.now - counted.atAnchor, counted.atAnchor, noise), TALLY_SURPRISE);
-        return new Belief(Math.max(0, growth.mean), growth.variance);
-    }
-
-    /**
-     * A ratio's noise is multiplied by the key's count, so a fresh ratio every minute would make large keys jump. This
-     * one glides from the earlier anchor's to the last one's, and yields to the present one only if that clearly differs.
-     */
-    private double capped(int tally, Reading counted, Reading capped, Belief prior) {
-        Belief earlier = ratio(capped.earlier, counted.earlier, variance(tally, earlierAnchor(minute)));
-        Belief latest = ratio(capped.atAnchor, counted.atAnchor, variance(tally, anchor));
-        Belief present = ratio(capped.now, counted.now, variance(tally, minute));
-        double from = earlierAnchor(minute) == anchor ? prior.mean : shrunk(earlier, prior);
-        double to = shrunk(latest, prior);
-        // The glide is a span behind. A clear rise between the anchors is taken to go on, which makes up for that.
-        Belief rise = new Belief(to - shrunk(earlier, prior), earlier.variance + latest.variance);
-        double lag = new Belief(0, 0).given(rise, RISE_SURPRISE).mean;
-        Belief gliding = new Belief(Math.max(0, from + (to - from) * (minute - anchor) / SPAN + lag), 0);
-        return gliding.given(new Belief(shrunk(present, prior), present.variance), TALLY_SURPRISE).mean;
-    }
-
-    private double variance(int tally, int at) {
-        return square(calibration.stddev(tally, at));
-    }
-
-    private static double shrunk(Belief ratio, Belief prior) {
-        return Math.max(0, prior.given(ratio, TALLY_SURPRISE).mean);
-    }
-
-    /** Both numbers have noise of this variance, so a denominator that may be mere noise gives no sure ratio. */
-    private static Belief ratio(long top, long bottom, double noise) {
-        if (bottom <= 0) {
-            return new Belief(0, Double.POSITIVE_INFINITY);
+    public Estimate total(int minute, @Nullable Long atAnchor, long now) {
+        Day day = day(minute);
+        if (atAnchor == null) {
+            return day.scaling.of((double) now, square(calibration.stddev(keyIndex, minute)));
         }
-        double ratio = (double) top / bottom;
-        return new Belief(ratio, noise * (1 + square(ratio)) / square((double) bottom));
+        Belief growth = day.trend.growth();
+        Belief carried = new Belief(atAnchor * (1 + growth.mean()), square((double) atAnchor) * growth.variance());
+        double noise = square(calibration.scale(keyIndex)) * day.trend.varianceOfChange();
+        Belief counted = carried.given(new Belief((double) now, noise), KEY_SURPRISE);
+        double ownPace = Math.min(noise, square(Trend.SPREAD * atAnchor * growth.mean()));
+        return day.scaling.of(counted.mean(), day.anchorVariance + Math.max(counted.variance(), ownPace));
     }
 
-    private static double square(double x) {
-        return x * x;
+    /** A key's events after one minute and up to another, from its published values at both. */
+    public Estimate change(int since, int minute, long before, long now) {
+        Scaling scaling = periods.computeIfAbsent(since * Tree.MINUTES + minute, _ -> scalingBetween(since, minute));
+        double noise = square(calibration.stddevOfChange(keyIndex, since, minute));
+        double counted = (double) (now - before);
+        if (scaling.saturated) {
+            // Scaling up would give mostly noise. Unless it clearly did not, the key keeps its share of the group.
+            double share = (double) now / Math.max(1.0, (double) tallies.counted(minute));
+            TallyReader.Sample group = tallies.between(since, minute);
+            Belief usual = new Belief(share * (double) group.counted(), square(share) * group.noise());
+            double excess = new Belief(0, 0)
+                    .given(new Belief(counted - usual.mean(), noise + usual.variance()), KEY_SURPRISE)
+                    .mean();
+            counted = share * Math.max(0, group.events()) / (1 + scaling.ratio) + excess;
+        }
+        return scaling.of(counted, noise);
+    }
+
+    private Day day(int minute) {
+        return days.computeIfAbsent(minute, _ -> {
+            Day everyones = ofAll == null ? null : ofAll.day(minute);
+            Trend trend = Trend.of(calibration, tallies, minute, everyones == null ? null : everyones.trend);
+            Belief kept = keptShare(MIDNIGHT, minute, everyones == null ? USUAL_KEPT_SHARE : loosened(everyones.kept));
+            double usedShare = 1 / (1 + trend.ratio());
+            Belief prior = loosened(everyones == null ? new Belief(usedShare, kept.variance()) : everyones.keptLately);
+            Belief lately = keptShare(halfway(minute), minute, prior);
+            boolean frozen = Math.min(kept.mean(), lately.mean()) < LEAST_KEPT_SHARE;
+            double anchorVariance = square(calibration.stddev(keyIndex, anchor(minute))
+                    * (1 + trend.growth().mean()));
+            Scaling scaling = scaling(trend.ratio(), kept, tallies.overflow(minute, 1 / kept.mean() - 1), frozen);
+            return new Day(trend, kept, lately, scaling, anchorVariance);
+        });
+    }
+
+    private Scaling scalingBetween(int since, int minute) {
+        Belief kept = keptBetween(since, minute);
+        double overflow = tallies.overflow(minute, 1 / day(minute).kept.mean() - 1);
+        return scaling(1 / kept.mean() - 1, kept, overflow, kept.mean() < LEAST_KEPT_SHARE);
+    }
+
+    private Belief keptBetween(int since, int minute) {
+        return keptShare(
+                since, minute, loosened(ofAll == null ? day(minute).keptLately : ofAll.keptBetween(since, minute)));
+    }
+
+    private Belief keptShare(int since, int minute, Belief prior) {
+        return prior.given(tallies.between(since, minute).keptShare(), Trend.TALLY_SURPRISE)
+                .within(0.001, 1);
+    }
+
+    /** What a share of counted events says about that of a part of the same listeners, or of the same minutes. */
+    private static Belief loosened(Belief kept) {
+        return new Belief(kept.mean(), kept.variance() + square(Trend.SPREAD * Math.min(kept.mean(), 1 - kept.mean())));
+    }
+
+    /** A key's ratio differs from the one used by the tallies' errors, by its listeners' taste, and by any overflow. */
+    private static Scaling scaling(double ratio, Belief kept, double overflow, boolean frozen) {
+        double reach = Interval.Z_95 * kept.stddev();
+        double least = Math.min(ratio, 1 / Math.min(1, kept.mean() + reach) - 1);
+        double most = Math.max(ratio, 1 / Math.max(kept.mean() / 3, kept.mean() - reach) - 1);
+        double taste = Math.exp(Interval.Z_95 * TASTE_SPREAD);
+        return new Scaling(
+                ratio,
+                Math.min(ratio, Math.hypot(ratio - least, ratio - ratio / taste)),
+                Math.hypot(most - ratio, ratio * (taste - 1 + overflow)),
+                frozen || overflow >= MOST_OVERFLOW);
     }
 }

@@ -4,12 +4,12 @@ package hushcount.privacy;
  * Which rules a day runs under. They are frozen in its plan, so a later program judges the rest of an open day as it
  * began, and gives the estimates that were published. A change to either rule needs a new version.
  *
- * @param capRule how events are charged, refused and tallied
- * @param estimator how estimates follow from published values
+ * @param capRule how events are charged and refused
+ * @param estimator how events are tallied, and how estimates follow from published values
  */
 public record RuleVersions(int capRule, int estimator) {
     private static final int NEWEST_CAP_RULE = 2;
-    private static final int NEWEST_ESTIMATOR = 1;
+    private static final int NEWEST_ESTIMATOR = 2;
 
     /** The rules of a plan that names none. */
     public static final RuleVersions FIRST = new RuleVersions(1, 1);
@@ -25,6 +25,11 @@ public record RuleVersions(int capRule, int estimator) {
     /** Under the first cap rule, rollups share the main key's points and tallies, and can refuse an event for it. */
     public boolean rollupsHaveOwnCaps() {
         return capRule >= 2;
+    }
+
+    /** Under the first estimator, tallies follow a listener only to about four times the points. */
+    public boolean talliesHaveTiers() {
+        return estimator >= 2;
     }
 
     private static void requireKnown(String rule, int version, int newest) {

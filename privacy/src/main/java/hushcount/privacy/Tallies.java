@@ -1,14 +1,16 @@
 package hushcount.privacy;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Reserved keys that count a sample of the counted and of the capped events, over everyone and by group. They are
- * stored and noised like any key and never listed. {@link Estimator} reads them. The constants are the main key's
+ * stored and noised like any key and never listed. {@link TallyRule} samples and {@link Estimator} reads them. The constants are the main key's
  * tallies; each rollup has the same four, at {@link #indexOf}.
  */
 public final class Tallies {
-    /** The key indexes of counted and capped events over everyone. Such a key has no fields. */
+    /** The key indexes of counted and capped events over everyone. Such a key has no fields but its tier's. */
     public static final int ALL_COUNTED = Parameters.MAX_KEYS;
 
     public static final int ALL_CAPPED = ALL_COUNTED + 1;
@@ -20,8 +22,11 @@ public final class Tallies {
 
     private static final int PER_KEY_INDEX = 4;
 
-    /** The most events of one listener and day that are tallied. */
-    static final int PER_LISTENER = 32;
+    /** The largest L2 norm of one listener's day on a key's tallies over everyone, and again on those by group. */
+    static final int NORM = 32;
+
+    /** The counted tier and the first capped one need no field to tell them apart. */
+    private static final int UNNAMED_TIERS = 2;
 
     private Tallies() {}
 
@@ -43,11 +48,6 @@ public final class Tallies {
         return tallyIndex >= indexOf(GROUP_COUNTED, keyIndexOf(tallyIndex));
     }
 
-    /** One event in this many is tallied, so that the tallies follow a listener to about four times the points. */
-    static int stride(Caps caps) {
-        return Math.ceilDiv(4 * Math.max(caps.points(), 128), PER_LISTENER);
-    }
-
     /** The part of the estimation's share that goes to the tallies over everyone, which are large and need little. */
     static double shareOfAll(boolean grouped) {
         return grouped ? 0.1 : 1;
@@ -65,14 +65,29 @@ public final class Tallies {
                 .toList();
     }
 
-    /** The main key's counted and capped tally of a group, or of everyone if no values are given. */
-    public static List<byte[]> keys(List<String> group) {
-        return keys(0, group);
+    /** The key index whose tallies serve a key index: itself, unless rollups share the main key's caps. */
+    static int ownerOf(Parameters parameters, int keyIndex) {
+        return keyIndex < parameters.capRules() ? keyIndex : 0;
     }
 
-    /** The same for any key index under {@link Parameters#capRules}. */
-    public static List<byte[]> keys(int keyIndex, List<String> group) {
-        int counted = indexOf(group.isEmpty() ? ALL_COUNTED : GROUP_COUNTED, keyIndex);
-        return List.of(KeyCodec.encode(counted, group), KeyCodec.encode(counted + 1, group));
+    /** The key index of a tier of the main key's or of a rollup's tallies. */
+    public static int indexOfTier(int tier, int keyIndex, boolean ofGroup) {
+        return indexOf(ofGroup ? GROUP_COUNTED : ALL_COUNTED, keyIndex) + Math.min(tier, UNNAMED_TIERS - 1);
+    }
+
+    /** The fields that a tier's key has after its group's. */
+    public static List<String> fieldsOfTier(int tier) {
+        return tier < UNNAMED_TIERS ? List.of() : List.of(Integer.toString(tier));
+    }
+
+    /** By tier, the tallies that serve a key index: a group's, or everyone's if no values are given. */
+    public static List<byte[]> keys(Parameters parameters, int keyIndex, List<String> group) {
+        int owner = ownerOf(parameters, keyIndex);
+        return IntStream.range(0, TallyRule.tiers(parameters.versions()))
+                .mapToObj(tier -> KeyCodec.encode(
+                        indexOfTier(tier, owner, !group.isEmpty()),
+                        Stream.concat(group.stream(), fieldsOfTier(tier).stream())
+                                .toList()))
+                .toList();
     }
 }

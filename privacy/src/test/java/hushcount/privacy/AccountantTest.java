@@ -58,7 +58,7 @@ class AccountantTest {
             spent[key] /= Math.pow(calibration.scale(key), 2);
             for (int tally :
                     key == 1 ? List.of(Tallies.ALL_CAPPED) : List.of(Tallies.ALL_CAPPED, Tallies.GROUP_COUNTED)) {
-                spent[key] += Math.pow(Tallies.PER_LISTENER / calibration.scale(Tallies.indexOf(tally, key)), 2);
+                spent[key] += Math.pow(Tallies.NORM / calibration.scale(Tallies.indexOf(tally, key)), 2);
             }
             spent[key] *= Math.pow(Budget.of(parameters).multiplier(), 2);
         }

@@ -2,7 +2,6 @@ package hushcount.privacy;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import hushcount.privacy.CapRule.Fit;
 import java.util.Arrays;
@@ -183,27 +182,5 @@ class CapRuleTest {
                     .isLessThanOrEqualTo(caps.perHour() > 0 ? caps.perHour() : 300);
         }
         assertThat(fullest).isGreaterThan(0.99);
-    }
-
-    @Test
-    void aListenerIsTalliedALimitedNumberOfTimesAndOnlyWithEstimates() {
-        CapRule rule = new CapRule(Calibration.of(Parameters.DEFAULT.withCaps(new Caps(128, 4, 5))));
-        assertThat((double) new SplittableRandom(1)
-                        .longs(160_000)
-                        .filter(bits -> rule.tallies(0, bits))
-                        .count())
-                .isCloseTo(10_000, within(400.0));
-        long state = 0;
-        int tallied = 0;
-        int[] fresh = {0};
-        for (int minute = 0; minute < MINUTES; minute++) {
-            state = rule.fit(state, fresh, minute) == Fit.FITS ? rule.charge(state, fresh, minute) : state;
-            if (rule.tallies(state, 0)) {
-                state = rule.afterTally(state);
-                tallied++;
-            }
-        }
-        assertThat(tallied).isEqualTo(Tallies.PER_LISTENER);
-        assertThat(new CapRule(Calibration.of(Fixtures.plain())).tallies(0, 0)).isFalse();
     }
 }

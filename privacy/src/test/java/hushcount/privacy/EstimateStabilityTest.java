@@ -3,8 +3,6 @@ package hushcount.privacy;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.privacy.Estimator.Reading;
-import hushcount.privacy.Estimator.Trend;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -53,21 +51,17 @@ class EstimateStabilityTest {
         IntToDoubleFunction capped = minute -> all.applyAsDouble(minute) - counted.applyAsDouble(minute);
         long[] raw = series(all, HIT_SHARE);
         long[] exact = series(counted, HIT_SHARE);
-        double sampled = 1.0 / Tallies.stride(Parameters.DEFAULT.caps());
         Misses ofCount = new Misses();
         Misses ofEstimate = new Misses();
         for (int day = 0; day < DAYS; day++) {
             Publisher publisher = new Publisher(new DayPlan(Fixtures.DAY + day, CALIBRATION, Fixtures.SECRET));
-            List<byte[]> everyone = Tallies.keys(List.of());
-            List<byte[]> region = Tallies.keys(List.of("US"));
-            long[] counts = published(publisher, Fixtures.key(1), exact.clone());
-            List<long[]> tallies = List.of(
-                    published(publisher, everyone.get(0), series(counted, sampled)),
-                    published(publisher, everyone.get(1), series(capped, sampled)),
-                    published(publisher, region.get(0), series(counted, sampled / 5)),
-                    published(publisher, region.get(1), series(capped, sampled / 5)));
+            long[] counts = Fixtures.published(publisher, Fixtures.key(1), exact.clone());
+            Estimator estimator = new Estimator(CALIBRATION, 0, tallies(publisher, List.of(), counted, capped, 1))
+                    .ofGroup(tallies(publisher, List.of("US"), counted, capped, 0.2));
             long[] estimates = IntStream.range(0, MINUTES)
-                    .mapToLong(minute -> estimate(counts, tallies, minute))
+                    .mapToLong(minute -> estimator
+                            .total(minute, counts[Estimator.anchor(minute)], counts[minute])
+                            .value())
                     .toArray();
             ofCount.add(counts, exact, raw);
             ofEstimate.add(estimates, raw, raw);
@@ -80,25 +74,26 @@ class EstimateStabilityTest {
                 .isLessThan(Math.max(2 * ofCount.worstSwing, 0.005 * (double) raw[MINUTES - 1]));
     }
 
-    private static long estimate(long[] counts, List<long[]> tallies, int minute) {
-        int anchor = Estimator.anchor(minute);
-        List<Reading> readings = tallies.stream()
-                .map(tally -> new Reading(tally[Estimator.earlierAnchor(minute)], tally[anchor], tally[minute]))
-                .toList();
-        Estimator estimator = new Estimator(CALIBRATION, minute);
-        Trend ofAll = estimator.ofAll(readings.get(0), readings.get(1));
-        Trend trend = estimator.ofGroup(readings.get(2), readings.get(3), ofAll);
-        return estimator.estimate(0, counts[anchor], counts[minute], trend);
+    /** Nobody here has enough capped events to reach the sparser tiers, which hold only noise. */
+    private static Estimator.Published tallies(
+            Publisher publisher,
+            List<String> group,
+            IntToDoubleFunction counted,
+            IntToDoubleFunction capped,
+            double share) {
+        TallyRule rule = new TallyRule(Parameters.DEFAULT, 0);
+        List<byte[]> keys = Tallies.keys(Parameters.DEFAULT, 0, group);
+        long[][] tallies = new long[keys.size()][];
+        for (int tier = 0; tier < tallies.length; tier++) {
+            long[] exact = series(tier == 0 ? counted : capped, tier > 1 ? 0 : share / (double) rule.stride(tier));
+            tallies[tier] = Fixtures.published(publisher, keys.get(tier), exact);
+        }
+        return (tier, minute) -> tallies[tier][minute];
     }
 
     private static long[] series(IntToDoubleFunction events, double share) {
         return IntStream.range(0, MINUTES)
                 .mapToLong(minute -> Math.round(share * events.applyAsDouble(minute)))
                 .toArray();
-    }
-
-    private static long[] published(Publisher publisher, byte[] key, long[] counts) {
-        publisher.publishSeries(key, 0, key.length, 0, MINUTES - 1, counts);
-        return counts;
     }
 }

@@ -1,20 +1,34 @@
 package hushcount.privacy;
 
+import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
-import hushcount.privacy.Estimator.Reading;
-import hushcount.privacy.Estimator.Trend;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EstimatorTest {
     private static final int MINUTE = 655;
+    private static final Parameters PARAMETERS = Parameters.DEFAULT.withCaps(new Caps(120, 4, 0, Repeats.SPACED));
+    private static final Calibration CALIBRATION = Calibration.of(PARAMETERS);
+    private static final TallyRule RULE = new TallyRule(PARAMETERS, 0);
 
-    private final Estimator estimator = new Estimator(Calibration.of(Parameters.DEFAULT), MINUTE);
-    private final Trend ofAll = estimator.ofAll(
-            new Reading(100_000_000, 100_000_000, 102_000_000), new Reading(25_000_000, 25_000_000, 25_500_000));
+    private final Estimator ofAll = new Estimator(CALIBRATION, 0, tallies(1e9, 1.02e9, 2.5e8, 2.55e8));
+
+    /** Tallies of so many counted and capped events, before the present minute and at it. */
+    private static Estimator.Published tallies(double counted, double countedNow, double capped, double cappedNow) {
+        double[][] events = {{counted, countedNow}, {capped, cappedNow}};
+        return (tier, minute) ->
+                tier > 1 ? 0 : Math.round(events[tier][minute < MINUTE ? 0 : 1] / (double) RULE.stride(tier));
+    }
+
+    private static double refused(Estimator estimator) {
+        return estimator.total(MINUTE, 1000L, 1000).refusedShare();
+    }
 
     @Test
     void anchorsEndSpansOfThirtyTwoMinutes() {
@@ -26,45 +40,66 @@ class EstimatorTest {
 
     @Test
     void aSteadyKeyIsCarriedFromItsAnchorAndScaledUp() {
-        assertThat(estimator.estimate(0, 1000, 1150, ofAll)).isCloseTo((long) (1000 * 1.02 * 1.25), within(1L));
+        assertThat(ofAll.total(MINUTE, 1000L, 1150).value()).isCloseTo((long) (1000 * 1.02 * 1.25), within(1L));
     }
 
     @Test
     void aSpikeIsFollowed() {
-        assertThat(estimator.estimate(0, 1000, 20_000, ofAll)).isCloseTo(25_000L, within(30L));
+        assertThat(ofAll.total(MINUTE, 1000L, 20_000).value()).isCloseTo(25_000L, within(30L));
     }
 
     @Test
     void aSuddenFloodOfCappedEventsIsFollowed() {
-        Reading counted = new Reading(100_000_000, 100_000_000, 100_000_000);
-        assertThat(estimator.ofAll(counted, new Reading(0, 0, 50_000_000)).capped())
-                .isCloseTo(0.5, within(0.001));
+        assertThat(refused(new Estimator(CALIBRATION, 0, tallies(1e9, 1e9, 0, 5e8))))
+                .isCloseTo(1 / 3.0, within(0.001));
     }
 
     @Test
     void aLargeGroupHasItsOwnTrendAndASmallOneEveryones() {
-        assertThat(estimator
-                        .ofGroup(
-                                new Reading(9_900_000, 9_900_000, 10_000_000),
-                                new Reading(4_950_000, 4_950_000, 5_000_000),
-                                ofAll)
-                        .capped())
-                .isCloseTo(0.5, within(0.001));
-        assertThat(estimator
-                        .ofGroup(new Reading(-800, -800, 300), new Reading(900, 900, 4000), ofAll)
-                        .capped())
-                .isCloseTo(0.25, within(0.005));
-        assertThat(estimator
-                        .ofGroup(new Reading(0, 0, -300), new Reading(0, 0, 4000), ofAll)
-                        .capped())
-                .isEqualTo(ofAll.capped());
+        assertThat(refused(ofAll.ofGroup(tallies(0.99e8, 1e8, 4.95e7, 5e7)))).isCloseTo(1 / 3.0, within(0.001));
+        assertThat(refused(ofAll.ofGroup(tallies(-8000, 3000, 9000, 40_000)))).isCloseTo(0.2, within(0.004));
+        assertThat(refused(ofAll.ofGroup(tallies(0, -3000, 0, 40_000)))).isEqualTo(refused(ofAll));
     }
 
     @Test
     void withoutNoiseOrCappedEventsTheEstimateIsTheCount() {
-        Estimator exact = new Estimator(Calibration.of(Parameters.DEFAULT.withEpsilon(1e7)), MINUTE);
-        Trend trend = exact.ofAll(new Reading(3, 3, 9), new Reading(0, 0, 0));
-        assertThat(LongStream.of(0, 7, 8, 1L << 40).map(count -> exact.estimate(0, count / 2, count, trend)))
+        Estimator exact = new Estimator(Calibration.of(PARAMETERS.withEpsilon(1e7)), 0, tallies(30, 90, 0, 0));
+        assertThat(LongStream.of(0, 7, 8, 1L << 40)
+                        .map(count -> exact.total(MINUTE, count / 2, count).value()))
                 .containsExactly(0L, 7L, 8L, 1L << 40);
+        assertThat(exact.change(MINUTE - 1, MINUTE, 100, 700).value()).isEqualTo(600);
+    }
+
+    @Test
+    void aLargeKeysIntervalAllowsForBiasWhereEventsAreRefused() {
+        Estimate estimate = ofAll.total(MINUTE, 1_000_000L, 1_020_000);
+        assertThat((double) estimate.high() / estimate.value()).isBetween(1.04, 1.2);
+        Estimate uncapped =
+                new Estimator(CALIBRATION, 0, tallies(1e9, 1.02e9, 0, 0)).total(MINUTE, 1_000_000L, 1_020_000);
+        assertThat((double) uncapped.high() / uncapped.value()).isBetween(1.0, 1.003);
+    }
+
+    @Test
+    void inASumBiasAddsUpAndNoiseAveragesOut() {
+        Estimate large = ofAll.total(MINUTE, 1_000_000L, 1_020_000);
+        assertThat(large.plus(large).high()).isCloseTo(2 * large.high(), withinPercentage(0.1));
+        Estimate up = ofAll.total(MINUTE, 100L, 100);
+        Estimate nothing = IntStream.range(0, 5000)
+                .mapToObj(_ -> up.plus(ofAll.total(MINUTE, -100L, -100)))
+                .reduce(Estimate.ZERO, Estimate::plus);
+        assertThat(nothing.high()).isCloseTo(100 * (up.high() - up.value()), withinPercentage(5));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"92, false", "150, false", "3240, true"})
+    void aSteadyKeyIsEstimatedAllDayAndFlaggedIfItsCountFreezes(int eventsPerListener, boolean frozen) {
+        SimulatedDay day = new SimulatedDay(CALIBRATION, eventsPerListener, 1e7);
+        assertThat(day.total(MINUTES - 1).value()).isCloseTo(day.raw(MINUTES - 1), withinPercentage(3));
+        assertThat(day.total(MINUTES - 1).saturated()).isEqualTo(frozen);
+        for (int since : new int[] {59, 719, 1379}) {
+            assertThat(day.change(since, since + 60).value())
+                    .isCloseTo(day.raw(since + 60) - day.raw(since), withinPercentage(10));
+        }
+        assertThat(day.change(1379, 1439).saturated()).isEqualTo(frozen);
     }
 }

@@ -33,6 +33,11 @@ final class Fixtures {
         return series;
     }
 
+    static long[] published(Publisher publisher, byte[] key, long[] counts) {
+        publisher.publishSeries(key, 0, key.length, 0, MINUTES - 1, counts);
+        return counts;
+    }
+
     /** The squared norm of the tree's measurements of counts by minute, from their definition. */
     static double squaredNorm(List<Double> shares, int[] counts) {
         double total = Arrays.stream(counts).sum();

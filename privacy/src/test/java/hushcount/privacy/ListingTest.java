@@ -70,7 +70,7 @@ class ListingTest {
                 .allMatch(
                         key -> lax.firstListed(key, 0, key.length, 0, 1439, usual.floor(0) - 1) == Publisher.NOT_LISTED)
                 .anyMatch(key -> lax.firstListed(key, 0, key.length, 0, 1439, usual.floor(0)) >= 0);
-        assertThat(Tallies.keys(List.of("US")))
+        assertThat(Tallies.keys(Parameters.DEFAULT, 0, List.of("US")))
                 .allMatch(key -> lax.firstListed(key, 0, key.length, 0, 1439, 1L << 60) == Publisher.NOT_LISTED)
                 .allMatch(key -> lax.listingBar(key, 0, key.length, 0, 1439) == Long.MAX_VALUE);
     }

@@ -67,7 +67,7 @@ final class Game {
             }
         }
         if (scenario.parameters().estimation().enabled()) {
-            keys.addAll(Tallies.keys(List.of("R" + trial)));
+            keys.addAll(Tallies.keys(scenario.parameters(), 0, List.of("R" + trial)));
         }
         return keys;
     }
@@ -96,7 +96,7 @@ final class Game {
         }
     }
 
-    /** One event each, with an id that is never tallied. */
+    /** One event each, the same in both worlds. */
     private EventBatch others(int trial) {
         EventBatch.Writer events = new EventBatch.Writer(scenario.parameters().fields());
         for (int other = 1; other <= background * scenario.tracks(); other++) {
@@ -107,7 +107,7 @@ final class Game {
         return events.finish();
     }
 
-    /** The ids are small, so every event asks to be tallied. */
+    /** The ids are small, so every capped event asks to be tallied. */
     private EventBatch target(int trial, int sent, List<Play> plays) {
         EventBatch.Writer events = new EventBatch.Writer(scenario.parameters().fields());
         int id = sent << Short.SIZE;

@@ -12,6 +12,7 @@ import hushcount.server.counter.query.KeyCounts;
 import hushcount.wire.EventBatch;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -39,8 +40,8 @@ class NeighboursTest {
                         IntStream.range(0, TRACKS)
                                 .mapToObj(track -> KeyCodec.encode(0, List.of("t" + track, "US")))
                                 .toList(),
-                        Tallies.keys(List.of()),
-                        Tallies.keys(List.of("US")))
+                        Tallies.keys(Parameters.DEFAULT, 0, List.of()),
+                        Tallies.keys(Parameters.DEFAULT, 0, List.of("US")))
                 .flatMap(List::stream)
                 .toList();
         long[] moved = movedByTarget(Parameters.DEFAULT, plays, keys);
@@ -50,8 +51,10 @@ class NeighboursTest {
                 .allMatch(track -> moved[track] >= 0 && moved[track] <= (track % 2 == 0 ? caps.perKey() : 0));
         assertThat(IntStream.range(0, TRACKS).mapToLong(track -> moved[track]).sum())
                 .isBetween((long) caps.points() / caps.perKey(), (long) caps.points());
-        assertThat(List.of(moved[TRACKS] + moved[TRACKS + 1], moved[TRACKS + 2] + moved[TRACKS + 3]))
-                .containsOnly(32L);
+        int tiers = (moved.length - TRACKS) / 2;
+        long[] overEveryone = Arrays.copyOfRange(moved, TRACKS, TRACKS + tiers);
+        assertThat(Arrays.copyOfRange(moved, TRACKS + tiers, moved.length)).isEqualTo(overEveryone);
+        assertThat(Arrays.stream(overEveryone).map(each -> each * each).sum()).isBetween(24L * 24 + 12 * 12, 32L * 32);
     }
 
     @Test

@@ -44,6 +44,10 @@ public final class Diary {
         return mix((long) listener << 32 | event);
     }
 
+    long listenerHash() {
+        return mix(~(long) listener);
+    }
+
     void load(Population.Reader reader, int number) {
         listener = number;
         size = 0;

@@ -1,6 +1,7 @@
 package hushcount.cli.plan;
 
 import hushcount.privacy.Parameters;
+import hushcount.privacy.TallyRule;
 import hushcount.server.config.Minutes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,29 +92,29 @@ final class Projection {
         }
     }
 
-    /** By outcome, then group, with everyone last. A group's is drawn towards its events at everyone's rate. */
+    /** By tier, then group, with everyone last. A group's is drawn towards its events at everyone's rate. */
     private long[][][] tallies(int trial) {
-        long[][][] tallies = new long[2][raw.length + 1][];
-        for (int outcome = 0; outcome < 2; outcome++) {
-            long[] everyones = trials.get(trial).tally(0, raw.length, outcome, scale);
-            long[] allEvents = withOutcome(outcome, simulation.raw(), simulation.counted(trial));
-            tallies[outcome][raw.length] = everyones;
+        long[][][] tallies = new long[trials.get(trial).tiers()][raw.length + 1][];
+        for (int tier = 0; tier < tallies.length; tier++) {
+            long[] everyones = trials.get(trial).tally(0, raw.length, tier, scale);
+            long[] allEvents = eventsOfTier(tier, simulation.raw(), simulation.counted(trial));
+            tallies[tier][raw.length] = everyones;
             for (int group = 0; group < raw.length; group++) {
-                long[] own = trials.get(trial).tally(group, group + 1, outcome, scale);
-                long[] groupEvents = withOutcome(outcome, raw[group], counted[trial][group]);
+                long[] own = trials.get(trial).tally(group, group + 1, tier, scale);
+                long[] groupEvents = eventsOfTier(tier, raw[group], counted[trial][group]);
                 double trust = trust((double) own[LAST]);
                 Arrays.setAll(own, minute -> {
                     double expected = (double) groupEvents[minute] * everyones[minute] / Math.max(1, allEvents[minute]);
                     return Math.round(trust * own[minute] + (1 - trust) * expected);
                 });
-                tallies[outcome][group] = own;
+                tallies[tier][group] = own;
             }
         }
         return tallies;
     }
 
-    private static long[] withOutcome(int outcome, long[] all, long[] kept) {
-        return outcome == 0
+    private static long[] eventsOfTier(int tier, long[] all, long[] kept) {
+        return tier == TallyRule.COUNTED_TIER
                 ? kept
                 : IntStream.range(0, MINUTES)
                         .mapToLong(minute -> all[minute] - kept[minute])
@@ -142,8 +143,7 @@ final class Projection {
             releases = new Releases(
                     simulation,
                     trials.get(trial),
-                    (first, end, outcome, _) ->
-                            tallies.get(trial)[outcome][end - first == 1 ? first : raw.length].clone());
+                    (first, end, tier, _) -> tallies.get(trial)[tier][end - first == 1 ? first : raw.length].clone());
         }
 
         void add(KeyDay key, double shrink, double weight) {

@@ -3,15 +3,15 @@ package hushcount.cli.plan;
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.privacy.Calibration;
+import hushcount.privacy.Estimate;
 import hushcount.privacy.Estimator;
-import hushcount.privacy.Estimator.Reading;
-import hushcount.privacy.Estimator.Trend;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Publisher;
 import hushcount.privacy.Tallies;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** What analysts would read of a trial's keys, from the product's own noise, listing and estimates. One per thread. */
@@ -23,9 +23,8 @@ public final class Releases {
     private final Publisher publisher;
     private final long[] thresholds;
     private final long leastListable;
-    private final List<Estimator> estimators;
     /** By group, made when first needed, and last over everyone. */
-    private final Trend[][] trends;
+    private final Map<Integer, Estimator> estimators = new HashMap<>();
 
     private final long[] counts = new long[MINUTES];
     private final long[] estimates = new long[MINUTES];
@@ -33,7 +32,7 @@ public final class Releases {
 
     /** Gives exact running tallies as {@link Trial#tally} does, in a new array. */
     interface TallySource {
-        long[] tally(int firstGroup, int endGroup, int outcome, double scale);
+        long[] tally(int firstGroup, int endGroup, int tier, double scale);
     }
 
     public Releases(Simulation simulation, Trial trial) {
@@ -53,10 +52,6 @@ public final class Releases {
                 .mapToLong(minute -> thresholds[minute] - (long) (5 * calibration.stddev(0, minute)))
                 .min()
                 .orElseThrow();
-        estimators = IntStream.range(0, MINUTES)
-                .mapToObj(minute -> new Estimator(calibration, minute))
-                .toList();
-        trends = new Trend[simulation.groups() + 1][0];
     }
 
     /** False if listing the key would take noise of five standard deviations. */
@@ -102,44 +97,51 @@ public final class Releases {
         if (!calibration.parameters().estimation().enabled()) {
             return counts;
         }
-        boolean grouped = !calibration.parameters().estimation().by().isEmpty();
-        Trend[] trend = trends(grouped ? key.group() : simulation.groups());
+        Estimator estimator = estimatorOf(key);
         for (int minute = first; minute < MINUTES; minute++) {
-            estimates[minute] = Estimator.anchor(minute) < readableFrom
-                    ? Estimator.scaleUp((double) counts[minute], trend[minute])
-                    : estimators
-                            .get(minute)
-                            .estimate(0, counts[Estimator.anchor(minute)], counts[minute], trend[minute]);
+            estimates[minute] = total(estimator, minute).value();
         }
         return estimates;
     }
 
-    private Trend[] trends(int group) {
-        if (trends[group].length == 0) {
-            boolean all = group == simulation.groups();
-            List<byte[]> keys = Tallies.keys(all ? List.of() : List.of(Integer.toString(group)));
-            long[][] tallies = new long[2][];
-            for (int outcome = 0; outcome < 2; outcome++) {
-                tallies[outcome] =
-                        tallySource.tally(all ? 0 : group, all ? group : group + 1, outcome, simulation.scale());
-                publisher.publishSeries(
-                        keys.get(outcome), 0, keys.get(outcome).length, 0, MINUTES - 1, tallies[outcome]);
-            }
-            Trend[] found = new Trend[MINUTES];
-            Arrays.setAll(found, minute -> {
-                Reading counted = reading(tallies[0], minute);
-                Reading capped = reading(tallies[1], minute);
-                Estimator estimator = estimators.get(minute);
-                return all
-                        ? estimator.ofAll(counted, capped)
-                        : estimator.ofGroup(counted, capped, trends(simulation.groups())[minute]);
-            });
-            trends[group] = found;
-        }
-        return trends[group];
+    /** The estimate of the running total of the key last published. */
+    public Estimate total(KeyDay key, int minute) {
+        return total(estimatorOf(key), minute);
     }
 
-    private static Reading reading(long[] series, int minute) {
-        return new Reading(series[Estimator.earlierAnchor(minute)], series[Estimator.anchor(minute)], series[minute]);
+    /** The estimate of its change. */
+    public Estimate change(KeyDay key, int since, int minute) {
+        return estimatorOf(key).change(since, minute, counts[since], counts[minute]);
+    }
+
+    private Estimate total(Estimator estimator, int minute) {
+        int anchor = Estimator.anchor(minute);
+        return estimator.total(minute, anchor < readableFrom ? null : counts[anchor], counts[minute]);
+    }
+
+    private Estimator estimatorOf(KeyDay key) {
+        return estimatorOf(calibration.parameters().estimation().by().isEmpty() ? simulation.groups() : key.group());
+    }
+
+    private Estimator estimatorOf(int group) {
+        Estimator estimator = estimators.get(group);
+        if (estimator == null) {
+            estimator = group == simulation.groups()
+                    ? new Estimator(calibration, 0, tallies(0, group, List.of()))
+                    : estimatorOf(simulation.groups())
+                            .ofGroup(tallies(group, group + 1, List.of(Integer.toString(group))));
+            estimators.put(group, estimator);
+        }
+        return estimator;
+    }
+
+    private Estimator.Published tallies(int firstGroup, int endGroup, List<String> name) {
+        List<byte[]> keys = Tallies.keys(calibration.parameters(), 0, name);
+        long[][] tallies = new long[keys.size()][];
+        for (int tier = 0; tier < tallies.length; tier++) {
+            tallies[tier] = tallySource.tally(firstGroup, endGroup, tier, simulation.scale());
+            publisher.publishSeries(keys.get(tier), 0, keys.get(tier).length, 0, MINUTES - 1, tallies[tier]);
+        }
+        return (tier, minute) -> tallies[tier][minute];
     }
 }

@@ -8,6 +8,7 @@ import hushcount.privacy.CapRule;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.TallyRule;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -23,7 +24,7 @@ public final class Trial implements Bounding {
     private final ThreadLocal<Admission> admissions;
 
     private final Population population;
-    /** By group, then counted or capped, then minute. */
+    /** By group, then tier, then minute. */
     private final AtomicLongArray tallies;
 
     /** The seed decides the noise. */
@@ -34,11 +35,15 @@ public final class Trial implements Bounding {
                 new DaySecret(HexFormat.of().toHexDigits(seed).repeat(4)));
         admissions = ThreadLocal.withInitial(() -> new Admission(plan.calibration()));
         this.population = population;
-        tallies = new AtomicLongArray(2 * population.groups() * MINUTES);
+        tallies = new AtomicLongArray(tiers() * population.groups() * MINUTES);
     }
 
     public DayPlan plan() {
         return plan;
+    }
+
+    int tiers() {
+        return TallyRule.tiers(plan.calibration().versions());
     }
 
     @Override
@@ -53,20 +58,20 @@ public final class Trial implements Bounding {
             int countedKeys = counted[event] ? admission.count(minute) : 0;
             keyStates[key] = admission.keyStates[0];
             int group = population.groupOf(diary.key(event));
-            admission.tally(countedKeys, diary.fingerprint(event), (keyIndex, isCounted) -> {
+            admission.tally(countedKeys, diary.fingerprint(event), diary.listenerHash(), (keyIndex, tier) -> {
                 if (keyIndex == 0) {
-                    tallies.incrementAndGet((2 * group + (isCounted ? 0 : 1)) * MINUTES + minute);
+                    tallies.incrementAndGet((tiers() * group + tier) * MINUTES + minute);
                 }
             });
         }
     }
 
-    /** The exact running tally over the groups from {@code first} up to {@code end}: of outcome 0, counted, or 1, capped. */
-    long[] tally(int first, int end, int outcome, double scale) {
+    /** A tier's exact running tally over the groups from {@code first} up to {@code end}. */
+    long[] tally(int first, int end, int tier, double scale) {
         long[] counts = new long[MINUTES];
         for (int group = first; group < end; group++) {
             for (int minute = 0; minute < MINUTES; minute++) {
-                counts[minute] += tallies.get((2 * group + outcome) * MINUTES + minute);
+                counts[minute] += tallies.get((tiers() * group + tier) * MINUTES + minute);
             }
         }
         Simulation.accumulate(counts, scale);

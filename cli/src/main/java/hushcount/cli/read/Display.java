@@ -1,8 +1,6 @@
 package hushcount.cli.read;
 
 import hushcount.cli.api.Api;
-import hushcount.cli.api.Table;
-import hushcount.server.config.Json;
 import java.util.List;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -39,28 +37,18 @@ final class Display {
         }
         JsonNode answer = response.require();
         boolean many = answer.path("rows").isArray();
-        JsonNode rows =
-                many ? answer.get("rows") : Json.MAPPER.createArrayNode().add(answer);
+        TerminalRows rows =
+                new TerminalRows(many ? answer.get("rows").valueStream().toList() : List.of(answer));
         if (many && answer.has("minute")) {
             System.out.println("Release " + answer.get("minute").asString());
         }
         System.out.println(
-                rows.isEmpty()
+                rows.rows().isEmpty()
                         ? "No listed key fits. 'hushcount get' also reads keys that are not listed."
-                        : Table.of(rows));
-        if (answer.has("sum") && rows.size() > 1) {
-            System.out.println(
-                    "\nSum\n" + Table.of(Json.MAPPER.createArrayNode().add(answer.get("sum"))));
+                        : rows.table());
+        if (answer.has("sum") && rows.rows().size() > 1) {
+            System.out.println("\nSum\n" + new TerminalRows(List.of(answer.get("sum"))).table());
         }
-        if (answer.has("minute") && rows.path(0).path("missing_minutes").asLong(0) > 0) {
-            System.err.printf(
-                    "The change starts after %s, and leaves out %,d minutes of the period that have no release.%n",
-                    rows.get(0).get("change_since").asString(),
-                    rows.get(0).get("missing_minutes").asLong());
-        }
-        if (rows.path(0).has("estimate")) {
-            System.err.println(
-                    "count is after the caps, and low to high is its 95% interval. estimate aims at all events.");
-        }
+        rows.notes().forEach(System.err::println);
     }
 }

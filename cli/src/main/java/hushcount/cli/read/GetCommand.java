@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
         name = "get",
         header = "Read a key's count, at a minute or through time, or a catalogue's sums.",
         description =
-                "A count runs from midnight UTC and carries noise; low and high are its 95%% interval. The estimate adds back what the caps refused. Needs an"
+                "A count runs from midnight UTC and carries noise; low and high are its 95%% interval. The estimate adds back what the caps refused, and has an interval of its own. Needs an"
                         + " analyst token.",
         footer = {
             "",

@@ -20,11 +20,13 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Caps refuse half of one region's events and none of another's. Estimates must restore both regions' raw counts. */
+/** Caps refuse half of one region's events, none of another's and nearly all of a third's. Estimates must restore them. */
 class EstimatesIT {
     private static final Instant START = Instant.parse("2026-03-06T05:10:00Z");
     private static final Instant LATER = START.plusSeconds(20 * 60);
     private static final int LISTENERS = 12_000;
+    private static final int HEAVY_LISTENERS = 250;
+    private static final int HEAVY_PLAYS = 1000;
     private static final String SETTINGS = """
             privacy.epsilon = 2000
             privacy.lookups = "listed"
@@ -45,6 +47,7 @@ class EstimatesIT {
             try (HushcountClient client = cluster.client().connect()) {
                 assertThat(new Tally().send(client, plays("US", 4))).containsOnly("counted", "capped");
                 assertThat(new Tally().send(client, plays("SE", 2))).containsOnly("counted");
+                assertThat(new Tally().send(client, heavyPlays())).containsOnly("counted", "capped");
             }
             cluster.setClock(LATER.plusSeconds(60));
             cluster.awaitPublished(LATER);
@@ -56,6 +59,12 @@ class EstimatesIT {
                         .require();
                 assertThat(row.required("count").asLong()).isCloseTo(LISTENERS / 2, withinPercentage(5));
                 assertThat(row.required("estimate").asLong()).isCloseTo(LISTENERS, withinPercentage(10));
+                assertThat((long) LISTENERS)
+                        .isBetween(
+                                row.required("estimate_low").asLong(),
+                                row.required("estimate_high").asLong());
+                assertThat(row.required("refused_percent").asLong()).isBetween(46L, 54L);
+                assertThat(row.required("saturated").asBoolean()).isFalse();
                 assertThat(Stream.of(
                                 rows(analyst, "/v1/top?region=US&minute=" + minute),
                                 rows(analyst, "/v1/series?day=2026-03-06&track=t0&region=US")
@@ -84,11 +93,24 @@ class EstimatesIT {
                     .require();
             assertThat(sweden.at("/sum/estimate").asLong()).isCloseTo(2 * LISTENERS, withinPercentage(3));
             assertThat(sweden.at("/rows/2/estimate").isNull()).isTrue();
+
+            JsonNode heavy = analyst.read("/v1/counts?track=loop&region=BR").require();
+            assertThat(heavy.required("estimate").asLong())
+                    .isCloseTo(HEAVY_LISTENERS * HEAVY_PLAYS, withinPercentage(15));
+            assertThat(heavy.required("saturated").asBoolean()).isTrue();
+            assertThat(heavy.required("estimate_high").isNull()).isTrue();
         }
     }
 
     private static Stream<JsonNode> rows(Api analyst, String path) {
         return analyst.read(path).require().required("rows").valueStream();
+    }
+
+    /** Far more than the first tier of the tallies follows. */
+    private static List<Play> heavyPlays() {
+        return IntStream.range(0, HEAVY_LISTENERS * HEAVY_PLAYS)
+                .mapToObj(i -> new Play("e" + i, "BR" + i / HEAVY_PLAYS, "loop", "BR", START))
+                .toList();
     }
 
     /** Each listener plays every track once, beginning with a track of their own. */

@@ -1,7 +1,6 @@
 package hushcount.server.read;
 
 import hushcount.env.Environment;
-import hushcount.privacy.Interval;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Minutes;
 import hushcount.server.counter.query.CounterReader;
@@ -11,6 +10,7 @@ import hushcount.server.counter.query.Row;
 import hushcount.server.read.RowLayout.Extra;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +21,6 @@ import java.util.Spliterators;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,24 +46,22 @@ public final class Listings {
      */
     public Table all(Release release, Selection selection, boolean minuteInRows) {
         KeyFilter filter = selection.in(release.keys());
-        Pages pages = new Pages(
-                after -> counters.listed(release.topology(), release.day(), release.minute(), filter, after),
-                rows -> readings(release, filter, rows, null));
+        Pages pages = new Pages(release, filter);
         return table(
                 release, filter, minuteInRows ? Set.of(Extra.MINUTE) : Set.of(), StreamSupport.stream(pages, false));
     }
 
     public Table top(Release release, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys());
-        Supplier<List<Row>> rows = () -> largest(new Span(null, release), filter, n, n);
-        return table(release, filter, Set.of(), readings(release, filter, rows, null).stream());
+        List<Reading> readings = readings(release, null, () -> largest(new Span(null, release), filter, n, n));
+        return table(release, filter, Set.of(), readings.stream());
     }
 
     public Table risers(Release release, Period period, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys());
         Stream<Reading> readings = period.spans().size() > 1
                 ? risersOverDays(release, period, filter, n)
-                : readings(release, filter, () -> largest(period.spans().getFirst(), filter, n, n), period).stream();
+                : readings(release, period, () -> largest(period.spans().getFirst(), filter, n, n)).stream();
         return table(release, filter, Set.of(Extra.CHANGE), readings);
     }
 
@@ -79,8 +76,8 @@ public final class Listings {
         return new LookUps(env, counters)
                 .readings(release, period, List.copyOf(candidates))
                 .filter(reading -> reading.change() != null)
-                .sorted(Comparator.comparingLong(
-                        reading -> -Objects.requireNonNull(reading.change()).count()))
+                .sorted(Comparator.comparingLong(reading ->
+                        -Objects.requireNonNull(reading.change()).count().count()))
                 .limit(n);
     }
 
@@ -105,75 +102,69 @@ public final class Listings {
     }
 
     /**
-     * Fetches rows and their tallies, and ends at a deadline as a look-up does.
+     * The rows are fetched within their tallies' look-up, so that a ranking, too, ends at a deadline.
      *
      * @param period within the release's day
      */
-    private List<Reading> readings(
-            Release release, KeyFilter filter, Supplier<List<Row>> fetch, @Nullable Period period) {
-        SteadyLookUp steady = new SteadyLookUp(env, counters);
+    private List<Reading> readings(Release release, @Nullable Period period, Supplier<List<Row>> fetch) {
+        SteadyLookUp lookUp = new SteadyLookUp(env, counters);
         List<Row> rows = fetch.get();
-        if (release.parameters().estimation().enabled() && !rows.isEmpty()) {
-            steady.askTallies(release, rows);
-        }
-        DayLookUp.Answer estimates = steady.await().stream().findFirst().orElse(null);
-        Integer since = period == null ? null : period.spans().getFirst().since();
-        double stddevOfChange =
-                since == null ? release.stddev(filter.keyIndex()) : release.stddevSince(filter.keyIndex(), since);
-        double stddev = release.stddev(filter.keyIndex());
-
+        Span span = period == null ? new Span(null, release) : period.spans().getFirst();
+        DayFigures figures =
+                new DayFigures(lookUp, release, rows.stream().map(Row::key).toList(), span.minutes());
+        lookUp.finish();
+        Integer since = span.since();
         return IntStream.range(0, rows.size())
-                .mapToObj(i -> new Reading(
-                        rows.get(i).key(),
-                        release.minute(),
-                        true,
-                        Interval.ofRow(rows.get(i).count(), stddev),
-                        estimates == null ? null : estimates.estimate(i, rows.get(i)),
-                        period == null ? null : change(rows.get(i), since, stddevOfChange),
-                        period == null ? null : period.coverage()))
+                .mapToObj(i -> {
+                    Row row = rows.get(i);
+                    Figure total = figures.total(i, release.minute(), row.atAnchor(), row.count());
+                    Figure change = since == null
+                            ? total
+                            : figures.change(i, since, release.minute(), row.earlier(), row.count());
+                    return period == null
+                            ? new Reading(row.key(), release.minute(), true, total, null, null)
+                            : new Reading(row.key(), release.minute(), true, total, change, period.coverage());
+                })
                 .toList();
     }
 
-    private static Interval change(Row row, @Nullable Integer since, double stddev) {
-        return since == null ? Interval.ofRow(row.count(), stddev) : Interval.ofChange(row.rise(), stddev);
-    }
-
     /** Fetches each page while the one before it is written. */
-    private static final class Pages extends Spliterators.AbstractSpliterator<Reading> {
-        private final Function<byte[], CompletableFuture<Page>> fetch;
-        private final Function<Supplier<List<Row>>, List<Reading>> read;
+    private final class Pages extends Spliterators.AbstractSpliterator<Reading> {
+        private final Release release;
+        private final KeyFilter filter;
         private CompletableFuture<Page> ahead;
-        private List<Reading> readings = List.of();
-        private Page page = new Page(List.of(), false);
-        private int next;
+        private Iterator<Reading> readings;
+        private boolean last;
 
-        Pages(Function<byte[], CompletableFuture<Page>> fetch, Function<Supplier<List<Row>>, List<Reading>> read) {
+        Pages(Release release, KeyFilter filter) {
             super(Long.MAX_VALUE, Spliterator.ORDERED);
-            this.fetch = fetch;
-            this.read = read;
-            ahead = fetch.apply(new byte[0]);
-            turn();
+            this.release = release;
+            this.filter = filter;
+            ahead = fetch(new byte[0]);
+            readings = readings(release, null, this::turn).iterator();
         }
 
-        private void turn() {
-            readings = read.apply(() -> {
-                page = Waiting.awaitCounters(ahead);
-                if (!page.last()) {
-                    ahead = fetch.apply(page.next());
-                }
-                return page.rows();
-            });
-            next = 0;
+        private CompletableFuture<Page> fetch(byte[] after) {
+            return counters.listed(release.topology(), release.day(), release.minute(), filter, after);
+        }
+
+        private List<Row> turn() {
+            Page page = Waiting.awaitCounters(ahead);
+            last = page.last();
+            if (!last) {
+                ahead = fetch(page.next());
+            }
+            return page.rows();
         }
 
         @Override
         public boolean tryAdvance(Consumer<? super Reading> action) {
-            if (next == page.rows().size() && !page.last()) {
-                turn();
+            if (!readings.hasNext() && !last) {
+                readings = readings(release, null, this::turn).iterator();
             }
-            boolean more = next < page.rows().size();
+            boolean more = readings.hasNext();
             if (more) {
-                action.accept(readings.get(next++));
+                action.accept(readings.next());
             }
             return more;
         }

@@ -1,19 +1,17 @@
 package hushcount.server.read;
 
 import hushcount.env.Environment;
-import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Minutes;
 import hushcount.server.counter.query.CounterReader;
-import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.read.RowLayout.Extra;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntToDoubleFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,21 +40,20 @@ public final class LookUps {
     public Table many(Release release, @Nullable Period period, Catalogue catalogue) {
         Catalogue.Keys keys = catalogue.keysOf(release);
         Found found = new Found(release, period, keys.encoded());
-        boolean estimates = release.parameters().estimation().enabled();
-        Sum sum = new Sum(found.coverage, found.roundingsOfChange, estimates);
+        RowLayout layout = found.layout();
+        Supplier<Sum> newSum = () -> new Sum(layout.figures(), found.coverage, found.roundingsOfChange);
+        Sum sum = newSum.get();
         found.readings().forEach(sum::add);
         Map<String, Object> summary = new LinkedHashMap<>();
         summary.put("minute", Minutes.format(release.minute()));
         summary.put("sum", sum.members());
         List<String> groupBy = catalogue.groupBy();
         if (groupBy == null) {
-            return found.layout().table(summary, found.readings());
+            return layout.table(summary, found.readings());
         }
         Map<List<String>, Sum> groups = new LinkedHashMap<>();
         for (int i = 0; i < keys.encoded().size(); i++) {
-            groups.computeIfAbsent(
-                            keys.groups().get(i), _ -> new Sum(found.coverage, found.roundingsOfChange, estimates))
-                    .add(found.reading(i));
+            groups.computeIfAbsent(keys.groups().get(i), _ -> newSum.get()).add(found.reading(i));
         }
         return new Table(
                 summary,
@@ -85,9 +82,7 @@ public final class LookUps {
         private final List<Span> spans;
         private final @Nullable Coverage coverage;
         private final int roundingsOfChange;
-        private final List<DayLookUp.Answer> bySpan;
-        private final double[] stddevs;
-        private final double[] changeVariances;
+        private final List<DayLookUp> bySpan;
 
         Found(Release release, @Nullable Period period, List<byte[]> keys) {
             this.release = release;
@@ -96,20 +91,11 @@ public final class LookUps {
             coverage = period == null ? null : period.coverage();
             requireRoom(keys.size(), spans);
             roundingsOfChange = period == null ? 0 : valuesPerKey(spans);
-            stddevs = forEachKey(release::stddev);
-            changeVariances = forEachKey(index ->
-                    spans.stream().mapToDouble(span -> span.variance(index)).sum());
             SteadyLookUp lookUp = new SteadyLookUp(env, counters);
-            if (!keys.isEmpty()) {
-                spans.forEach(span -> lookUp.ask(span.end(), keys, span.minutes()));
-            }
-            bySpan = lookUp.await();
-        }
-
-        private double[] forEachKey(IntToDoubleFunction figure) {
-            return IntStream.range(0, release.parameters().keys().size())
-                    .mapToDouble(figure)
-                    .toArray();
+            bySpan = spans.stream()
+                    .map(span -> new DayLookUp(lookUp, span.end(), keys, span.minutes()))
+                    .toList();
+            lookUp.finish();
         }
 
         RowLayout layout() {
@@ -125,30 +111,21 @@ public final class LookUps {
         }
 
         Reading reading(int i) {
-            int keyIndex = KeyCodec.keyIndex(keys.get(i), 0);
-            KeyCounts counts = bySpan.getLast().counts(i);
-            int last = spans.getLast().since() == null ? 0 : 1;
-            Interval count = counts.hasCount(last) ? Interval.ofRow(counts.count(last), stddevs[keyIndex]) : null;
             return new Reading(
                     keys.get(i),
                     release.minute(),
-                    counts.listed(last),
-                    count,
-                    bySpan.getLast().estimate(i, last),
-                    roundingsOfChange > 0 ? change(i, keyIndex) : null,
+                    bySpan.getLast().listed(i, release.minute()),
+                    bySpan.getLast().total(i, release.minute()),
+                    coverage == null ? null : change(i),
                     coverage);
         }
 
-        private @Nullable Interval change(int i, int keyIndex) {
-            long change = 0;
+        private @Nullable Figure change(int i) {
+            FigureSum sum = new FigureSum();
             for (int span = 0; span < spans.size(); span++) {
-                KeyCounts counts = bySpan.get(span).counts(i);
-                if (!counts.hasCount(0)) {
-                    return null;
-                }
-                change += spans.get(span).since() == null ? counts.count(0) : counts.count(1) - counts.count(0);
+                sum.add(bySpan.get(span).change(i, spans.get(span)));
             }
-            return Interval.ofSum(change, changeVariances[keyIndex], roundingsOfChange);
+            return sum.figures() < spans.size() ? null : sum.total(roundingsOfChange);
         }
     }
 }

@@ -34,14 +34,6 @@ public record Release(View view, View.Published day, int minute) {
         return calibration().parameters();
     }
 
-    double stddev(int keyIndex) {
-        return calibration().stddev(keyIndex, Minutes.ofDay(minute));
-    }
-
-    double stddevSince(int keyIndex, int earlier) {
-        return calibration().stddevOfChange(keyIndex, Minutes.ofDay(earlier), Minutes.ofDay(minute));
-    }
-
     DayKeys keys() {
         return new DayKeys(day.day());
     }

@@ -1,6 +1,5 @@
 package hushcount.server.read;
 
-import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.server.read.format.Column;
@@ -20,27 +19,19 @@ final class RowLayout {
         CHANGE
     }
 
-    static final List<Column> COUNT = intervalColumns("count", "");
-    static final List<Column> CHANGE = intervalColumns("change", "change_");
-    static final List<Column> COVERAGE =
-            List.of(new Column("change_since", Column.Type.MINUTE), new Column("missing_minutes", Column.Type.INTEGER));
     static final Column KEYS = new Column("keys", Column.Type.INTEGER);
-    static final Column ESTIMATE = new Column("estimate", Column.Type.INTEGER);
     private static final Column MINUTE = new Column("minute", Column.Type.MINUTE);
     private static final Column LISTED = new Column("listed", Column.Type.FLAG);
-    private static final List<String> OWN_NAMES = Stream.of(
-                    COUNT, CHANGE, COVERAGE, List.of(KEYS, ESTIMATE, MINUTE, LISTED))
-            .flatMap(List::stream)
+    private static final List<String> OWN_NAMES = Stream.concat(
+                    FigureColumns.ALL.stream(), Stream.of(KEYS, MINUTE, LISTED))
             .map(Column::name)
             .toList();
 
     private final List<Column> columns = new ArrayList<>();
     private final int[][] fieldColumns;
     private final int minuteColumn;
-    private final int countColumn;
-    private final int estimateColumn;
-    private final int changeColumn;
-    private final int coverageColumn;
+    private final FigureColumns figures;
+    private final int firstFigureColumn;
     private final int listedColumn;
 
     /** @param keyIndexes the keys and rollups that rows may have */
@@ -54,10 +45,8 @@ final class RowLayout {
                         .mapToInt(column ->
                                 columns.contains(column) ? columns.indexOf(column) : add(true, List.of(column)))
                         .toArray());
-        countColumn = add(true, COUNT);
-        estimateColumn = add(parameters.estimation().enabled(), List.of(ESTIMATE));
-        changeColumn = add(extras.contains(Extra.CHANGE), CHANGE);
-        coverageColumn = add(extras.contains(Extra.CHANGE), COVERAGE);
+        figures = new FigureColumns(parameters.estimation().enabled(), extras.contains(Extra.CHANGE));
+        firstFigureColumn = add(true, figures.columns());
         listedColumn = add(extras.contains(Extra.LISTED), List.of(LISTED));
     }
 
@@ -72,28 +61,8 @@ final class RowLayout {
                 OWN_NAMES.contains(field.replaceFirst("^(key_)+", "")) ? "key_" + field : field, Column.Type.TEXT);
     }
 
-    private static List<Column> intervalColumns(String name, String prefix) {
-        return List.of(
-                new Column(name, Column.Type.INTEGER),
-                new Column(prefix + "stddev", Column.Type.REAL),
-                new Column(prefix + "low", Column.Type.INTEGER),
-                new Column(prefix + "high", Column.Type.INTEGER));
-    }
-
-    static void putInterval(@Nullable Object[] cells, int at, @Nullable Interval interval) {
-        if (at >= 0 && interval != null) {
-            cells[at] = interval.count();
-            cells[at + 1] = interval.stddev();
-            cells[at + 2] = interval.low();
-            cells[at + 3] = interval.high();
-        }
-    }
-
-    static void putCoverage(@Nullable Object[] cells, int at, @Nullable Coverage coverage) {
-        if (coverage != null) {
-            cells[at] = coverage.since();
-            cells[at + 1] = (long) coverage.missingMinutes();
-        }
+    FigureColumns figures() {
+        return figures;
     }
 
     Table table(Map<String, ?> summary, Stream<Reading> readings) {
@@ -107,12 +76,7 @@ final class RowLayout {
         for (int field = 0; field < places.length; field++) {
             cells[places[field]] = values.get(field);
         }
-        putInterval(cells, countColumn, reading.count());
-        putInterval(cells, changeColumn, reading.change());
-        putCoverage(cells, coverageColumn, reading.coverage());
-        if (estimateColumn >= 0) {
-            cells[estimateColumn] = reading.estimate();
-        }
+        figures.put(cells, firstFigureColumn, reading.total(), reading.change(), reading.coverage());
         if (minuteColumn >= 0) {
             cells[minuteColumn] = reading.minute();
         }

@@ -1,21 +1,22 @@
 package hushcount.server.read;
 
 import hushcount.env.Environment;
-import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.View.Unreadable;
 import hushcount.server.config.Minutes;
 import hushcount.server.counter.query.CounterReader;
-import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.read.RowLayout.Extra;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,51 +121,35 @@ public final class Series {
     }
 
     private Table lookUp(List<Part> parts, Map<String, String> key, @Nullable Integer period) {
-        boolean changes = period != null;
         List<byte[]> encoded =
                 parts.stream().map(part -> part.day().keys().encode(key)).toList();
         SteadyLookUp lookUp = new SteadyLookUp(env, counters);
-        for (int day = 0; day < parts.size(); day++) {
-            lookUp.ask(
-                    parts.get(day).day(),
-                    List.of(encoded.get(day)),
-                    parts.get(day).minutes());
-        }
-        List<DayLookUp.Answer> answers = lookUp.await();
+        // Each day is let go once it is read, with all that its estimates worked out.
+        Queue<DayLookUp> days = IntStream.range(0, parts.size())
+                .mapToObj(day -> new DayLookUp(
+                        lookUp,
+                        parts.get(day).day(),
+                        List.of(encoded.get(day)),
+                        parts.get(day).minutes()))
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        lookUp.finish();
         byte[] shown = encoded.getFirst();
         List<Reading> readings = new ArrayList<>();
-        for (int day = 0; day < parts.size(); day++) {
-            Part part = parts.get(day);
-            KeyCounts counts = answers.get(day).counts(0);
-            int keyIndex = KeyCodec.keyIndex(encoded.get(day), 0);
+        for (Part part : parts) {
+            DayLookUp found = days.remove();
             for (int i = part.firstRow(); i < part.minutes().length; i++) {
+                int minute = part.minutes()[i];
                 readings.add(new Reading(
                         shown,
-                        part.minutes()[i],
-                        counts.listed(i),
-                        count(part, keyIndex, counts, i),
-                        answers.get(day).estimate(0, i),
-                        changes ? change(part, keyIndex, counts, i) : null,
+                        minute,
+                        found.listed(0, minute),
+                        found.total(0, minute),
+                        period == null ? null : found.change(0, part.span(i)),
                         period == null ? null : Coverage.of(List.of(part.span(i)), period)));
             }
         }
-        Set<Extra> extras = changes ? EnumSet.allOf(Extra.class) : EnumSet.of(Extra.MINUTE, Extra.LISTED);
+        Set<Extra> extras = period != null ? EnumSet.allOf(Extra.class) : EnumSet.of(Extra.MINUTE, Extra.LISTED);
         return new RowLayout(parts.getFirst().day().parameters(), Set.of(KeyCodec.keyIndex(shown, 0)), extras)
                 .table(Map.of(), readings.stream());
-    }
-
-    private static @Nullable Interval count(Part part, int keyIndex, KeyCounts counts, int i) {
-        double stddev = part.day().calibration().stddev(keyIndex, Minutes.ofDay(part.minutes()[i]));
-        return counts.hasCount(i) ? Interval.ofRow(counts.count(i), stddev) : null;
-    }
-
-    private static @Nullable Interval change(Part part, int keyIndex, KeyCounts counts, int i) {
-        if (i == 0) {
-            return count(part, keyIndex, counts, i);
-        }
-        double stddev = part.day()
-                .calibration()
-                .stddevOfChange(keyIndex, Minutes.ofDay(part.minutes()[i - 1]), Minutes.ofDay(part.minutes()[i]));
-        return counts.hasCount(i - 1) ? Interval.ofChange(counts.count(i) - counts.count(i - 1), stddev) : null;
     }
 }

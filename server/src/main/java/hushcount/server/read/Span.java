@@ -19,9 +19,4 @@ record Span(@Nullable Integer since, Release end) {
     int[] minutes() {
         return since == null ? new int[] {end.minute()} : new int[] {since, end.minute()};
     }
-
-    double variance(int keyIndex) {
-        double stddev = since == null ? end.stddev(keyIndex) : end.stddevSince(keyIndex, since);
-        return stddev * stddev;
-    }
 }

@@ -2,9 +2,9 @@ package hushcount.server.read;
 
 import hushcount.env.Environment;
 import hushcount.server.counter.query.CounterReader;
-import hushcount.server.counter.query.Row;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * One request's look-ups. They end at a deadline that depends on their size alone, so that the time does not tell a
@@ -18,7 +18,7 @@ final class SteadyLookUp {
     private final Environment env;
     private final CounterReader counters;
     private final long startNanos;
-    private final List<DayLookUp> asked = new ArrayList<>();
+    private final List<Fetch> asked = new ArrayList<>();
     private long stepNanos = BASE_NANOS;
 
     SteadyLookUp(Environment env, CounterReader counters) {
@@ -27,23 +27,17 @@ final class SteadyLookUp {
         this.counters = counters;
     }
 
-    void ask(Release release, List<byte[]> keys, int[] minutes) {
-        add(new DayLookUp(counters, release, keys, minutes));
+    Fetch ask(Release release, List<byte[]> keys, IntStream minutes) {
+        Fetch fetch = new Fetch(counters, release, keys, minutes);
+        stepNanos += fetch.keys() * NANOS_PER_KEY + fetch.values() * NANOS_PER_VALUE;
+        asked.add(fetch);
+        return fetch;
     }
 
-    void askTallies(Release release, List<Row> rows) {
-        add(DayLookUp.ofRows(counters, release, rows));
-    }
-
-    private void add(DayLookUp lookUp) {
-        stepNanos += lookUp.keysAsked() * NANOS_PER_KEY + lookUp.valuesAsked() * NANOS_PER_VALUE;
-        asked.add(lookUp);
-    }
-
-    /** The answers, in the order asked. A failure, too, waits for the deadline. */
-    List<DayLookUp.Answer> await() {
+    /** Waits for all that was asked. A failure, too, waits for the deadline. */
+    void finish() {
         try {
-            return asked.stream().map(DayLookUp::await).toList();
+            asked.forEach(Fetch::await);
         } finally {
             long deadline = startNanos + Math.ceilDiv(env.nanoTime() - startNanos, stepNanos) * stepNanos;
             while (deadline - env.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {

@@ -1,80 +1,55 @@
 package hushcount.server.read;
 
-import hushcount.privacy.Interval;
 import hushcount.server.read.format.Column;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Adds up distinct keys, whose noises are independent. A key whose count or change is null adds nothing to it. */
+/** A row that adds up distinct keys. A key whose count or change is null adds nothing to it. */
 final class Sum {
-    private static final class Total {
-        long sum;
-        double variance;
-        long rows;
-
-        void add(@Nullable Interval row) {
-            if (row != null) {
-                sum += row.count();
-                variance += row.stddev() * row.stddev();
-                rows++;
-            }
-        }
-    }
-
+    private final FigureColumns figures;
     private final @Nullable Coverage coverage;
     private final int roundingsOfChange;
-    private final boolean withEstimate;
-    private final Total counts = new Total();
-    private final Total changes = new Total();
-    private long estimate;
+    private final FigureSum totals = new FigureSum();
+    private final FigureSum changes = new FigureSum();
 
-    /** @param roundingsOfChange how many published counts go into one key's change; 0 if none is asked for */
-    Sum(@Nullable Coverage coverage, int roundingsOfChange, boolean withEstimate) {
+    /**
+     * @param coverage null if no change is asked for
+     * @param roundingsOfChange how many published counts go into one key's change
+     */
+    Sum(FigureColumns figures, @Nullable Coverage coverage, int roundingsOfChange) {
+        this.figures = figures;
         this.coverage = coverage;
-        this.withEstimate = withEstimate;
         this.roundingsOfChange = roundingsOfChange;
     }
 
     void add(Reading reading) {
-        counts.add(reading.count());
+        totals.add(reading.total());
         changes.add(reading.change());
-        estimate += Objects.requireNonNullElse(reading.estimate(), 0L);
     }
 
     List<Column> columns(List<String> labels) {
         List<Column> columns =
                 new ArrayList<>(labels.stream().map(RowLayout::fieldColumn).toList());
-        columns.addAll(RowLayout.COUNT);
-        columns.addAll(withEstimate ? List.of(RowLayout.ESTIMATE) : List.of());
-        columns.addAll(roundingsOfChange > 0 ? RowLayout.CHANGE : List.of());
-        columns.addAll(coverage != null ? RowLayout.COVERAGE : List.of());
+        columns.addAll(figures.columns());
         columns.add(RowLayout.KEYS);
         return columns;
     }
 
     @Nullable
     Object[] cells(List<String> labels) {
-        int estimateColumn = labels.size() + RowLayout.COUNT.size();
-        int changeColumn = estimateColumn + (withEstimate ? 1 : 0);
-        int coverageColumn = changeColumn + (roundingsOfChange > 0 ? RowLayout.CHANGE.size() : 0);
-        int keysColumn = coverageColumn + (coverage != null ? RowLayout.COVERAGE.size() : 0);
-        @Nullable Object[] cells = labels.toArray(new Object[keysColumn + 1]);
-        RowLayout.putInterval(cells, labels.size(), Interval.ofSum(counts.sum, counts.variance, counts.rows));
-        if (withEstimate) {
-            cells[estimateColumn] = estimate;
-        }
-        if (roundingsOfChange > 0) {
-            RowLayout.putInterval(
-                    cells,
-                    changeColumn,
-                    Interval.ofSum(changes.sum, changes.variance, changes.rows * roundingsOfChange));
-        }
-        RowLayout.putCoverage(cells, coverageColumn, coverage);
-        cells[keysColumn] = counts.rows;
+        @Nullable
+        Object[] cells =
+                labels.toArray(new Object[labels.size() + figures.columns().size() + 1]);
+        figures.put(
+                cells,
+                labels.size(),
+                totals.total(totals.figures()),
+                changes.total(changes.figures() * roundingsOfChange),
+                coverage);
+        cells[cells.length - 1] = totals.figures();
         return cells;
     }
 

@@ -66,7 +66,8 @@ class PublishedNumbersTest extends WithStagedNode {
                 node.get("/v1/risers?since=" + since).json().at("/rows/0"),
                 node.get("/v1/releases/latest/counts").lines().getFirst());
         for (JsonNode row : rows) {
-            assertThat(row.propertyNames()).contains("count", "estimate");
+            assertThat(row.propertyNames())
+                    .contains("count", "estimate", "estimate_low", "estimate_high", "refused_percent");
             assertThat(row.properties())
                     .filteredOn(member -> member.getValue().isFloatingPointNumber())
                     .allMatch(member -> member.getKey().endsWith("stddev"));

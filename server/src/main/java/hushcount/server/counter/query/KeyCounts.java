@@ -25,21 +25,6 @@ public final class KeyCounts {
         return position >= firstValue;
     }
 
-    /** The counts at these positions alone, given in rising order. */
-    public KeyCounts select(int[] positions) {
-        int unlisted = 0;
-        int hidden = 0;
-        for (int position : positions) {
-            unlisted += listed(position) ? 0 : 1;
-            hidden += hasCount(position) ? 0 : 1;
-        }
-        long[] selected = new long[positions.length - hidden];
-        for (int index = 0; index < selected.length; index++) {
-            selected[index] = count(positions[hidden + index]);
-        }
-        return new KeyCounts(unlisted, hidden, selected);
-    }
-
     public long count(int position) {
         return values[position - firstValue];
     }

@@ -14,11 +14,11 @@ import java.util.Optional;
 
 /**
  * The published tallies that this node read last. Every estimate needs some, so without this each look-up would wait for
- * four more shards, and two shards would hear from every look-up in the cluster. Published counts never change.
+ * ten more shards, and five shards would hear from every look-up in the cluster. Published counts never change.
  */
 final class RecentTallies {
     private static final int MOST_TALLIES = 2048;
-    private static final int MOST_MINUTES = 6;
+    private static final int MOST_MINUTES = 8;
 
     private record Name(DaySecret day, IntBuffer minutes, ByteBuffer key) {
         Name(Published day, int[] minutes, byte[] key) {

@@ -169,7 +169,7 @@ final class Judge {
                 if (!hasRoom(table, event)) {
                     return Verdict.RETRY;
                 }
-                admission.tally(0, block.id(event), tallies);
+                admission.tally(0, block.id(event), block.listenerHash(event), tallies);
                 table.noteTallied(block, event, book.nextMainState, admission.capStates);
             }
             return verdictFor(fit);
@@ -186,7 +186,7 @@ final class Judge {
                 keys.count(event, Integer.numberOfTrailingZeros(left), minutes[event], outflow);
             }
         }
-        admission.tally(countedKeys, block.id(event), tallies);
+        admission.tally(countedKeys, block.id(event), block.listenerHash(event), tallies);
         table.count(block, event, book.nextMainState, minuteOfDay, admission.capStates, admission.keyStates);
         return Verdict.COUNTED;
     }
@@ -218,20 +218,21 @@ final class Judge {
         return lacked;
     }
 
-    private void tally(int keyIndex, boolean counted) {
+    private void tally(int keyIndex, int tier) {
         Book book = Objects.requireNonNull(eventBooks[charging]);
         tallyKey.clear();
-        tallyKey.writeByte(Tallies.indexOf(counted ? Tallies.ALL_COUNTED : Tallies.ALL_CAPPED, keyIndex));
-        addTallyKey(minutes[charging]);
+        tallyKey.writeByte(Tallies.indexOfTier(tier, keyIndex, false));
+        addTallyKey(tier, minutes[charging]);
         if (book.hasGroups(keyIndex)) {
             tallyKey.clear();
-            tallyKey.writeByte(Tallies.indexOf(counted ? Tallies.GROUP_COUNTED : Tallies.GROUP_CAPPED, keyIndex));
+            tallyKey.writeByte(Tallies.indexOfTier(tier, keyIndex, true));
             keys.writeGroup(charging, book, tallyKey);
-            addTallyKey(minutes[charging]);
+            addTallyKey(tier, minutes[charging]);
         }
     }
 
-    private void addTallyKey(int minute) {
+    private void addTallyKey(int tier, int minute) {
+        Tallies.fieldsOfTier(tier).forEach(tallyKey::writeString);
         long hash = SipHash.hash64(countKey.k0(), countKey.k1(), tallyKey.array(), 0, tallyKey.size());
         outflow.add(minute, hash, tallyKey.array(), 0, tallyKey.size());
     }

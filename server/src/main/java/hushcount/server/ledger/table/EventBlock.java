@@ -30,6 +30,10 @@ public final class EventBlock {
         return size++;
     }
 
+    public long listenerHash(int event) {
+        return hashes[event];
+    }
+
     public long id(int event) {
         return ids[event];
     }

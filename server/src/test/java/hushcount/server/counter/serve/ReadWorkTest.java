@@ -45,7 +45,7 @@ class ReadWorkTest {
     private static final Plan PLAN = Plan.of(new Reference(DAY, Parameters.DEFAULT).plan);
     private static final List<byte[]> HITS = keys(0, 8);
     private static final List<byte[]> OTHERS = keys(100, 105);
-    private static final List<byte[]> TALLIES = Tallies.keys(List.of());
+    private static final List<byte[]> TALLIES = Tallies.keys(Parameters.DEFAULT, 0, List.of());
     private static final int LAST = 330;
 
     @TempDir

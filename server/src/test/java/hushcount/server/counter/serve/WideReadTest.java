@@ -110,7 +110,7 @@ class WideReadTest implements Peers {
 
     @Test
     void aSilentCopyIsPassedOverAndTalliesAreFetchedOnce() {
-        List<byte[]> tally = Tallies.keys(List.of()).subList(0, 1);
+        List<byte[]> tally = Tallies.keys(Parameters.DEFAULT, 0, List.of()).subList(0, 1);
         CompletableFuture<List<KeyCounts>> first = reader.lookUp(topology, day, tally, MINUTE);
         waiting.remove();
         Eventually.obtain("another copy is asked", () -> Optional.ofNullable(waiting.poll()))

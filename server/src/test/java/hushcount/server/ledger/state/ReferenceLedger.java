@@ -2,11 +2,13 @@ package hushcount.server.ledger.state;
 
 import hushcount.privacy.Admission;
 import hushcount.privacy.CapRule;
+import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
 import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.wire.Verdict;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,7 +90,10 @@ final class ReferenceLedger {
                 || (admission.talliesRefusal(event.id())
                         && talliedAsCapped.add(new Holder(day.day(), event.user(), "" + event.id())))) {
             admission.tally(
-                    countedKeys, event.id(), (keyIndex, isCounted) -> tally(event, day, minute, keyIndex, isCounted));
+                    countedKeys,
+                    event.id(),
+                    event.listenerHash(),
+                    (keyIndex, tier) -> tally(event, day, minute, keyIndex, tier));
         }
         Arrays.setAll(states, index -> admission.capStates[index]);
         if (!fits) {
@@ -104,14 +109,15 @@ final class ReferenceLedger {
         return new Ruling(Verdict.COUNTED, minute);
     }
 
-    private void tally(Event event, DayRules day, int minute, int keyIndex, boolean fits) {
-        count(minute, Tallies.indexOf(fits ? Tallies.ALL_COUNTED : Tallies.ALL_CAPPED, keyIndex) + ":");
+    private void tally(Event event, DayRules day, int minute, int keyIndex, int tier) {
         Parameters parameters = day.calibration().parameters();
+        List<List<String>> groups = new ArrayList<>(List.of(List.of()));
         if (parameters.estimation().groups(parameters.keys().get(keyIndex))) {
-            count(
-                    minute,
-                    Tallies.indexOf(fits ? Tallies.GROUP_COUNTED : Tallies.GROUP_CAPPED, keyIndex) + ":"
-                            + name(parameters.estimation().by(), event));
+            groups.add(parameters.estimation().by().stream().map(event::valueOf).toList());
+        }
+        for (List<String> group : groups) {
+            byte[] key = Tallies.keys(parameters, keyIndex, group).get(tier);
+            count(minute, KeyCodec.keyIndex(key, 0) + ":" + String.join("/", KeyCodec.decode(key)));
         }
     }
 

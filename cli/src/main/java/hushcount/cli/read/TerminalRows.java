@@ -1,0 +1,81 @@
+package hushcount.cli.read;
+
+import hushcount.cli.api.Table;
+import hushcount.server.config.Json;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** An answer's rows, made narrow enough for a terminal, and what a reader must know about them. */
+record TerminalRows(List<JsonNode> rows) {
+    private static final List<String> COVERAGE = List.of("change_since", "missing_minutes");
+    private static final List<String> ABOUT_ESTIMATE =
+            List.of("estimate_low", "estimate_high", "refused_percent", "saturated");
+
+    Table table() {
+        boolean gaps = hasGaps();
+        ArrayNode narrow = Json.MAPPER.createArrayNode();
+        for (JsonNode row : rows) {
+            ObjectNode shown = narrow.addObject();
+            String prefix = prefixOf(row);
+            row.forEachEntry((name, value) -> {
+                if (name.equals(prefix + "estimate_low")) {
+                    shown.put(prefix + "estimate_range", range(row, prefix));
+                } else if (name.equals(prefix + "refused_percent")) {
+                    shown.put("refused %", value.isNull() ? "" : value.asString());
+                } else if (!ABOUT_ESTIMATE.contains(name.replaceFirst("^change_", ""))
+                        && (gaps || !COVERAGE.contains(name))) {
+                    shown.set(name, value);
+                }
+            });
+        }
+        return Table.of(narrow);
+    }
+
+    Stream<String> notes() {
+        Stream.Builder<String> notes = Stream.builder();
+        if (rows.stream().anyMatch(row -> row.has("estimate"))) {
+            notes.add("count is after the caps, and estimate aims at all events. Each has a 95% interval beside it.");
+        }
+        if (rows.stream().anyMatch(row -> isSaturated(row, "") || isSaturated(row, "change_"))) {
+            notes.add(
+                    "The caps refused nearly all events, so estimates are saturated: they are guesses, and may be far too"
+                            + " low. Ask the operator for larger caps.");
+        }
+        if (hasGaps()) {
+            notes.add(
+                    "A change covers only part of its period: it starts after change_since, and missing_minutes have no release.");
+        }
+        return notes.build();
+    }
+
+    private boolean hasGaps() {
+        return rows.stream().anyMatch(row -> row.path("missing_minutes").asLong(0) > 0);
+    }
+
+    /** A row with a change is about that. */
+    private static String prefixOf(JsonNode row) {
+        return row.has("change") ? "change_" : "";
+    }
+
+    private static boolean isSaturated(JsonNode row, String prefix) {
+        return row.path(prefix + "saturated").asBoolean(false);
+    }
+
+    private static String range(JsonNode row, String prefix) {
+        JsonNode low = row.required(prefix + "estimate_low");
+        if (low.isNull()) {
+            return "";
+        }
+        return isSaturated(row, prefix)
+                ? String.format(Locale.ROOT, "%,d or more: saturated", low.asLong())
+                : String.format(
+                        Locale.ROOT,
+                        "%,d to %,d",
+                        low.asLong(),
+                        row.required(prefix + "estimate_high").asLong());
+    }
+}

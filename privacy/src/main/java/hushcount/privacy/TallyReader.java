@@ -1,0 +1,201 @@
+package hushcount.privacy;
+
+import static hushcount.privacy.Belief.square;
+import static hushcount.privacy.TallyRule.COUNTED_TIER;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds up the published tiers of everyone's or of one group's tallies. A sparse tier's noise stands for very many events,
+ * so each is believed only as far as the tier before it makes plausible. One per thread.
+ */
+final class TallyReader {
+    /** The minute before the day's first. */
+    static final int MIDNIGHT = -1;
+
+    private static final int FIRST_CAPPED_TIER = COUNTED_TIER + 1;
+
+    /** How far a sparse tier must be from what was expected, in standard deviations, to overrule that. */
+    private static final double SURPRISE = 5;
+
+    /** Activity has a thin tail: the share of listeners that goes on to a tier is expected to shrink by this factor. */
+    private static final double THINNING = 0.2;
+
+    /** How far a group's use of a tier is expected to be from everyone's, relative to that. */
+    private static final double GROUP_SPREAD = 0.5;
+
+    /** How many times its mean pace a tier may fill at in a part of the day. */
+    private static final double PACE_SPREAD = 3;
+
+    /**
+     * The events of some minutes, in units of the counted tier's stride.
+     *
+     * @param noise the variance of {@code counted}
+     * @param cappedNoiseFactor that of {@code capped}, as a multiple of it
+     * @param cappedChance the variance that sampling adds to {@code capped}
+     */
+    record Sample(long counted, double capped, double noise, double cappedNoiseFactor, double cappedChance) {
+        /** Capped events for each counted one. A denominator that may be mere noise gives no sure ratio. */
+        Belief ratio() {
+            return quotient(capped, counted, noise, cappedNoiseFactor);
+        }
+
+        /** The share of all events that was counted. Unlike the ratio, it can be measured when none was. */
+        Belief keptShare() {
+            double all = events();
+            if (all <= 0) {
+                return Belief.UNKNOWN;
+            }
+            double kept = Math.clamp(counted / all, 0, 1);
+            double variance = square(1 - kept) * (noise + Math.max(0, counted) + 1)
+                    + square(kept) * (noise * cappedNoiseFactor + cappedChance);
+            return new Belief(counted / all, variance / square(all));
+        }
+
+        double events() {
+            return counted + capped;
+        }
+    }
+
+    private final Calibration calibration;
+    private final TallyRule rule;
+    private final int tallyIndex;
+    private final Estimator.Published published;
+    private final @Nullable TallyReader ofAll;
+    private final Map<Integer, Belief[]> tiersByMinute = new HashMap<>();
+
+    /** @param ofAll null if these are everyone's tallies */
+    TallyReader(
+            Calibration calibration,
+            TallyRule rule,
+            int tallyIndex,
+            Estimator.Published published,
+            @Nullable TallyReader ofAll) {
+        this.calibration = calibration;
+        this.rule = rule;
+        this.tallyIndex = tallyIndex;
+        this.published = published;
+        this.ofAll = ofAll;
+    }
+
+    static Belief quotient(double top, long bottom, double noise, double topNoiseFactor) {
+        if (bottom <= 0) {
+            return Belief.UNKNOWN;
+        }
+        double quotient = top / bottom;
+        return new Belief(quotient, noise * (topNoiseFactor + square(quotient)) / square((double) bottom));
+    }
+
+    double scale() {
+        return calibration.scale(tallyIndex);
+    }
+
+    long counted(int minute) {
+        return value(COUNTED_TIER, minute);
+    }
+
+    Sample through(int minute) {
+        return sample(tiersAt(minute));
+    }
+
+    Sample between(int since, int minute) {
+        if (since == MIDNIGHT) {
+            return through(minute);
+        }
+        double noise = square(calibration.stddevOfChange(tallyIndex, since, minute));
+        double part = (minute - since) / (minute + 1.0);
+        Belief[] tiers = new Belief[rule.tiers()];
+        for (int tier = 0; tier < tiers.length; tier++) {
+            tiers[tier] = new Belief((double) (value(tier, minute) - value(tier, since)), noise);
+            if (tier > FIRST_CAPPED_TIER) {
+                Belief whole = tiersAt(minute)[tier];
+                double reach = Math.min(1, PACE_SPREAD * part);
+                tiers[tier] = new Belief(part * whole.mean(), square(reach) * (square(whole.mean()) + whole.variance()))
+                        .given(tiers[tier], SURPRISE)
+                        .within(0, whole.mean());
+            }
+        }
+        return sample(tiers);
+    }
+
+    /**
+     * From 0 to about 1: how far the last tier has filled, for the listeners who reach the one before it, times its part
+     * in the capped events. Listeners who fill it are followed no further.
+     *
+     * @param ratio the best guess at the capped events for each counted one
+     */
+    double overflow(int minute, double ratio) {
+        int last = rule.tiers() - 1;
+        if (last == FIRST_CAPPED_TIER) {
+            return ratio * rule.capacity(COUNTED_TIER) / rule.capacity(last);
+        }
+        Belief[] tiers = tiersAt(minute);
+        double inLast = tiers[last].mean() * weight(last);
+        return inLast <= 0
+                ? 0
+                : listeners(tiers, last)
+                        / listeners(tiers, last - 1)
+                        * inLast
+                        / through(minute).capped();
+    }
+
+    private Belief[] tiersAt(int minute) {
+        return tiersByMinute.computeIfAbsent(minute, _ -> {
+            double noise = square(calibration.stddev(tallyIndex, minute));
+            Belief[] tiers = new Belief[rule.tiers()];
+            for (int tier = 0; tier < tiers.length; tier++) {
+                tiers[tier] = new Belief((double) value(tier, minute), noise);
+                if (tier > FIRST_CAPPED_TIER) {
+                    double most = listeners(tiers, tier - 1) * rule.capacity(tier);
+                    tiers[tier] = expected(tiers, tier, most, minute)
+                            .given(tiers[tier], SURPRISE)
+                            .within(0, most);
+                }
+            }
+            return tiers;
+        });
+    }
+
+    /** @param most what the tier would hold if all who could have filled the one before it had filled this one too */
+    private Belief expected(Belief[] tiers, int tier, double most, int minute) {
+        if (most == 0) {
+            return new Belief(0, 0);
+        }
+        double wentOn = Math.min(1, listeners(tiers, tier - 1) / listeners(tiers, tier - 2));
+        double unseen = square(THINNING * wentOn * most);
+        Belief[] everyones = ofAll == null ? null : ofAll.tiersAt(minute);
+        if (everyones == null || everyones[tier].mean() == 0) {
+            return new Belief(0, unseen);
+        }
+        double mean = everyones[tier].mean() / everyones[tier - 1].mean() * tiers[tier - 1].mean();
+        return new Belief(mean, unseen + square(GROUP_SPREAD * mean));
+    }
+
+    /** How many listeners it would take to fill the tier so far. */
+    private double listeners(Belief[] tiers, int tier) {
+        return Math.max(0, tiers[tier].mean()) / rule.capacity(tier);
+    }
+
+    private Sample sample(Belief[] tiers) {
+        double noise = tiers[COUNTED_TIER].variance();
+        double capped = 0;
+        double noiseFactor = 0;
+        double chance = square(weight(FIRST_CAPPED_TIER));
+        for (int tier = FIRST_CAPPED_TIER; tier < tiers.length; tier++) {
+            capped += weight(tier) * tiers[tier].mean();
+            noiseFactor += square(weight(tier)) * (noise == 0 ? 0 : tiers[tier].variance() / noise);
+            chance += square(weight(tier)) * Math.max(0, tiers[tier].mean());
+        }
+        return new Sample((long) tiers[COUNTED_TIER].mean(), capped, noise, noiseFactor, chance);
+    }
+
+    private double weight(int tier) {
+        return (double) rule.stride(tier) / rule.stride(COUNTED_TIER);
+    }
+
+    private long value(int tier, int minute) {
+        return published.tally(tier, minute);
+    }
+}

@@ -1,0 +1,120 @@
+package hushcount.privacy;
+
+import java.util.List;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Samples a listener's events for the {@link Tallies} of the main key or of one rollup. Immutable.
+ *
+ * <p>Each tier is a key of its own. Tier 0 samples the counted events, which the caps bound. Capped events have no bound,
+ * so they fill tiers that sample ever more sparsely, one after another. A reader multiplies each tier by its stride,
+ * which gives an unbiased total for a listener of any activity, while the sum of the tiers' squared capacities stays
+ * within that of {@link Tallies#NORM}.
+ *
+ * <p>Version 1 of the estimator has one tier of capped events, and its two tiers share a stride and one capacity.
+ */
+public final class TallyRule {
+    static final int NO_TIER = -1;
+    public static final int COUNTED_TIER = 0;
+
+    private static final int MOST_COUNTED = 12;
+    private static final List<Integer> CAPPED_CAPACITIES = List.of(24, 12, 8, 8);
+    private static final List<Integer> CAPPED_SPARSENESS = List.of(1, 8, 64, 512);
+
+    /** The first tier of capped events reaches to at least three times the points, and to three times these. */
+    private static final int LEAST_POINTS = 128;
+
+    /** A hash's top bits choose the listener's shard. */
+    private static final long PHASE_MASK = (1L << 48) - 1;
+
+    private final boolean tiered;
+    private final long[] strides;
+    /** By tier: the most that one listener adds; in version 1, what one adds who spends all points and goes on. */
+    private final double[] capacities;
+    /** By how often a listener was tallied: the tier of the next capped event. Past its end there is none. */
+    private final int[] nextTiers;
+    /** By tier: one in a stride of all 32-bit numbers lies below this. */
+    private final long[] sampledBelow;
+
+    TallyRule(Parameters parameters, int keyIndex) {
+        tiered = parameters.versions().talliesHaveTiers();
+        int points = parameters.capsOf(keyIndex).points();
+        long stride = Math.ceilDiv(4 * Math.max(parameters.caps().points(), LEAST_POINTS), Tallies.NORM);
+        if (tiered) {
+            strides = LongStream.concat(
+                            LongStream.of(Math.ceilDiv(points, MOST_COUNTED)),
+                            CAPPED_SPARSENESS.stream().mapToLong(times -> times * stride))
+                    .toArray();
+            capacities = DoubleStream.concat(
+                            DoubleStream.of((double) points / strides[COUNTED_TIER]),
+                            CAPPED_CAPACITIES.stream().mapToDouble(each -> each))
+                    .toArray();
+            nextTiers = IntStream.range(1, strides.length)
+                    .flatMap(tier -> IntStream.generate(() -> tier).limit(CAPPED_CAPACITIES.get(tier - 1)))
+                    .toArray();
+        } else {
+            strides = new long[] {stride, stride};
+            double counted = (double) parameters.caps().points() / stride;
+            capacities = new double[] {counted, Tallies.NORM - counted};
+            nextTiers = IntStream.generate(() -> 1).limit(Tallies.NORM).toArray();
+        }
+        sampledBelow = LongStream.of(strides).map(each -> (1L << 32) / each).toArray();
+    }
+
+    public static int tiers(RuleVersions versions) {
+        return 1 + (versions.talliesHaveTiers() ? CAPPED_CAPACITIES.size() : 1);
+    }
+
+    int tiers() {
+        return strides.length;
+    }
+
+    /**
+     * The tier to which a capped event adds 1, if any. Strides only grow, so an event that was passed over is passed
+     * over again when it is resent.
+     *
+     * @param tallied how many of the listener's events have used up capacity
+     * @param fingerprint evenly spread bits of the event's id
+     */
+    int tierOfCapped(int tallied, long fingerprint) {
+        return tallied < nextTiers.length && fingerprint >>> 32 < sampledBelow[nextTiers[tallied]]
+                ? nextTiers[tallied]
+                : NO_TIER;
+    }
+
+    /**
+     * The same for a counted event. Marks lie a stride apart along the listener's points, from a random start, and an
+     * event is sampled if the last point of its charge holds one. That bounds the sample without any state.
+     *
+     * @param spentUnits thousandths of points, this event's included
+     */
+    int tierOfCounted(int tallied, long fingerprint, long spentUnits, long listenerHash) {
+        boolean sampled = tiered
+                ? (spentUnits + (listenerHash & PHASE_MASK)) % (strides[COUNTED_TIER] * KeySpec.UNITS) < KeySpec.UNITS
+                : tierOfCapped(tallied, fingerprint) != NO_TIER;
+        return sampled ? COUNTED_TIER : NO_TIER;
+    }
+
+    boolean usesUpCapacity(int tier) {
+        return !tiered || tier != COUNTED_TIER;
+    }
+
+    /** How many events each sampled one stands for. */
+    long stride(int tier) {
+        return strides[tier];
+    }
+
+    double capacity(int tier) {
+        return capacities[tier];
+    }
+
+    /** The most events of one listener and day that are sampled, and so the most keys of groups that they touch. */
+    static int mostSampled(RuleVersions versions) {
+        return versions.talliesHaveTiers()
+                ? MOST_COUNTED
+                        + CAPPED_CAPACITIES.stream().mapToInt(each -> each).sum()
+                : Tallies.NORM;
+    }
+}

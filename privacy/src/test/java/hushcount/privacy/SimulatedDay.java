@@ -1,0 +1,71 @@
+package hushcount.privacy;
+
+import static hushcount.privacy.Tree.MINUTES;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Uneven listeners who play steadily all day, through the real caps, tallies and noise. A sample of them stands for the
+ * audience. One key has a fixed share of everyone's events.
+ */
+final class SimulatedDay {
+    private static final int SAMPLE = 4000;
+    private static final double KEY_SHARE = 0.001;
+    private static final double ACTIVITY_SPREAD = 0.7;
+
+    private final long[] raw;
+    private final long[] counts;
+    private final Estimator estimator;
+
+    SimulatedDay(Calibration calibration, int meanEvents, double listeners) {
+        List<byte[]> tallyKeys = Tallies.keys(calibration.parameters(), 0, List.of());
+        long[][] tallies = new long[tallyKeys.size()][MINUTES];
+        long[] all = new long[MINUTES];
+        long[] counted = new long[MINUTES];
+        SplittableRandom random = new SplittableRandom(1);
+        Admission admission = new Admission(calibration);
+        for (int listener = 0; listener < SAMPLE; listener++) {
+            Arrays.fill(admission.capStates, 0);
+            long hash = random.nextLong();
+            double gap =
+                    MINUTES / (meanEvents * Math.exp(ACTIVITY_SPREAD * (random.nextGaussian() - ACTIVITY_SPREAD / 2)));
+            for (double time = random.nextDouble(gap); time < MINUTES; time += gap) {
+                int minute = (int) time;
+                admission.keyStates[0] = 0;
+                int countedKeys = admission.fit(minute) == CapRule.Fit.FITS ? admission.count(minute) : 0;
+                all[minute]++;
+                counted[minute] += countedKeys;
+                admission.tally(countedKeys, random.nextLong(), hash, (_, tier) -> tallies[tier][minute]++);
+            }
+        }
+        Publisher publisher = Fixtures.publisher(calibration);
+        double scale = listeners / SAMPLE;
+        raw = running(all, scale * KEY_SHARE);
+        counts = Fixtures.published(publisher, Fixtures.key(1), running(counted, scale * KEY_SHARE));
+        Arrays.setAll(
+                tallies, tier -> Fixtures.published(publisher, tallyKeys.get(tier), running(tallies[tier], scale)));
+        estimator = new Estimator(calibration, 0, (tier, minute) -> tallies[tier][minute]);
+    }
+
+    private static long[] running(long[] byMinute, double scale) {
+        long[] totals = byMinute.clone();
+        Arrays.parallelPrefix(totals, Long::sum);
+        return Arrays.stream(totals)
+                .map(total -> Math.round(scale * (double) total))
+                .toArray();
+    }
+
+    long raw(int minute) {
+        return raw[minute];
+    }
+
+    Estimate total(int minute) {
+        return estimator.total(minute, counts[Estimator.anchor(minute)], counts[minute]);
+    }
+
+    Estimate change(int since, int minute) {
+        return estimator.change(since, minute, counts[since], counts[minute]);
+    }
+}

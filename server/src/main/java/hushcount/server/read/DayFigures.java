@@ -1,0 +1,102 @@
+package hushcount.server.read;
+
+import hushcount.privacy.Estimator;
+import hushcount.privacy.Interval;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Tallies;
+import hushcount.server.config.Minutes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns some keys' published counts of one day into figures. On a day with estimates it asks for their tallies, so its
+ * figures can be had once the look-up has finished. Keys are given by their positions.
+ */
+final class DayFigures {
+    private record Group(int keyIndex, List<String> values) {}
+
+    private record Noise(int keyIndex, int since, int minute) {}
+
+    private final Release release;
+    private final List<byte[]> keys;
+    private final int midnight;
+    private final List<byte[]> tallyKeys = new ArrayList<>();
+    private final Map<Group, Estimator> byGroup = new HashMap<>();
+    private final Map<Noise, Double> stddevs = new HashMap<>();
+    /** By key; empty on a day without estimates. */
+    private final List<Estimator> estimators;
+
+    private final Fetch tallies;
+
+    /** @param minutes those at which totals and changes start and end */
+    DayFigures(SteadyLookUp lookUp, Release release, List<byte[]> keys, int[] minutes) {
+        this.release = release;
+        this.keys = keys;
+        midnight = Minutes.firstOf(Minutes.day(release.minute()));
+        Parameters parameters = release.parameters();
+        estimators = keys.stream()
+                .filter(_ -> parameters.estimation().enabled())
+                .map(key -> estimatorOf(new Group(KeyCodec.keyIndex(key, 0), Tallies.groupOf(parameters, key))))
+                .toList();
+        IntStream tallyMinutes = Arrays.stream(minutes)
+                .flatMap(minute -> Estimator.tallyMinutes(minute - midnight))
+                .map(minute -> midnight + minute);
+        tallies = lookUp.ask(release, tallyKeys, tallyMinutes);
+    }
+
+    private Estimator estimatorOf(Group group) {
+        Estimator estimator = byGroup.get(group);
+        if (estimator == null) {
+            int first = tallyKeys.size();
+            tallyKeys.addAll(Tallies.keys(release.parameters(), group.keyIndex, group.values));
+            Estimator.Published published = (tier, minute) -> tally(first + tier, minute);
+            estimator = group.values.isEmpty()
+                    ? new Estimator(release.calibration(), group.keyIndex, published)
+                    : estimatorOf(new Group(group.keyIndex, List.of())).ofGroup(published);
+            byGroup.put(group, estimator);
+        }
+        return estimator;
+    }
+
+    /** Nothing was counted before the cluster's first minute. */
+    private long tally(int position, int minuteOfDay) {
+        return Objects.requireNonNullElse(tallies.count(position, midnight + minuteOfDay), 0L);
+    }
+
+    /** The minute whose count {@link #total} takes beside this one's. */
+    int anchor(int minute) {
+        return estimators.isEmpty() ? minute : midnight + Estimator.anchor(minute - midnight);
+    }
+
+    Figure total(int key, int minute, @Nullable Long atAnchor, long count) {
+        int ofDay = minute - midnight;
+        Long anchored = anchor(minute) >= release.firstOfDay() ? atAnchor : null;
+        return new Figure(
+                Interval.ofRow(count, stddev(key, minute, minute)),
+                estimators.isEmpty() ? null : estimators.get(key).total(ofDay, anchored, count));
+    }
+
+    Figure change(int key, int since, int minute, long before, long count) {
+        return new Figure(
+                Interval.ofChange(count - before, stddev(key, since, minute)),
+                estimators.isEmpty()
+                        ? null
+                        : estimators.get(key).change(since - midnight, minute - midnight, before, count));
+    }
+
+    /** Of a running total if the minutes are the same. Many keys share it, and it takes longer than all else. */
+    private double stddev(int key, int since, int minute) {
+        return stddevs.computeIfAbsent(
+                new Noise(KeyCodec.keyIndex(keys.get(key), 0), since - midnight, minute - midnight),
+                noise -> noise.since == noise.minute
+                        ? release.calibration().stddev(noise.keyIndex, noise.minute)
+                        : release.calibration().stddevOfChange(noise.keyIndex, noise.since, noise.minute));
+    }
+}

@@ -1,0 +1,59 @@
+package hushcount.server.read;
+
+import hushcount.server.cluster.Refusal;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.counter.query.KeyCounts;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One question to the counters: some keys at some minutes of a day. It is asked when it is made. */
+final class Fetch {
+    private final int keys;
+    private final int[] minutes;
+    private final CompletableFuture<List<KeyCounts>> asked;
+    private List<KeyCounts> found = List.of();
+
+    /** Minutes before the cluster's first are left out. */
+    Fetch(CounterReader counters, Release release, List<byte[]> keys, IntStream minutes) {
+        this.keys = keys.size();
+        this.minutes = minutes.filter(minute -> minute >= release.firstOfDay())
+                .sorted()
+                .distinct()
+                .toArray();
+        if (values() > CounterReader.MOST_VALUES) {
+            throw new Refusal(
+                    413, "The keys fall into too many groups for one request's estimates. Ask for fewer keys.");
+        }
+        asked = keys.isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : counters.lookUp(release.topology(), release.day(), keys, this.minutes);
+    }
+
+    int keys() {
+        return keys;
+    }
+
+    long values() {
+        return (long) keys * minutes.length;
+    }
+
+    void await() {
+        found = Waiting.awaitCounters(asked);
+    }
+
+    boolean listed(int key, int minute) {
+        return found.get(key).listed(Arrays.binarySearch(minutes, minute));
+    }
+
+    /** Null before the cluster began, and for an unlisted key under {@code lookups = "listed"}. */
+    @Nullable
+    Long count(int key, int minute) {
+        int position = Arrays.binarySearch(minutes, minute);
+        return position >= 0 && found.get(key).hasCount(position)
+                ? found.get(key).count(position)
+                : null;
+    }
+}
