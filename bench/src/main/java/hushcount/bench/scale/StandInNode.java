@@ -37,10 +37,7 @@ final class StandInNode implements AutoCloseable {
         peers = new PeerNetwork(
                 self, new InetSocketAddress(address.host(), address.peerPort()), TlsFiles.load(directory.tls()));
         link = new ControllerLink(
-                Environment.SYSTEM,
-                peers,
-                new RosterKeeper(config, directory.roster(), peers, peers::know),
-                directory.witness());
+                Environment.SYSTEM, peers, new RosterKeeper(config, directory.roster(), peers, peers::know), directory);
         link.onChange(this::noteRelease);
     }
 

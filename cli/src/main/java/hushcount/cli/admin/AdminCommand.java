@@ -132,6 +132,19 @@ public final class AdminCommand {
     }
 
     @Command(
+            name = "declare-moved",
+            header = "Go on from folders that were copied to another disk or machine.",
+            description = "Copied folders are withheld, since they may be old. Run this only if the nodes were stopped"
+                    + " when you copied them and have not run since, and delete the originals first. Going on from a"
+                    + " backup or snapshot would reveal exact counts: abandon the day instead.")
+    void declareMoved() throws IOException {
+        System.out.println(
+                request(new AdminRequest.DeclareMoved()).required("halted").asBoolean()
+                        ? "The cluster stays halted, for the reason that 'hushcount status' gives."
+                        : "The cluster goes on from these folders.");
+    }
+
+    @Command(
             name = "backup",
             header = "Copy closed days into a folder.",
             description =

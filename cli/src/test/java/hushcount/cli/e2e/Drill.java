@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -160,13 +161,29 @@ final class Drill implements AutoCloseable {
 
     /** Copies the data of a node that is stopped or paused. */
     void saveDisk(LocalNode node) throws IOException {
-        Path data = node.directory().data();
-        Directories.deleteTree(savedDisk(node));
-        try (Stream<Path> paths = Files.walk(data)) {
+        copy(node.directory().data(), savedDisk(node));
+    }
+
+    /** Copies a stopped node's whole folder, witness included. */
+    void saveFolder(LocalNode node) throws IOException {
+        copy(node.directory().root(), savedFolder(node));
+    }
+
+    void putFolderBack(LocalNode node) throws IOException {
+        copy(savedFolder(node), node.directory().root());
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        Directories.deleteTree(to);
+        try (Stream<Path> paths = Files.walk(from)) {
             for (Path path : paths.toList()) {
-                Files.copy(path, savedDisk(node).resolve(data.relativize(path)));
+                Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
             }
         }
+    }
+
+    private Path savedFolder(LocalNode node) {
+        return work.resolve("folder-" + node.id());
     }
 
     /** Puts a part of the saved data, or with "" all of it, in the place of the present one. */

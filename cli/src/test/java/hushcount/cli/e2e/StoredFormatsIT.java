@@ -9,6 +9,7 @@ import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.cli.setup.PrivateFiles;
 import hushcount.fixtures.Eventually;
+import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.Status;
 import hushcount.server.config.Json;
 import hushcount.server.config.Role;
@@ -82,7 +83,7 @@ class StoredFormatsIT {
     @MethodSource("releases")
     void aDataDirectoryGoesOnWhereItStopped(Path zip) throws IOException {
         try (Closeable _ = StoredCluster.reserveFixedPorts();
-                LocalCluster cluster = StoredCluster.unpack(zip, folder()).start()) {
+                LocalCluster cluster = start(zip)) {
             Answers answers = answers();
             assertReads(cluster, answers.closedDay());
             assertReads(cluster, answers.openDay());
@@ -101,7 +102,7 @@ class StoredFormatsIT {
     @ParameterizedTest
     @MethodSource("releasesOnOneNode")
     void aBackupRestoresItsDayOntoAnEmptyDisk(Path zip) throws IOException {
-        try (LocalCluster cluster = StoredCluster.unpack(zip, folder()).start()) {
+        try (LocalCluster cluster = start(zip)) {
             LocalNode node = cluster.nodes().getFirst();
             node.kill();
             node.wipe();
@@ -166,6 +167,15 @@ class StoredFormatsIT {
                 Files.copy(work.resolve(RECORD), stored.getPath(RECORD));
             }
         }
+    }
+
+    /** An unpacked folder is a copy, which only format 1 cannot tell. */
+    private LocalCluster start(Path zip) throws IOException {
+        LocalCluster cluster = StoredCluster.unpack(zip, folder()).start();
+        if (!zip.getFileName().toString().matches("v1\\D.*")) {
+            cluster.api(Role.OPERATOR).admin(new AdminRequest.DeclareMoved());
+        }
+        return cluster;
     }
 
     /** A few keys are listed, most are tiny, and a few listeners reach their caps. */

@@ -94,6 +94,31 @@ class WithholdingIT {
     }
 
     @Test
+    void aMovedClusterGoesOnAtTheOperatorsWordAndACopyThatIsPutBackLosesTheDay() throws IOException {
+        drill.restartAll(node -> {
+            drill.saveFolder(node);
+            drill.putFolderBack(node);
+        });
+        assertThat(drill.awaitWithheld("are copies").remedy()).contains("declare-moved");
+        drill.run("admin", "declare-moved").ok();
+        drill.playMinute();
+        drill.assertUnchanged();
+
+        drill.restartAll(drill::saveFolder);
+        drill.awaitSettled();
+        Instant lost = drill.now();
+        drill.playMinute();
+        drill.restartAll(drill::putFolderBack);
+        drill.awaitWithheld("are copies");
+        drill.assertTakesNoEvents();
+        assertThat(drill.latest()).isEmpty();
+        assertThat(drill.readStatus(lost)).isEqualTo(503);
+        drill.abandonToday();
+        assertThat(drill.readStatus(lost)).isEqualTo(404);
+        drill.assertUnchanged(START, lost.minus(ofMinutes(1)));
+    }
+
+    @Test
     @Lengthy
     void aDamagedWitnessStopsOnlyItsNodeAndIsMendedByAnothersCopy() throws IOException {
         LocalNode stricken = drill.node("n1");

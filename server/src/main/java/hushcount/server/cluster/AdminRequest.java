@@ -17,6 +17,7 @@ import java.time.LocalDate;
     @JsonSubTypes.Type(name = "give-up", value = AdminRequest.GiveUp.class),
     @JsonSubTypes.Type(name = "list-removed-nodes", value = AdminRequest.ListRemovedNodes.class),
     @JsonSubTypes.Type(name = "declare-lost", value = AdminRequest.DeclareLost.class),
+    @JsonSubTypes.Type(name = "declare-moved", value = AdminRequest.DeclareMoved.class),
     @JsonSubTypes.Type(name = "abandon-day", value = AdminRequest.AbandonDay.class),
     @JsonSubTypes.Type(name = "create-token", value = AdminRequest.CreateToken.class),
     @JsonSubTypes.Type(name = "revoke-token", value = AdminRequest.RevokeToken.class),
@@ -40,6 +41,9 @@ public sealed interface AdminRequest {
     record ListRemovedNodes() implements AdminRequest {}
 
     record DeclareLost(int shard, String survivor) implements AdminRequest {}
+
+    /** The operator's word that the copied folders are the newest, and that their originals will never run again. */
+    record DeclareMoved() implements AdminRequest {}
 
     record AbandonDay(LocalDate day) implements AdminRequest {}
 

@@ -50,6 +50,7 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
             case AdminRequest.Drain(String node) -> drain(node);
             case AdminRequest.GiveUp(String node) -> giveUp(node);
             case AdminRequest.DeclareLost(int shard, String survivor) -> declareLost(shard, survivor);
+            case AdminRequest.DeclareMoved() -> declareMoved();
             case AdminRequest.AbandonDay(LocalDate day) -> abandon(day);
             case AdminRequest.CreateToken(Token token) -> createToken(token);
             case AdminRequest.RevokeToken(String name) -> revokeToken(name);
@@ -84,8 +85,7 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
         if (now.isAfter(shown.plusMillis(LONGEST_CLOCK_STEP_MILLIS))) {
             throw new Refusal(400, "The clock shows " + shown + " and moves at most a year at a time.");
         }
-        Progress moved = new Progress(
-                old.published(), old.nextMinute(), old.durableMinute(), now.toEpochMilli(), old.lostThroughMinute());
+        Progress moved = old.withTestClock(now.toEpochMilli());
         return new Decision(moved.equals(old) ? state : state.with(moved), null, Map.of("now", now));
     }
 
@@ -187,16 +187,24 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
                 answer);
     }
 
+    private Decision declareMoved() {
+        Progress moved = state.progress().without(Progress.Hold.COPIED);
+        return new Decision(
+                state.progress().copied() ? state.with(moved) : state,
+                "declare-moved",
+                Map.of("halted", moved.halted()));
+    }
+
     private Decision abandon(LocalDate named) {
-        // Ledgers start again empty, so no day on which they took events can go on.
-        int today = Minutes.day(Math.max(Minutes.of(nowMillis), state.progress().lostThroughMinute()));
-        if (named.toEpochDay() != today) {
+        int today = Minutes.day(Minutes.of(nowMillis));
+        int last = Calendar.lastDayToAbandon(state, nowMillis);
+        if (named.toEpochDay() < today || named.toEpochDay() > last) {
             throw new Refusal(
                     409,
                     "Only today, " + Minutes.formatDay(today)
                             + ", can be abandoned. Earlier days that are still open end with it.");
         }
-        int resumes = Minutes.firstOf(today + 1);
+        int resumes = Minutes.firstOf(last + 1);
         Map<String, String> answer = Map.of("abandoned", named.toString(), "resumes", Minutes.format(resumes));
         if (state.topology().origin().firstMinute() == resumes
                 && !state.progress().halted()) {
@@ -214,7 +222,7 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
             throw new Refusal(
                     503, "The counters are still saving the last release, which needs the old ledgers. Ask again.");
         }
-        return new Decision(Calendar.abandon(state, today, usable), "abandon-day " + named, answer);
+        return new Decision(Calendar.abandon(state, last, usable), "abandon-day " + named, answer);
     }
 
     private Decision createToken(Token token) {

@@ -58,7 +58,9 @@ final class Calendar {
     /** Freezes the next day's plan once that day is at most an hour away. */
     static Optional<ControllerState> freeze(ControllerState state, long nowMillis, Supplier<DaySecret> secrets) {
         int number = firstUnfrozenDay(state);
-        if (nowMillis < Minutes.startMillis(Minutes.firstOf(number)) - FREEZE_AHEAD_MILLIS) {
+        // A hold ends every day that has a plan, and tomorrow can still be spared.
+        long ahead = state.progress().holds().isEmpty() ? FREEZE_AHEAD_MILLIS : 0;
+        if (nowMillis < Minutes.startMillis(Minutes.firstOf(number)) - ahead) {
             return Optional.empty();
         }
         Settings settings = state.policy().settings();
@@ -89,19 +91,24 @@ final class Calendar {
 
     /** Halts the cluster if a node has seen a release or a view that this state knows nothing of. */
     static Optional<ControllerState> noticeRollback(ControllerState state, int seenMinute, long seenVersion) {
-        if (seenMinute <= state.accountedMinute() && seenVersion <= state.version()) {
+        Progress old = state.progress();
+        if (seenMinute <= old.accountedMinute() && seenVersion <= state.version()) {
             return Optional.empty();
         }
-        Progress old = state.progress();
         Schedule days = state.schedule();
         int lostThrough = Math.max(
-                Math.max(seenMinute, state.accountedMinute()), seenVersion > state.version() ? old.nextMinute() : 0);
+                Math.max(seenMinute, old.accountedMinute()), seenVersion > state.version() ? old.nextMinute() : 0);
         // Emptied disks make a cluster that begins after the lost releases, and would spend their day's budget again.
         boolean recreated = old.nextMinute() == days.firstMinute() && lostThrough < old.nextMinute();
         long clock =
                 old.testClockMillis() == 0 ? 0 : Math.max(old.testClockMillis(), Minutes.startMillis(seenMinute + 1));
         Progress progress = new Progress(
-                old.published(), recreated ? lostThrough : old.nextMinute(), old.durableMinute(), clock, lostThrough);
+                old.published(),
+                recreated ? lostThrough : old.nextMinute(),
+                old.durableMinute(),
+                clock,
+                lostThrough,
+                old.holds());
         // Nodes that kept running hold versions from the lost history, and accept only higher ones.
         long version = Math.max(state.version(), seenVersion) + (1L << 32);
         Topology lost = state.topology();
@@ -120,6 +127,14 @@ final class Calendar {
         ControllerState adopted = state.with(old.with(roster));
         return noticeRollback(adopted, 0, Math.max(roster.version(), adopted.version() + 1))
                 .orElseThrow();
+    }
+
+    /** The day with which an abandonment must end: today, or a later one that was lost or is held. */
+    static int lastDayToAbandon(ControllerState state, long nowMillis) {
+        Progress progress = state.progress();
+        // Ledgers start again empty, so no day on which they took events can go on.
+        int day = Minutes.day(Math.max(Minutes.of(nowMillis), progress.lostThroughMinute()));
+        return progress.holds().isEmpty() ? day : Math.max(day, firstUnfrozenDay(state) - 1);
     }
 
     /** Ends every open day up to the given one where it stands, and starts empty ledgers at the midnight after it. */
@@ -143,7 +158,7 @@ final class Calendar {
                         minute,
                         minute - 1,
                         progress.testClockMillis(),
-                        progress.lostThroughMinute()))
+                        progress.copied() ? minute - 1 : progress.lostThroughMinute()))
                 .with(state.policy().withNextLedgerId(firstId + ledgers.size()));
     }
 

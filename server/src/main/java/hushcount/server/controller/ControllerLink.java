@@ -11,6 +11,7 @@ import hushcount.server.cluster.Status;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.Worker;
 import hushcount.server.config.Json;
+import hushcount.server.config.NodeDirectory;
 import hushcount.server.controller.Protocol.Heartbeat;
 import hushcount.server.controller.Protocol.Order;
 import hushcount.server.controller.Protocol.Outcome;
@@ -18,7 +19,6 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.RpcException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -49,17 +49,18 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     private volatile @Nullable View view;
     private volatile @Nullable Worker reporter;
 
-    public ControllerLink(Environment env, Peers peers, RosterKeeper rosters, Path witnessFile) throws IOException {
+    public ControllerLink(Environment env, Peers peers, RosterKeeper rosters, NodeDirectory directory)
+            throws IOException {
         this.env = env;
         witnessWriter = env.pool("witness", Urgency.RELEASE, 1);
         this.rosters = rosters;
         this.leader = new LeaderCaller(env, peers, rosters);
         this.fresh = new FreshViews(peers, () -> view, this::askLeader);
-        this.witness = new Witness(witnessFile);
+        this.witness = new Witness(directory);
         peers.register(
                 PeerMethod.WITNESS,
                 request -> CompletableFuture.supplyAsync(
-                        () -> Json.write(witness.record(Json.read(request, Integer.class))), witnessWriter));
+                        () -> Json.write(witness.record(Json.read(request, Witness.Request.class))), witnessWriter));
     }
 
     public void start(Supplier<NodeReport> reports) {
@@ -182,8 +183,10 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         }
         rosters.save();
         View seen = view;
-        if (seen != null && seen.progress().published() != null) {
-            witness.record(seen.progress().published().minute());
+        if (seen != null) {
+            // Unless a view says otherwise, most witnesses have vouched for it, so a copy can go on from it.
+            witness.record(new Witness.Request(
+                    seen.progress().accountedMinute(), !seen.progress().copied()));
         }
         return heartbeat().dividedBy(rosters.confirmed() ? 2 : 5);
     }

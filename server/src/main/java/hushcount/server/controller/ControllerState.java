@@ -1,7 +1,6 @@
 package hushcount.server.controller;
 
 import hushcount.server.cluster.Progress;
-import hushcount.server.cluster.Publication;
 import hushcount.server.cluster.Schedule;
 import hushcount.server.cluster.Topology;
 import hushcount.server.cluster.View;
@@ -90,11 +89,5 @@ record ControllerState(View view, Policy policy, List<AuditEntry> audit) {
     /** Whether nothing waits for the node to come back. */
     boolean isGivenUp(String node) {
         return policy.removed().contains(node) || topology().roster().node(node).isEmpty();
-    }
-
-    /** The newest minute whose release is known to exist or to have existed; 0 if none. */
-    int accountedMinute() {
-        Publication published = progress().published();
-        return Math.max(progress().lostThroughMinute(), published == null ? 0 : published.minute());
     }
 }

@@ -31,13 +31,20 @@ record Diagnosis(ControllerState state, Census census) {
     Withheld withheld() {
         Progress progress = state.progress();
         int minute = progress.nextMinute();
+        if (progress.copied() && !progress.rolledBack()) {
+            return withheld(
+                    "The controller's folders are copies, so they may have been rolled back. If the originals ran on, going on would reuse their noise on other counts.",
+                    List.of(),
+                    "Run " + ABANDON + ". " + resumption()
+                            + " Only if you moved the folders of stopped nodes, and the originals have not run since and never will, run `hushcount admin declare-moved` instead.");
+        }
         if (progress.halted()) {
             return withheld(
                     "The controller's disks were rolled back, emptied or lost: releases up to "
                             + Minutes.format(progress.lostThroughMinute())
                             + " may have been published and are no longer on record. Going on would reuse their noise on other counts.",
                     List.of(),
-                    "Run " + ABANDON + ". Counting resumes at the next midnight UTC.");
+                    "Run " + ABANDON + ". " + resumption());
         }
         if (state.schedule().day(Minutes.day(minute)).isEmpty()) {
             return withheld(
@@ -74,6 +81,11 @@ record Diagnosis(ControllerState state, Census census) {
                 "The counter shards followed different histories of a ledger shard.",
                 List.of(),
                 "They rebuild the minute by themselves. If this lasts, run " + ABANDON + ".");
+    }
+
+    private String resumption() {
+        return "Counting resumes at the next midnight UTC, and not before "
+                + Minutes.format(Minutes.firstOf(Calendar.lastDayToAbandon(state, 0) + 1)) + ".";
     }
 
     List<NodeStatus> nodes() {

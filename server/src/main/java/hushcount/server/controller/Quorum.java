@@ -12,7 +12,12 @@ final class Quorum {
 
     /** The first answers of a majority. Fails once that cannot be had. */
     static <T> CompletableFuture<List<T>> of(List<String> nodes, Function<String, CompletableFuture<T>> ask) {
-        int needed = nodes.size() / 2 + 1;
+        return of(nodes, nodes.size() / 2 + 1, ask);
+    }
+
+    /** The same for any number of answers. */
+    static <T> CompletableFuture<List<T>> of(
+            List<String> nodes, int needed, Function<String, CompletableFuture<T>> ask) {
         CompletableFuture<List<T>> result = new CompletableFuture<>();
         List<T> answers = new CopyOnWriteArrayList<>();
         AtomicInteger failures = new AtomicInteger();

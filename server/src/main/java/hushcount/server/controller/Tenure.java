@@ -4,7 +4,7 @@ import hushcount.env.Environment;
 import hushcount.privacy.DaySecret;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.NodeReport;
-import hushcount.server.cluster.Placement;
+import hushcount.server.cluster.Progress;
 import hushcount.server.cluster.Publication;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.cluster.Roster;
@@ -15,7 +15,6 @@ import hushcount.server.config.Minutes;
 import hushcount.server.controller.ControllerState.AuditEntry;
 import hushcount.server.controller.Protocol.Heartbeat;
 import hushcount.server.controller.Protocol.Outcome;
-import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
@@ -37,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One term as the controller's leader, run by one thread. Each change is decided, logged, witnessed and only then
- * posted, and nothing is decided until a majority of witnesses have shown that the log was not rolled back.
+ * posted, and nothing is decided until a majority of witnesses have shown that the log was not rolled back or copied.
  */
 final class Tenure {
     private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
@@ -175,6 +174,11 @@ final class Tenure {
             AuditEntry entry = decision.action() == null
                     ? null
                     : new AuditEntry(Instant.ofEpochMilli(now), operator, decision.action());
+            Progress next = decision.next().progress();
+            // Before the log: a leader that took over in between would find copies, and hold the cluster again.
+            if (state.progress().copied() && !next.copied()) {
+                witness(new Witness.Request(next.accountedMinute(), true));
+            }
             log(decision.next(), entry);
             reveal();
             if (entry != null) {
@@ -228,8 +232,8 @@ final class Tenure {
             throw new TimeoutException("another leader has changed the state");
         }
         if (applied.progress().halted() && !state.progress().halted()) {
-            LOG.error(
-                    "The controller's disks were rolled back or lost, so releases are withheld. `hushcount status` gives the remedy.");
+            Status.Withheld withheld = new Diagnosis(applied, census).withheld();
+            LOG.error("Releases are withheld. {} {}", withheld.reason(), withheld.remedy());
         }
         if (applied.topology().newestRescue() > state.topology().newestRescue()) {
             census.forgetCounters();
@@ -239,14 +243,15 @@ final class Tenure {
     }
 
     private void reveal() throws ExecutionException, InterruptedException, TimeoutException {
-        while (witnessedMinute < state.accountedMinute()) {
-            int minute = state.accountedMinute();
-            Placement controller = state.topology().roster().controller();
-            int seen = Math.max(
-                    witness(controller.members(), minute),
-                    controller.moving() ? witness(controller.target(), minute) : 0);
+        while (witnessedMinute < state.progress().accountedMinute()
+                && !state.progress().copied()) {
+            int minute = state.progress().accountedMinute();
+            Witness.Answer seen = witness(new Witness.Request(minute, false));
+            if (!seen.vouches()) {
+                log(state.with(state.progress().with(Progress.Hold.COPIED)), null);
+            }
             witnessedMinute = minute;
-            Optional<ControllerState> halted = Calendar.noticeRollback(state, seen, 0);
+            Optional<ControllerState> halted = Calendar.noticeRollback(state, seen.minute(), 0);
             if (halted.isPresent()) {
                 log(halted.get(), null);
             }
@@ -254,16 +259,9 @@ final class Tenure {
         office.board().post(state.view());
     }
 
-    private int witness(List<String> nodes, int minute)
+    private Witness.Answer witness(Witness.Request request)
             throws ExecutionException, InterruptedException, TimeoutException {
-        List<byte[]> answers = await(Quorum.of(
-                nodes,
-                node -> office.peers()
-                        .call(Peers.Lane.CONTROL, node, PeerMethod.WITNESS, Json.write(minute), STEP_TIMEOUT)));
-        return answers.stream()
-                .mapToInt(answer -> Json.read(answer, Integer.class))
-                .max()
-                .orElseThrow();
+        return await(WitnessQuorum.ask(office.peers(), state.topology().roster().controller(), request, STEP_TIMEOUT));
     }
 
     private boolean overdue() {

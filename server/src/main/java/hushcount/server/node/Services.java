@@ -69,7 +69,7 @@ public final class Services implements AutoCloseable {
             FileCopier copier = running.keep(new FileCopier(env, peers));
             raft = running.keep(replicas.open(data.resolve("raft"), copier));
             RosterKeeper rosters = new RosterKeeper(config, directory.roster(), peers, addressBook);
-            link = running.keep(new ControllerLink(env, peers, rosters, directory.witness()));
+            link = running.keep(new ControllerLink(env, peers, rosters, directory));
             ClusterClock wallClock = new SampledClock(env, peers);
             ClusterClock clock = genesis.onTestClock() ? _ -> testClock() : wallClock;
             ledger = running.keep(

@@ -46,7 +46,7 @@ public final class PeerMethod {
     public static final int STATUS = 73;
     /** To the controller's leader: an operator's order. */
     public static final int ADMIN = 74;
-    /** A minute, answered with the newest that the node's witness file holds once it holds that one. */
+    /** A minute for the node's witness file, answered with the newest that it holds and whether it is a copy. */
     public static final int WITNESS = 75;
     /** A roster's version, answered with the newest roster that the node knows if that is newer. */
     public static final int ROSTER = 76;

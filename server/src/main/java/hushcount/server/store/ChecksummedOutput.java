@@ -68,6 +68,11 @@ public final class ChecksummedOutput extends OutputStream {
         write(bytes);
     }
 
+    /** The file that is being written, which a commit renames. */
+    public Path draft() {
+        return draft;
+    }
+
     /** Puts the file in place, replacing any other, so that it survives a power cut. */
     public void commit() throws IOException {
         end();
