@@ -161,7 +161,11 @@ final class OperatorEndpoints {
                                         Query.millis("now", members.path("now").asString("")))
                                 .toString());
             }
-            return ADMIN_READER.readValue(members.put("action", action));
+            // Settings have optional members, and check the others themselves.
+            ObjectReader reader = members.hasNonNull("settings")
+                    ? ADMIN_READER.without(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+                    : ADMIN_READER;
+            return reader.readValue(members.put("action", action));
         } catch (InvalidTypeIdException e) {
             throw new Refusal(404, "There is no such action. /v1/openapi.yaml lists the actions.");
         } catch (JacksonException e) {
