@@ -23,6 +23,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | | [counter-recovery.md](counter-recovery.md) | How a copy with no log of its own comes back |
 | Control | [controller.md](controller.md) | Publishing a minute, witness files, and placement |
 | | [recovery.md](recovery.md) | Lost shards, abandoned days and backups, and what running them found |
+| | [copies-and-backups.md](copies-and-backups.md) | Telling a copied folder from its original, sealing backups, and restoring settings and tokens |
 | Interfaces | [http-server.md](http-server.md) | Threads, memory, broken downloads, and the look-up deadline |
 | | [look-up-latency.md](look-up-latency.md) | Where a look-up's time goes, reading `latest` without the leader, and reads of 800 shards |
 | | [command-line.md](command-line.md) | Local clusters, start-up time, and `send` |

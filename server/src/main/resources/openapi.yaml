@@ -253,19 +253,23 @@ paths:
                   cluster: {type: string}
                   counter_shards: {type: integer}
                   days: {type: array, items: {type: string, format: date}}
+                  controller: {description: "The file with the settings, tokens, audit log and spent budget; null while the cluster is halted.", type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
   /v1/backups/{file}:
     get:
-      summary: One file of a closed day's backup (role operator)
+      summary: One file of a backup (role operator)
       parameters:
-        - {name: file, in: path, required: true, description: "DAY.plan, or DAY.SHARD for a counter shard.", schema: {type: string}, example: 2026-03-05.plan}
+        - {name: file, in: path, required: true, description: "DAY.plan, DAY.SHARD for a counter shard, or the controller's file.", schema: {type: string}, example: 2026-03-05.plan}
       responses:
-        "200": {description: Encrypted for this cluster's nodes., content: {application/octet-stream: {}}}
+        "200": {description: Encrypted for the cluster's ca.key., content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Problem"}
     post:
       summary: Restore one file of a backup, the day's plan first (role operator)
+      description: >-
+        The header Hushcount-File-Key carries the file's key, which hushcount admin restore derives from ca.key. With
+        Hushcount-Keep-Own-Token set to true, the controller's file does not revoke the caller's token yet.
       parameters:
-        - {name: file, in: path, required: true, description: "DAY.plan, or DAY.SHARD for a counter shard.", schema: {type: string}, example: 2026-03-05.plan}
+        - {name: file, in: path, required: true, description: "DAY.plan, DAY.SHARD for a counter shard, or the controller's file.", schema: {type: string}, example: 2026-03-05.plan}
       requestBody: {content: {application/octet-stream: {}}}
       responses:
         "200": {description: The cluster has it on a disk., content: {application/json: {schema: {type: object}}}}

@@ -12,6 +12,7 @@ import hushcount.server.config.NodeConfig;
 import hushcount.server.config.NodeDirectory;
 import hushcount.server.config.Role;
 import hushcount.server.controller.RosterKeeper;
+import hushcount.server.tls.Certificates;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -146,28 +147,40 @@ public final class AdminCommand {
 
     @Command(
             name = "backup",
-            header = "Copy closed days into a folder.",
+            header = "Copy closed days, settings, tokens and the audit log into a folder.",
             description =
-                    "It adds the days that the folder lacks. The files are encrypted, and only this cluster's nodes can read them.")
+                    "It adds the days that the folder lacks. The files are encrypted, and restoring them takes admin/ca.key.")
     void backup(
             @Parameters(paramLabel = "FOLDER", description = BACKUPS) Path folder,
             @Option(names = "--day", paramLabel = "DAY", split = ",", description = DAYS) @Nullable
                     List<LocalDate> days)
             throws IOException {
-        new BackupFolder(folder, connection.api(Role.OPERATOR)).backUp(days == null ? List.of() : days);
+        new Backup(new BackupFolder(folder), connection.api(Role.OPERATOR)).run(days == null ? List.of() : days);
     }
 
     @Command(
             name = "restore",
-            header = "Put backed-up days back.",
+            header = "Put backed-up days, settings, tokens and the audit log back.",
             description =
-                    "They read exactly as they were published. Restoring a day that the cluster has does no harm.")
+                    "Days read exactly as they were published. Restoring undoes no change that the cluster remembers.")
     void restore(
             @Parameters(paramLabel = "FOLDER", description = BACKUPS) Path folder,
             @Option(names = "--day", paramLabel = "DAY", split = ",", description = DAYS) @Nullable
-                    List<LocalDate> days)
+                    List<LocalDate> days,
+            @Option(
+                            names = "--key",
+                            paramLabel = "FILE",
+                            description =
+                                    "The cluster's ca.key, which stays on this machine (default: the one in --dir).")
+                    @Nullable
+                    Path key)
             throws IOException {
-        new BackupFolder(folder, connection.api(Role.OPERATOR)).restore(days == null ? List.of() : days);
+        Path dir = connection.dir();
+        Path keyFile = key != null || dir == null
+                ? key
+                : new ClusterDirectory(dir).admin().resolve(Certificates.AUTHORITY_KEY);
+        new Restore(new BackupFolder(folder), connection.api(Role.OPERATOR), keyFile)
+                .run(days == null ? List.of() : days);
     }
 
     @Command(

@@ -197,10 +197,11 @@ public final class Api {
     }
 
     /** Posts a file, and waits out a failover like {@link #admin}. */
-    public JsonNode upload(String path, Path file) throws IOException {
+    public JsonNode upload(String path, Path file, Map<String, String> headers) throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder()
                 .header("Content-Type", "application/octet-stream")
                 .POST(BodyPublishers.ofFile(file));
+        headers.forEach(request::header);
         return whole(patiently(path, request, ADMIN_PATIENCE)).require();
     }
 

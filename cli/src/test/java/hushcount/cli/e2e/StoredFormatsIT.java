@@ -44,6 +44,9 @@ class StoredFormatsIT {
     private static final String RECORD = "record.json";
     private static final String THREE_NODES = "-three-nodes.zip";
     private static final String BACKUP = "backup";
+    /** Unpacking makes a new authority, so the one that the backup is sealed for is kept apart. */
+    private static final String BACKUP_KEY = "backup.key";
+
     private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
     /** Past the first day's lateness, so the ledgers have forgotten that day and written snapshots. */
     private static final Instant OPEN_MINUTE = MIDNIGHT.plus(ofMinutes(70));
@@ -114,7 +117,7 @@ class StoredFormatsIT {
                     .isTrue();
             admin("abandon-day", "2026-03-06");
             publishUntil(cluster, MIDNIGHT.plus(ofDays(1)).plus(ofMinutes(1)));
-            admin("restore", folder().resolve(BACKUP));
+            admin("restore", folder().resolve(BACKUP), "--key", folder().resolve(BACKUP_KEY));
             assertReads(cluster, answers().closedDay());
         }
     }
@@ -140,6 +143,7 @@ class StoredFormatsIT {
             }
             publishUntil(cluster, OPEN_MINUTE);
             admin("backup", folder().resolve(BACKUP));
+            Files.copy(folder().resolve("admin/ca.key"), folder().resolve(BACKUP_KEY));
             for (LocalNode node : cluster.nodes()) {
                 Api operator = cluster.api(node, Role.OPERATOR);
                 assertThat(Eventually.holdsWithin(
@@ -238,8 +242,11 @@ class StoredFormatsIT {
         cluster.awaitPublished(time.minus(ofMinutes(1)));
     }
 
-    private void admin(String action, Object argument) {
-        Cli.in(work).run("admin", action, argument, "--dir", folder()).ok();
+    private void admin(Object... arguments) {
+        Cli.in(work)
+                .run(Stream.concat(Stream.of("admin", "--dir", folder()), Stream.of(arguments))
+                        .toArray())
+                .ok();
     }
 
     private Answers answers() throws IOException {

@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.local.LocalNode;
+import hushcount.cli.setup.ClusterDirectory;
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Lengthy;
+import hushcount.server.cluster.DayBackups;
 import hushcount.server.cluster.Status;
 import hushcount.server.config.Role;
+import hushcount.server.store.BackupCipher;
 import hushcount.server.store.Directories;
+import hushcount.server.tls.Certificates;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -19,7 +24,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -322,9 +329,16 @@ class WithholdingIT {
     }
 
     private void upload(Path backups, String file, String as) throws IOException {
+        Path path = backups.resolve(file.substring(0, 10)).resolve(file);
+        Path authority = new ClusterDirectory(drill.cluster.directory()).admin().resolve(Certificates.AUTHORITY_KEY);
+        byte[] key = BackupCipher.fileKey(
+                BackupCipher.encapsulation(new ByteArrayInputStream(Files.readAllBytes(path)))
+                        .orElseThrow(),
+                Certificates.readKey(authority));
         drill.api(Role.OPERATOR)
                 .upload(
                         "/v1/backups/" + as,
-                        backups.resolve(file.substring(0, 10)).resolve(file));
+                        path,
+                        Map.of(DayBackups.KEY_HEADER, HexFormat.of().formatHex(key)));
     }
 }

@@ -19,4 +19,8 @@ public record Day(
     public int number() {
         return plan.day();
     }
+
+    public Schedule.Spending spending() {
+        return new Schedule.Spending(number(), number(), plan.calibration().parameters());
+    }
 }

@@ -24,7 +24,9 @@ public record Progress(
         List<Hold> holds) {
     public enum Hold {
         /** The controller's folders are copies, and the originals may have used any secret that they hold. */
-        COPIED
+        COPIED,
+        /** A restored backup shows that an open day was begun before, or that its plan has too large a budget. */
+        RESTORED
     }
 
     public Progress {

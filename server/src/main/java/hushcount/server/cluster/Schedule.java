@@ -1,7 +1,6 @@
 package hushcount.server.cluster;
 
 import hushcount.privacy.Parameters;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -10,7 +9,7 @@ import java.util.Optional;
  *
  * @param firstMinute the first minute that was ever open
  * @param firstRetainedDay files of earlier days are to be deleted
- * @param expired what the days before it spent, which deleting them does not give back
+ * @param expired what the days that were deleted or lost have spent, which neither gives back
  */
 public record Schedule(long version, int firstMinute, int firstRetainedDay, List<Day> days, List<Spending> expired) {
     /** Days that follow each other under the same parameters. */
@@ -21,17 +20,21 @@ public record Schedule(long version, int firstMinute, int firstRetainedDay, List
         this(version, firstMinute, firstRetainedDay, days, List.of());
     }
 
-    /** What the days before one spent, expired or not, in order. */
-    public List<Spending> spendingBefore(int end) {
-        List<Spending> spent = new ArrayList<>(expired);
-        for (Day day : days.stream().filter(day -> day.number() < end).toList()) {
-            Parameters parameters = day.plan().calibration().parameters();
-            boolean goesOn = !spent.isEmpty()
-                    && spent.getLast().lastDay() + 1 == day.number()
-                    && spent.getLast().parameters().equals(parameters);
-            spent.add(new Spending(goesOn ? spent.removeLast().firstDay() : day.number(), day.number(), parameters));
-        }
-        return List.copyOf(spent);
+    /** What all days have spent or will spend, on record or not. */
+    public SpentBudget spent() {
+        return SpentBudget.of(expired).union(plansBefore(Integer.MAX_VALUE));
+    }
+
+    /** What {@code expired} becomes when the days before one are deleted. */
+    public List<Spending> expiredBefore(int end) {
+        return SpentBudget.of(expired).union(plansBefore(end)).entries();
+    }
+
+    private SpentBudget plansBefore(int end) {
+        return SpentBudget.of(days.stream()
+                .filter(day -> day.number() < end)
+                .map(Day::spending)
+                .toList());
     }
 
     public Optional<Day> day(int number) {

@@ -29,6 +29,11 @@ public record Token(String name, Role role, String sha256) {
         return new Token(name, role, hash(secret));
     }
 
+    /** Whether no cluster can have both. */
+    public boolean clashesWith(Token other) {
+        return name.equals(other.name) || sha256.equals(other.sha256);
+    }
+
     public static String hash(String secret) {
         try {
             return HexFormat.of()

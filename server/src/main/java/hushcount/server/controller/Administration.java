@@ -1,6 +1,7 @@
 package hushcount.server.controller;
 
 import hushcount.server.cluster.AdminRequest;
+import hushcount.server.cluster.DayBackups;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.Placement;
 import hushcount.server.cluster.Progress;
@@ -13,7 +14,6 @@ import hushcount.server.config.NodeAddress;
 import hushcount.server.config.Role;
 import hushcount.server.config.Settings;
 import hushcount.server.config.Token;
-import hushcount.server.controller.ControllerState.Policy;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -70,6 +70,25 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
     Decision restore(ClosedDay backup) {
         String day = Minutes.formatDay(backup.day().number());
         return new Decision(backup.restoreInto(state), "restore " + day, Map.of("restored", day));
+    }
+
+    Decision backUp(List<Token> firstTokens) {
+        if (state.progress().halted()) {
+            throw new Refusal(409, "The cluster is halted, so its settings and tokens may be older than a backup's.");
+        }
+        return unchanged(ControllerBackup.of(state, firstTokens, nowMillis));
+    }
+
+    Decision restore(Protocol.ControllerRestoration order) {
+        ControllerBackup backup = order.backup();
+        ControllerState next = backup.restoreInto(state, nowMillis, order.keepOwnToken() ? order.caller() : null);
+        return new Decision(
+                next,
+                "restore the settings, tokens, audit log and spent budget of " + backup.taken(),
+                new DayBackups.RestoredController(
+                        backup.taken(),
+                        next.policy().revokedTokens().contains(order.caller()),
+                        next.progress().halted()));
     }
 
     private Decision setClock(Instant now) {
@@ -230,15 +249,15 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
         if (tokens().anyMatch(token::equals)) {
             return unchanged(answer);
         }
-        if (tokens().anyMatch(other ->
-                other.name().equals(token.name()) || other.sha256().equals(token.sha256()))) {
+        if (tokens().anyMatch(token::clashesWith)) {
             throw new Refusal(409, "There is a token with that name or secret already.");
         }
         if (tokens().count() >= MOST_TOKENS) {
             throw new Refusal(409, "A cluster holds at most " + MOST_TOKENS + " tokens. Revoke one first.");
         }
         return new Decision(
-                withTokens(plus(state.topology().tokens(), token)),
+                withTokens(plus(state.topology().tokens(), token))
+                        .with(state.policy().withoutRevoked(token)),
                 "create-token " + token.name() + " for role "
                         + token.role().name().toLowerCase(Locale.ROOT),
                 answer);
@@ -252,7 +271,9 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
         if (kept.stream().noneMatch(token -> token.role() == Role.OPERATOR)) {
             throw new Refusal(409, "That is the last operator token. Create another first.");
         }
-        return new Decision(withTokens(kept), "revoke-token " + name, Map.of("revoked", name));
+        Policy policy = state.policy()
+                .withRevoked(tokens().filter(token -> token.name().equals(name)).toList());
+        return new Decision(withTokens(kept).with(policy), "revoke-token " + name, Map.of("revoked", name));
     }
 
     private Decision applyConfig(Settings settings) {
@@ -262,7 +283,9 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
             throw new Refusal(400, String.valueOf(e.getMessage()));
         }
         Policy old = state.policy();
-        ControllerState next = settings.equals(old.settings()) ? state : state.with(old.with(settings));
+        Instant changed =
+                Instant.ofEpochMilli(Math.max(nowMillis, old.settingsChanged().toEpochMilli() + 1));
+        ControllerState next = settings.equals(old.settings()) ? state : state.with(old.with(settings, changed));
         return new Decision(next, "apply-config " + Json.MAPPER.writeValueAsString(settings), configuration(next));
     }
 

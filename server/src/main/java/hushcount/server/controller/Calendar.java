@@ -17,7 +17,6 @@ import hushcount.server.config.Genesis;
 import hushcount.server.config.Minutes;
 import hushcount.server.config.NodeAddress;
 import hushcount.server.config.Settings;
-import hushcount.server.controller.ControllerState.Policy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +43,7 @@ final class Calendar {
                 genesis.tokens());
         Schedule schedule = new Schedule(1, minute, 0, List.of());
         Progress progress = new Progress(null, minute, minute - 1, genesis.onTestClock() ? nowMillis : 0, 0);
-        Policy policy = new Policy(genesis.settings(), ledgers.size() + 1, List.of(), List.of());
+        Policy policy = Policy.first(genesis.settings(), ledgers.size() + 1);
         return new ControllerState(new View(1, topology, schedule, progress), policy, List.of());
     }
 
@@ -172,7 +171,7 @@ final class Calendar {
                 .map(day -> day.closed() || day.number() > lastDay ? day : close(day, state.view()))
                 .toList();
         return state.with(new Schedule(
-                old.version() + 1, old.firstMinute(), firstRetained, days, old.spendingBefore(firstRetained)));
+                old.version() + 1, old.firstMinute(), firstRetained, days, old.expiredBefore(firstRetained)));
     }
 
     private static Day close(Day day, View view) {

@@ -24,7 +24,7 @@ record ClosedDay(Day day, int firstMinute) {
     ControllerState restoreInto(ControllerState state) {
         Schedule old = state.schedule();
         String name = Minutes.formatDay(day.number());
-        if (state.progress().halted()
+        if (state.progress().rolledBack()
                 || day.number() >= Minutes.day(state.progress().nextMinute())) {
             throw new Refusal(
                     409,

@@ -111,6 +111,15 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         return order(PeerMethod.RESTORE_DAY, new Protocol.Restoration(operator, day));
     }
 
+    CompletableFuture<JsonNode> restore(Protocol.ControllerRestoration restoration) {
+        return order(PeerMethod.RESTORE_CONTROLLER, restoration);
+    }
+
+    CompletableFuture<ControllerBackup> backUp() {
+        return order(PeerMethod.BACK_UP_CONTROLLER, List.of())
+                .thenApply(answer -> Json.MAPPER.treeToValue(answer, ControllerBackup.class));
+    }
+
     private CompletableFuture<JsonNode> order(int method, Object order) {
         return leader.call(method, Json.write(order), PATIENCE, SLOW).thenApply(answer -> {
             Outcome outcome = Json.read(answer, Outcome.class);

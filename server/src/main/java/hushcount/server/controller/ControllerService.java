@@ -93,6 +93,10 @@ public final class ControllerService implements AutoCloseable {
         peers.registerForAnyCertificate(PeerMethod.STATUS, _ -> status());
         peers.register(PeerMethod.ADMIN, request -> carryOut(Json.read(request, Order.class)));
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
+        peers.register(PeerMethod.BACK_UP_CONTROLLER, _ -> backUp());
+        peers.register(
+                PeerMethod.RESTORE_CONTROLLER,
+                request -> restore(Json.read(request, Protocol.ControllerRestoration.class)));
         worker.start();
     }
 
@@ -178,6 +182,14 @@ public final class ControllerService implements AutoCloseable {
 
     private CompletableFuture<byte[]> restore(Protocol.Restoration order) {
         return ask(leader -> leader.carryOut(order.operator(), admin -> admin.restore(order.day())));
+    }
+
+    private CompletableFuture<byte[]> restore(Protocol.ControllerRestoration order) {
+        return ask(leader -> leader.carryOut(order.caller().name(), admin -> admin.restore(order)));
+    }
+
+    private CompletableFuture<byte[]> backUp() {
+        return ask(leader -> leader.carryOut("", admin -> admin.backUp(genesis.tokens())));
     }
 
     private CompletableFuture<byte[]> ask(Answering answering) {

@@ -4,8 +4,8 @@ import hushcount.server.cluster.Progress;
 import hushcount.server.cluster.Schedule;
 import hushcount.server.cluster.Topology;
 import hushcount.server.cluster.View;
-import hushcount.server.config.Settings;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -16,41 +16,7 @@ import java.util.stream.Stream;
  * @param audit the newest operator actions, oldest first
  */
 record ControllerState(View view, Policy policy, List<AuditEntry> audit) {
-    /**
-     * What only the controller needs.
-     *
-     * @param settings for the days that are not frozen yet
-     * @param draining nodes that are to be emptied and then forgotten
-     * @param removed nodes that have left or been given up. Their certificates are refused by name, so no new node may have one of these.
-     */
-    record Policy(Settings settings, int nextLedgerId, List<String> draining, List<String> removed) {
-        Policy with(Settings changed) {
-            return new Policy(changed, nextLedgerId, draining, removed);
-        }
-
-        Policy withNextLedgerId(int id) {
-            return new Policy(settings, id, draining, removed);
-        }
-
-        Policy withDraining(List<String> nodes) {
-            return new Policy(settings, nextLedgerId, nodes, removed);
-        }
-
-        Policy withRemoved(List<String> nodes) {
-            return new Policy(settings, nextLedgerId, draining, nodes);
-        }
-
-        /** Removes the draining nodes that hold nothing any more. */
-        Policy withoutDrained(Set<String> holders) {
-            return new Policy(
-                    settings,
-                    nextLedgerId,
-                    draining.stream().filter(holders::contains).toList(),
-                    Stream.concat(removed.stream(), draining.stream().filter(node -> !holders.contains(node)))
-                            .distinct()
-                            .toList());
-        }
-    }
+    private static final int MOST_AUDIT_ENTRIES = 10_000;
 
     record AuditEntry(Instant time, String operator, String action) {}
 
@@ -84,6 +50,34 @@ record ControllerState(View view, Policy policy, List<AuditEntry> audit) {
 
     ControllerState with(Policy changed) {
         return new ControllerState(new View(version() + 1, topology(), schedule(), progress()), changed, audit);
+    }
+
+    /** The audit log with these entries in it, by their time. The version stays. */
+    ControllerState withAudit(List<AuditEntry> more) {
+        List<AuditEntry> all = Stream.concat(more.stream(), audit.stream())
+                .sorted(Comparator.comparing(AuditEntry::time))
+                .toList();
+        return new ControllerState(view, policy, newest(all));
+    }
+
+    /** The same for an action that was just taken. */
+    ControllerState withAction(AuditEntry action) {
+        return new ControllerState(
+                view,
+                policy,
+                newest(Stream.concat(audit.stream(), Stream.of(action)).toList()));
+    }
+
+    /** Those of the entries that the audit log lacks. */
+    List<AuditEntry> unaudited(List<AuditEntry> entries) {
+        Set<AuditEntry> known = Set.copyOf(audit);
+        return entries.stream().filter(entry -> !known.contains(entry)).toList();
+    }
+
+    private static List<AuditEntry> newest(List<AuditEntry> entries) {
+        return entries.stream()
+                .skip(Math.max(0, entries.size() - MOST_AUDIT_ENTRIES))
+                .toList();
     }
 
     /** Whether nothing waits for the node to come back. */

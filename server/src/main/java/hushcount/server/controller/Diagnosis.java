@@ -38,6 +38,12 @@ record Diagnosis(ControllerState state, Census census) {
                     "Run " + ABANDON + ". " + resumption()
                             + " Only if you moved the folders of stopped nodes, and the originals have not run since and never will, run `hushcount admin declare-moved` instead.");
         }
+        if (progress.halted() && !progress.rolledBack()) {
+            return withheld(
+                    "A restored backup shows that going on would overspend the budget: the day was begun before the loss, or its plan was fixed under a larger budget than the restored settings allow.",
+                    List.of(),
+                    "Run " + ABANDON + ". " + resumption());
+        }
         if (progress.halted()) {
             return withheld(
                     "The controller's disks were rolled back, emptied or lost: releases up to "

@@ -6,7 +6,6 @@ import hushcount.server.cluster.Placement;
 import hushcount.server.cluster.Roster;
 import hushcount.server.cluster.Topology;
 import hushcount.server.config.NodeAddress;
-import hushcount.server.controller.ControllerState.Policy;
 import hushcount.server.controller.Mover.Cargo;
 import hushcount.server.controller.Mover.Throttle;
 import hushcount.wire.HashRange;

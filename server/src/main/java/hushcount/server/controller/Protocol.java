@@ -2,6 +2,7 @@ package hushcount.server.controller;
 
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.NodeReport;
+import hushcount.server.config.Token;
 import hushcount.server.peer.PeerMethod;
 import tools.jackson.databind.JsonNode;
 
@@ -16,6 +17,8 @@ final class Protocol {
 
     /** It is no {@link AdminRequest}, since only a node that has opened a backup may vouch for a day. */
     record Restoration(String operator, ClosedDay day) {}
+
+    record ControllerRestoration(Token caller, boolean keepOwnToken, ControllerBackup backup) {}
 
     /** @param status an HTTP status; unless it is 200, the body is the text of the refusal */
     record Outcome(int status, JsonNode body) {}

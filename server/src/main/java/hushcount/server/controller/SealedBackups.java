@@ -10,6 +10,7 @@ import hushcount.server.config.Minutes;
 import hushcount.server.counter.copy.Backups;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.read.Catalogue;
+import hushcount.server.store.BackupCipher;
 import hushcount.server.store.Sealing;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -17,76 +18,127 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.security.PublicKey;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
- * A backup holds exact counts and the day's secret, and an operator's token also sits in every monitoring system. So
- * each file is sealed under a key that only the nodes have, which also keeps a restore from bringing in a made-up day.
+ * A backup holds exact counts and the day's secret, and is kept for longer than a node stays in the cluster. So each file
+ * is sealed for the cluster's authority, whose private key no node holds.
  */
 public final class SealedBackups implements DayBackups {
     private static final Pattern FILE = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)\\.(plan|\\d{1,6})");
+    private static final DateTimeFormatter ORIGIN =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HHmm", Locale.ROOT).withZone(ZoneOffset.UTC);
     private static final int PLAN = -1;
-    private static final int MOST_PLAN_BYTES = 4 << 20;
+    private static final int MOST_JSON_BYTES = 8 << 20;
 
     private record Part(int day, int shard) {}
 
     private final Genesis genesis;
     private final ControllerLink controller;
     private final Backups archives;
-    private final Sealing sealing;
+    private final BackupCipher cipher;
 
-    public SealedBackups(Genesis genesis, ControllerLink controller, Backups archives) {
+    public SealedBackups(Genesis genesis, PublicKey authority, ControllerLink controller, Backups archives) {
         this.genesis = genesis;
         this.controller = controller;
         this.archives = archives;
-        this.sealing = new Sealing(ByteBuffer.allocate(2 * Long.BYTES)
+        byte[] secret = ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(genesis.countKey().k0())
                 .putLong(genesis.countKey().k1())
-                .array());
+                .array();
+        this.cipher = new BackupCipher(secret, authority);
     }
 
     @Override
     public Catalogue catalogue() {
+        View view = await(controller.freshView());
         return new Catalogue(
                 genesis.clusterId(),
                 genesis.counterShards(),
-                await(controller.freshView()).schedule().days().stream()
+                view.schedule().days().stream()
                         .filter(day -> day.closing() != null)
                         .map(day -> LocalDate.ofEpochDay(day.number()))
-                        .toList());
+                        .toList(),
+                view.progress().halted()
+                        ? null
+                        : controllerFile(view.topology().origin().firstMinute()));
     }
 
     @Override
     public void export(String file, OutputStream out) throws IOException {
-        Part part = parse(file);
-        try (InputStream plain = read(part, await(controller.freshView()))) {
-            sealing.seal(file, plain, out);
+        try (InputStream plain = file.endsWith(CONTROLLER_SUFFIX)
+                ? readController(file)
+                : read(parse(file), await(controller.freshView()))) {
+            cipher.seal(file, plain, out);
         }
     }
 
     @Override
-    public void restore(String file, InputStream in, String operator) throws IOException {
-        Part part = parse(file);
+    public Object restore(Upload upload, InputStream in) throws IOException {
+        String file = upload.file();
         try {
+            if (file.endsWith(CONTROLLER_SUFFIX)) {
+                JsonNode answer = await(controller.restore(new Protocol.ControllerRestoration(
+                        upload.caller(), upload.keepOwnToken(), openJson(upload, in, ControllerBackup.class))));
+                // This node must refuse a revoked token from its answer on.
+                await(controller.freshView());
+                return answer;
+            }
+            Part part = parse(file);
             if (part.shard() == PLAN) {
-                ByteArrayOutputStream plain = new ByteArrayOutputStream();
-                sealing.open(file, new ByteArrayInputStream(in.readNBytes(MOST_PLAN_BYTES)), plain);
-                await(controller.restore(operator, Json.read(plain.toByteArray(), ClosedDay.class)));
+                await(controller.restore(upload.caller().name(), openJson(upload, in, ClosedDay.class)));
             } else {
                 View view = await(controller.freshView());
                 closedDay(part, view);
-                archives.restore(view, part.day(), part.shard(), out -> sealing.open(file, in, out));
+                archives.restore(view, part.day(), part.shard(), out -> cipher.open(file, fileKey(upload), in, out));
             }
+            return Map.of("restored", file);
         } catch (Sealing.BrokenSealException | DamageException e) {
             throw new Refusal(400, file + " cannot be restored: " + e.getMessage() + ".");
         } catch (IOException e) {
             throw new Refusal(503, file + " was not restored: " + e.getMessage() + ".");
         }
+    }
+
+    private <T> T openJson(Upload upload, InputStream in, Class<T> type) throws IOException {
+        ByteArrayOutputStream plain = new ByteArrayOutputStream();
+        cipher.open(upload.file(), fileKey(upload), new ByteArrayInputStream(in.readNBytes(MOST_JSON_BYTES)), plain);
+        return Json.read(plain.toByteArray(), type);
+    }
+
+    private static byte @Nullable [] fileKey(Upload upload) {
+        String hex = upload.fileKey();
+        if (hex != null && !hex.matches("\\p{XDigit}{64}")) {
+            throw new Refusal(400, KEY_HEADER + " must be 64 hex digits.");
+        }
+        return hex == null ? null : HexFormat.of().parseHex(hex);
+    }
+
+    private InputStream readController(String file) {
+        ControllerBackup backup = await(controller.backUp());
+        String name = controllerFile(backup.originMinute());
+        if (!name.equals(file)) {
+            throw new Refusal(404, "The controller's file is " + name + ".");
+        }
+        return new ByteArrayInputStream(Json.write(backup));
+    }
+
+    private static String controllerFile(int originMinute) {
+        return ORIGIN.format(Instant.ofEpochMilli(Minutes.startMillis(originMinute))) + CONTROLLER_SUFFIX;
     }
 
     private InputStream read(Part part, View view) {

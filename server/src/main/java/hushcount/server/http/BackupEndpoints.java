@@ -3,7 +3,7 @@ package hushcount.server.http;
 import hushcount.server.cluster.DayBackups;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
+import org.eclipse.jetty.http.HttpFields;
 
 /** The files of {@code hushcount admin backup} and {@code restore}. */
 record BackupEndpoints(DayBackups backups) {
@@ -25,10 +25,12 @@ record BackupEndpoints(DayBackups backups) {
     }
 
     private void restore(Exchange exchange) throws IOException, InterruptedException {
-        backups.restore(
+        HttpFields headers = exchange.request().getHeaders();
+        DayBackups.Upload upload = new DayBackups.Upload(
                 exchange.segment(),
-                exchange.body(MOST_MEBIBYTES, 0),
-                exchange.token().name());
-        exchange.reply().json(Map.of("restored", exchange.segment()));
+                headers.get(DayBackups.KEY_HEADER),
+                exchange.token(),
+                Boolean.parseBoolean(headers.get(DayBackups.KEEP_TOKEN_HEADER)));
+        exchange.reply().json(backups.restore(upload, exchange.body(MOST_MEBIBYTES, 0)));
     }
 }

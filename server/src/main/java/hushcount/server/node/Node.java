@@ -49,6 +49,7 @@ public final class Node implements AutoCloseable {
                 Environment.SYSTEM,
                 directory,
                 config,
+                TlsFiles.authorityKey(directory.tls()),
                 peers,
                 peers::know,
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),

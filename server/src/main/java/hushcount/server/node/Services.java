@@ -25,6 +25,7 @@ import hushcount.wire.Program;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.PublicKey;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -55,6 +56,7 @@ public final class Services implements AutoCloseable {
             Environment env,
             NodeDirectory directory,
             NodeConfig config,
+            PublicKey authority,
             Peers peers,
             BiConsumer<List<NodeAddress>, List<NodeAddress>> addressBook,
             Raft replicas,
@@ -84,7 +86,7 @@ public final class Services implements AutoCloseable {
             ingest = running.keep(
                     new IngestService(env, genesis, data.resolve("ingest"), link, peers, ledger::ingest, metrics));
             ready = new Readiness(env, self, link, controller::ready, ledger::report);
-            backups = new SealedBackups(genesis, link, counter.backups());
+            backups = new SealedBackups(genesis, authority, link, counter.backups());
         } catch (IOException | RuntimeException e) {
             running.close();
             throw e;

@@ -56,6 +56,10 @@ public final class PeerMethod {
     public static final int TESTIFY = 78;
     /** To the controller's leader: a closed day from a backup. */
     public static final int RESTORE_DAY = 79;
+    /** To the controller's leader: its settings, tokens, audit log and spent budget, for a backup. */
+    public static final int BACK_UP_CONTROLLER = 80;
+    /** To the controller's leader: the same, from a backup. */
+    public static final int RESTORE_CONTROLLER = 81;
 
     private PeerMethod() {}
 }

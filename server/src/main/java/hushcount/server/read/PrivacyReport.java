@@ -8,13 +8,12 @@ import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Day;
 import hushcount.server.cluster.Refusal;
-import hushcount.server.cluster.Schedule;
+import hushcount.server.cluster.SpentBudget;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.View.Unreadable;
 import hushcount.server.config.Minutes;
 import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -60,27 +59,22 @@ public final class PrivacyReport {
         return report;
     }
 
-    /** What the days from one to another add up to, deleted ones too, for a listener who was active on each. */
+    /** What the days from one to another add up to, deleted and lost ones too, for a listener who was active on each. */
     public Map<String, Object> ofDays(@Nullable Integer from, int to) {
         if (from != null && to < from) {
             throw new Refusal(400, "from must not be after to.");
         }
-        Schedule schedule = releases.view().schedule();
-        if (to < Minutes.day(schedule.firstMinute()) || to >= today()) {
+        SpentBudget spent = releases.view().schedule().spent();
+        if (spent.byDay().floorKey(to) == null || to >= today()) {
             var _ = day(to); // Refuses a day before the cluster, or one without a plan yet.
-            schedule = releases.view().schedule();
+            spent = releases.view().schedule().spent();
         }
-        int first = Math.max(Objects.requireNonNullElse(from, 0), Minutes.day(schedule.firstMinute()));
-        List<Parameters> days = schedule.spendingBefore(to + 1).stream()
-                .flatMap(
-                        spent -> IntStream.rangeClosed(Math.max(first, spent.firstDay()), Math.min(to, spent.lastDay()))
-                                .mapToObj(_ -> spent.parameters()))
-                .toList();
+        int first = Math.max(Objects.requireNonNullElse(from, 0), spent.byDay().firstKey());
         Map<String, Object> report = new LinkedHashMap<>();
         report.put("from", Minutes.formatDay(first));
         report.put("to", Minutes.formatDay(to));
-        report.put("days", days.size());
-        Guarantee together = Guarantee.ofDays(days);
+        report.put("days", to - first + 1);
+        Guarantee together = Guarantee.ofDays(spent.charges(first, to));
         report.put("epsilon", together.epsilon());
         report.put("delta", together.delta());
         return report;

@@ -83,7 +83,7 @@ public final class Sealing {
                 out.write(cipher.doFinal(block, 0, length));
             }
         } catch (AEADBadTagException e) {
-            throw new BrokenSealException("it is damaged, cut short or renamed, or it is another cluster's");
+            throw new BrokenSealException("it is damaged, cut short or renamed, or it or its key is another cluster's");
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("this JDK lacks HKDF or AES-GCM", e);
         }

@@ -35,7 +35,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
-/** A cluster's certificate authority. Whoever holds its key can join the cluster, so no node is given it. */
+/** A cluster's certificate authority. Its key lets one join the cluster and restore backups, so no node is given it. */
 public final class Certificates {
     public static final String AUTHORITY_KEY = "ca.key";
 
@@ -74,6 +74,11 @@ public final class Certificates {
         return new Certificates(
                 TrustedCertificates.read(dir.resolve(TlsFiles.AUTHORITY)).getFirst(),
                 PemFiles.readKey(dir.resolve(AUTHORITY_KEY)));
+    }
+
+    /** Reads ca.key alone. */
+    public static PrivateKey readKey(Path file) throws IOException {
+        return PemFiles.readKey(file);
     }
 
     /** Writes ca.pem, which clients need, and ca.key, which is needed to add a node or renew a certificate. */

@@ -3,6 +3,7 @@ package hushcount.server.tls;
 import hushcount.wire.TrustedCertificates;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.PublicKey;
 import java.time.Instant;
 import javax.net.ssl.SSLContext;
 
@@ -20,6 +21,11 @@ public final class TlsFiles {
      */
     public static SSLContext load(Path dir) throws IOException {
         return TrustedCertificates.context(dir.resolve(AUTHORITY), new RenewingKeyManager(dir));
+    }
+
+    /** The public half of ca.key. */
+    public static PublicKey authorityKey(Path dir) throws IOException {
+        return TrustedCertificates.read(dir.resolve(AUTHORITY)).getFirst().getPublicKey();
     }
 
     /** When the node's certificate stops working. */

@@ -95,7 +95,7 @@ class CalendarTest {
         assertThat(cluster.state.schedule().days()).hasSize(2);
         assertThat(cluster.state.view().standing(FIRST_MINUTE)).isEqualTo(Unreadable.PAST_RETENTION);
         int first = Minutes.day(FIRST_MINUTE);
-        assertThat(cluster.state.schedule().spendingBefore(first + 3))
+        assertThat(cluster.state.schedule().spent().entries())
                 .containsExactly(
                         new Schedule.Spending(first, first + 1, Settings.DEFAULT.privacy()),
                         new Schedule.Spending(first + 2, first + 2, changed.privacy()));

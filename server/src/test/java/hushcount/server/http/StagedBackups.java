@@ -8,12 +8,13 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 
 /** Has one day, whose files hold their names. */
 final class StagedBackups implements DayBackups {
     @Override
     public Catalogue catalogue() {
-        return new Catalogue("staged", 1, List.of(LocalDate.of(2026, 3, 5)));
+        return new Catalogue("staged", 1, List.of(LocalDate.of(2026, 3, 5)), "2026-03-05T0000.controller");
     }
 
     @Override
@@ -22,7 +23,8 @@ final class StagedBackups implements DayBackups {
     }
 
     @Override
-    public void restore(String file, InputStream in, String operator) throws IOException {
+    public Object restore(Upload upload, InputStream in) throws IOException {
         in.transferTo(OutputStream.nullOutputStream());
+        return Map.of("restored", upload.file());
     }
 }

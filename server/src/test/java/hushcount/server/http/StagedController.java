@@ -95,7 +95,7 @@ final class StagedController extends StagedViews implements ControllerClient {
                         days.stream()
                                 .filter(day -> day.number() >= firstRetainedDay)
                                 .toList(),
-                        new Schedule(version, FIRST, 0, days).spendingBefore(firstRetainedDay)),
+                        new Schedule(version, FIRST, 0, days).expiredBefore(firstRetainedDay)),
                 new Progress(
                         published < FIRST ? null : new Publication(published, List.of()),
                         published + 1,

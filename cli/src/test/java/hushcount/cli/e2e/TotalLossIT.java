@@ -1,0 +1,92 @@
+package hushcount.cli.e2e;
+
+import static java.time.Duration.ofDays;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.local.LocalNode;
+import hushcount.cli.setup.ClusterDirectory;
+import hushcount.cli.setup.PrivateFiles;
+import hushcount.server.config.Json;
+import hushcount.server.config.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Every machine is gone, and the cluster starts again from the folders that {@code init} wrote. */
+class TotalLossIT {
+    private static final Instant START = Instant.parse("2026-03-05T23:59:00Z");
+    private static final Instant RESTART = Instant.parse("2026-03-08T00:05:00Z");
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path work;
+
+    @Test
+    void aRestoreBringsBackTheDaysAndLoosensNothing() throws IOException {
+        Path backups = work.resolve("backups");
+        try (Drill drill = new Drill(work, 1, Drill.NOISY, START)) {
+            drill.playMinute();
+            drill.playMinute();
+            Path tighter = Files.writeString(work.resolve("tighter.toml"), Drill.NOISY.replace("20", "10"));
+            drill.run("admin", "config", "apply", tighter).ok();
+            String successor = drill.run("admin", "token", "create", "successor", "--role", "operator")
+                    .ok()
+                    .strip();
+            drill.run("admin", "token", "revoke", "operator").ok();
+            Path dir = drill.cluster.directory();
+            Cli operator = Cli.in(work).with("HUSHCOUNT_TOKEN", successor);
+            operator.run("admin", "backup", backups, "--dir", dir).ok();
+
+            drill.restartAll(TotalLossIT::makeUnusedAtRestart);
+            drill.awaitSettled();
+            // A daily job may run before the restore does.
+            drill.run("admin", "backup", backups).ok();
+            Path plan = backups.resolve("2026-03-05/2026-03-05.plan");
+            assertThatThrownBy(() -> drill.api(Role.OPERATOR).upload("/v1/backups/2026-03-05.plan", plan, Map.of()))
+                    .as("with all that a node holds")
+                    .hasMessageContaining("without its key");
+            drill.run(
+                            "admin",
+                            "restore",
+                            backups,
+                            "--key",
+                            new ClusterDirectory(dir).node("n1").tls().resolve("node.key"))
+                    .failsWith("its key is another cluster's");
+            assertThat(drill.run("admin", "restore", backups).ok()).contains("withheld", "had been revoked");
+
+            drill.run("status").failsWith("revoked");
+            drill.assertUnchanged(START, START);
+            drill.assertTakesNoEvents();
+            assertThat(operator.run("admin", "audit", "--dir", dir).ok()).contains("revoke-token operator");
+            assertThat(operator.run("status", "--dir", dir).ok()).contains("restored backup");
+            operator.run("admin", "abandon-day", "--dir", dir).ok();
+            operator.run("admin", "clock", RESTART.plus(ofDays(1)), "--dir", dir)
+                    .ok();
+
+            Api analyst = drill.api(Role.ANALYST);
+            drill.await("the next day", () -> drill.latest().isPresent());
+            assertThat(analyst.read("/v1/privacy").require().required("epsilon").asDouble())
+                    .isEqualTo(10);
+            JsonNode budget = analyst.read("/v1/privacy/budget").require();
+            assertThat(budget.required("from").asString()).isEqualTo("2026-03-05");
+            assertThat(budget.required("days").asInt()).isEqualTo(5);
+            assertThat(budget.required("delta").asDouble()).isGreaterThan(4.9e-9);
+        }
+    }
+
+    private static void makeUnusedAtRestart(LocalNode node) throws IOException {
+        node.wipe();
+        Files.delete(node.directory().witness());
+        JsonNode config = Json.MAPPER.readTree(node.directory().config());
+        ((ObjectNode) config.required("genesis")).put("testClockMillis", RESTART.toEpochMilli());
+        PrivateFiles.writeJson(node.directory().config(), config);
+    }
+}

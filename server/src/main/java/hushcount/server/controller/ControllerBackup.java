@@ -1,0 +1,167 @@
+package hushcount.server.controller;
+
+import hushcount.server.cluster.Day;
+import hushcount.server.cluster.Progress;
+import hushcount.server.cluster.Refusal;
+import hushcount.server.cluster.Schedule;
+import hushcount.server.cluster.Schedule.Spending;
+import hushcount.server.cluster.SpentBudget;
+import hushcount.server.config.Json;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.Role;
+import hushcount.server.config.Settings;
+import hushcount.server.config.Token;
+import hushcount.server.controller.ControllerState.AuditEntry;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What operators have ordered and what the days have spent. Restoring it merges it with what the cluster knows, so an old
+ * backup undoes nothing, and repeating it changes nothing.
+ *
+ * @param originMinute where the ledgers' history began
+ * @param secretHashes by day, to tell whether a day's plan is still the same
+ */
+record ControllerBackup(
+        Instant taken,
+        int originMinute,
+        Settings settings,
+        Instant settingsChanged,
+        List<Token> tokens,
+        List<Token> revokedTokens,
+        List<String> removedNodes,
+        List<AuditEntry> audit,
+        List<Spending> spending,
+        Map<Integer, String> secretHashes) {
+    /** A restore is one entry of the controller's log. */
+    private static final int MOST_AUDIT_BYTES = 2 << 20;
+
+    /** @param firstTokens those that a cluster which is created again begins with */
+    static ControllerBackup of(ControllerState state, List<Token> firstTokens, long nowMillis) {
+        List<Token> tokens = state.topology().tokens();
+        Policy policy = state.policy()
+                .withRevoked(firstTokens.stream()
+                        .filter(token -> !tokens.contains(token))
+                        .toList());
+        return new ControllerBackup(
+                Instant.ofEpochMilli(nowMillis),
+                state.topology().origin().firstMinute(),
+                policy.settings(),
+                policy.settingsChanged(),
+                tokens,
+                policy.revokedTokens(),
+                policy.removed(),
+                newestThatFit(state.audit()),
+                state.schedule().spent().entries(),
+                state.schedule().days().stream().collect(Collectors.toMap(Day::number, ControllerBackup::secretHash)));
+    }
+
+    /**
+     * Throws {@link Refusal}.
+     *
+     * @param spared a token that stays for now, even if it was revoked
+     */
+    ControllerState restoreInto(ControllerState state, long nowMillis, @Nullable Token spared) {
+        ControllerState next = state.withAudit(state.unaudited(audit));
+        Policy policy = mergedPolicy(state);
+        if (!policy.equals(state.policy()) || !next.audit().equals(state.audit())) {
+            next = next.with(policy);
+        }
+        List<Token> merged = mergedTokens(state.topology().tokens(), policy.revokedTokens(), spared);
+        if (!merged.equals(state.topology().tokens())) {
+            next = next.with(state.topology().withTokens(merged));
+        }
+        Schedule old = state.schedule();
+        SpentBudget lost = spentWithLostDays(state, nowMillis);
+        if (!old.spent().union(lost).equals(old.spent())) {
+            List<Spending> expired = SpentBudget.of(old.expired()).union(lost).entries();
+            next = next.with(
+                    new Schedule(old.version() + 1, old.firstMinute(), old.firstRetainedDay(), old.days(), expired));
+        }
+        Progress held = state.progress().with(Progress.Hold.RESTORED);
+        boolean settingsReturn = !policy.settings().equals(state.policy().settings());
+        boolean overspends = old.days().stream()
+                .filter(day -> !day.closed())
+                .anyMatch(day -> wasBegunUnderAnotherSecret(day)
+                        || (settingsReturn
+                                && !SpentBudget.covers(
+                                        settings.privacy(), day.spending().parameters())));
+        return overspends && !held.equals(state.progress()) ? next.with(held) : next;
+    }
+
+    private Policy mergedPolicy(ControllerState state) {
+        Policy old = state.policy();
+        // A first node that was removed is a member again once the cluster is created anew.
+        Stream<String> stillGone = removedNodes.stream()
+                .filter(node -> state.topology().roster().node(node).isEmpty());
+        Policy merged = old.withRevoked(revokedTokens)
+                .withRemoved(Stream.concat(old.removed().stream(), stillGone)
+                        .distinct()
+                        .toList());
+        boolean newer = settingsChanged.isAfter(old.settingsChanged())
+                || old.settingsChanged().equals(Instant.EPOCH);
+        return newer ? merged.with(settings, settingsChanged) : merged;
+    }
+
+    private List<Token> mergedTokens(List<Token> present, List<Token> revoked, @Nullable Token spared) {
+        List<Token> merged = new ArrayList<>();
+        Stream.concat(present.stream(), tokens.stream())
+                .filter(token -> token.equals(spared) || !revoked.contains(token))
+                .forEach(token -> {
+                    if (merged.stream().noneMatch(token::clashesWith)) {
+                        merged.add(token);
+                    }
+                });
+        if (merged.stream().noneMatch(token -> token.role() == Role.OPERATOR)) {
+            throw new Refusal(409, "The backup has every operator token revoked. Create another first.");
+        }
+        return merged;
+    }
+
+    /** Adds the days that may have been published after this backup, and those that have been published twice. */
+    private SpentBudget spentWithLostDays(ControllerState state, long nowMillis) {
+        Schedule schedule = state.schedule();
+        int firstUnknown = spending.stream().mapToInt(Spending::lastDay).max().orElse(takenDay() - 1) + 1;
+        int openDay = Minutes.day(state.progress().nextMinute());
+        int lastLost = state.progress().halted() ? Minutes.day(Minutes.of(nowMillis)) : openDay - 1;
+        SpentBudget accounted = SpentBudget.of(schedule.expired());
+        Stream<Spending> assumed = IntStream.rangeClosed(firstUnknown, lastLost)
+                .filter(day -> !accounted.byDay().containsKey(day)
+                        && state.view().newestOf(day).isEmpty())
+                .mapToObj(day -> new Spending(day, day, settings.privacy()));
+        Stream<Spending> twice = schedule.days().stream()
+                .filter(day -> wasBegunUnderAnotherSecret(day)
+                        && state.view().newestOf(day.number()).isPresent())
+                .map(Day::spending);
+        return SpentBudget.of(Stream.of(spending.stream(), assumed, twice)
+                .flatMap(entries -> entries)
+                .toList());
+    }
+
+    private boolean wasBegunUnderAnotherSecret(Day day) {
+        String hash = secretHashes.get(day.number());
+        return day.number() <= takenDay() && hash != null && !hash.equals(secretHash(day));
+    }
+
+    private int takenDay() {
+        return Minutes.day(Minutes.of(taken.toEpochMilli()));
+    }
+
+    private static String secretHash(Day day) {
+        return Token.hash(day.plan().secret().hex());
+    }
+
+    private static List<AuditEntry> newestThatFit(List<AuditEntry> entries) {
+        int first = entries.size();
+        for (long bytes = 0; first > 0 && bytes < MOST_AUDIT_BYTES; ) {
+            bytes += Json.write(entries.get(--first)).length;
+        }
+        return entries.subList(first, entries.size());
+    }
+}
