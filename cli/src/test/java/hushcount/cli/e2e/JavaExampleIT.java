@@ -1,9 +1,9 @@
 package hushcount.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hushcount.cli.local.LocalCluster;
+import hushcount.fixtures.Prerequisite;
 import hushcount.server.config.Role;
 import hushcount.server.store.Directories;
 import hushcount.server.tls.TlsFiles;
@@ -34,7 +34,7 @@ class JavaExampleIT {
                 .filter(home -> home.getFileName().toString().contains("-17-"))
                 .filter(home -> Files.exists(home.resolve("bin/javac")))
                 .findFirst();
-        assumeTrue(jdk.isPresent(), "no JDK 17 is installed under /usr/lib/jvm");
+        Prerequisite.require(jdk.isPresent(), "a JDK 17 under /usr/lib/jvm");
         runExample(jdk.get(), work);
     }
 

@@ -29,6 +29,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,6 +93,18 @@ class NoisyClusterIT {
         assertThat(metrics).contains("hushcount_build_info{format=\"2\",version=\"" + Program.VERSION + "\"} 1");
         long share = Math.max(Environment.SYSTEM.memoryBytes() / 3, 1536L << 20);
         assertThat(metrics).contains("hushcount_memory_share_bytes " + (double) share);
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void theShippedAlertsReadMetricsThatANodeHas() throws IOException {
+        String metrics = cluster.api(Role.OPERATOR).get("/metrics").text();
+        List<String> names = Pattern.compile("hushcount_\\w+")
+                .matcher(Files.readString(Cli.ROOT.resolve("deploy/alerts.yml")))
+                .results()
+                .map(MatchResult::group)
+                .toList();
+        assertThat(names).isNotEmpty().allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name + "[ {]"));
     }
 
     @Test

@@ -32,6 +32,10 @@ class UpIT {
         Path archive = work.resolve("release.tar.gz");
         new Cli(Cli.ROOT.resolve("bin/release"), work, Map.of()).run(archive).ok();
         new Cli(Path.of("tar"), work, Map.of()).run("-xzf", archive).ok();
+        assertThat(work.resolve("hushcount/journal")).doesNotExist();
+        assertThat(work.resolve("hushcount/notices/THIRD-PARTY.txt")).content().contains("picocli", "Ratis");
+        assertThat(work.resolve("hushcount/notices/ratis-server/META-INF/NOTICE"))
+                .isNotEmptyFile();
         Cli cli = new Cli(
                 work.resolve("hushcount/bin/hushcount"), work, Map.of("HUSHCOUNT_JAVA_OPTS", LocalCluster.QUICK_START));
         Path listing = work.resolve("my cluster/cluster.json");

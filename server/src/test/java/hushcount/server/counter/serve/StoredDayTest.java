@@ -2,9 +2,9 @@ package hushcount.server.counter.serve;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import hushcount.env.Environment;
+import hushcount.fixtures.Prerequisite;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Origin;
@@ -334,7 +334,7 @@ class StoredDayTest {
             }
             try (DayLog cold = recovered(root.resolve("uncached"))) {
                 Section run = cold.contents().sections(Kind.RUN).getFirst();
-                assumeFalse(run.content().isLoaded(), "this file system keeps everything in memory");
+                Prerequisite.require(!run.content().isLoaded(), "a file system that is not in memory");
                 History history = new History(PLAN, tally.history().keys(), List.of(run), null);
                 LookUps.one(history, HASHER, Reference.key(1001), MIDNIGHT);
                 int before = MappedFiles.absentPages(run.content()).cardinality();

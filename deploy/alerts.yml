@@ -1,0 +1,63 @@
+# Prometheus alert rules. Scrape every node under the job name "hushcount". docs/operations.md has the remedies in full.
+groups:
+  - name: hushcount
+    rules:
+      - alert: ReleaseWithheld
+        expr: time() - max(hushcount_next_release_due_timestamp_seconds) > 30
+        labels: { severity: critical }
+        annotations:
+          summary: A release is over 30 s late.
+          remedy: Run 'hushcount status', which names the reason and the remedy.
+      - alert: ClusterHalted
+        expr: max(hushcount_halted) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The day's budget cannot be guaranteed, so releases and ingest have stopped.
+          remedy: Run 'hushcount status', which names the reason and the remedy.
+      - alert: NodeDown
+        expr: up{job="hushcount"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          remedy: Start it, or 'hushcount admin replace' it. Restart no other node meanwhile.
+      - alert: ReplicaNotWorking
+        expr: hushcount_raft_replicas{role=~"gated|stopped"} > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has a replica that is {{ $labels.role }}."
+          remedy: Run 'hushcount status', which gives the reason.
+      - alert: DiskFilling
+        expr: predict_linear(hushcount_disk_free_bytes[6h], 86400) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within a day."
+          remedy: Grow it, add nodes or shorten the retention.
+      - alert: DiskNearlyFull
+        expr: hushcount_disk_nearly_full == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has only its reserve left."
+          remedy: Grow it, add nodes or shorten the retention. Delete nothing in the node's folder.
+      - alert: ProducersTurnedAway
+        expr: rate(hushcount_ledger_batches_total{outcome="busy"}[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is turning producers away."
+          remedy: See 'hushcount status' for a full disk or memory. Otherwise add nodes.
+      - alert: ClosedDayLacksCopy
+        expr: hushcount_counter_missing_days > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks its copy of a closed day."
+          remedy: If 'hushcount status' says that no node has the day, run 'hushcount admin restore'.
+      - alert: CertificateExpiring
+        expr: hushcount_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          remedy: Run 'hushcount admin renew-certificates', and copy the new files to the nodes.
