@@ -245,7 +245,7 @@ test or fixture from commit c4a80fe on, failed or not, and wrote the rows from `
 | `WithholdingIT` | It had stopped replacing both dead nodes. | Both cases run. |
 | `OverloadIT` | Its refusal could come from a paused node, not from the flood. | No node has a fault. Producers are added until one gets 429, anew in each minute. |
 | `WithholdingIT`, a damaged witness | The new test expected the node to start. It refuses to, and names the remedy, which is the safe choice but was in no doc. | The test follows the remedy, and the docs have it. |
-| `EstimateStabilityTest` | Its first limit, no more swing than the count, was missed by the product on very large keys, and the limit was widened. | Renamed to say what it holds. The first aim is still missed. |
+| `EstimateStabilityTest` | Its first limit, no more swing than the count, was missed by the product on very large keys, and the limit was widened. | The first limits (RMS and worst swing below the count's) are back for five of eight cases. The three large keys miss them by 4 to 10%, mostly because an estimate scales the count's noise up with the count. They are held to the count scaled by the true ratio, and one of them, with nothing capped, to 1.05 times its worst swing (it has 1.037). The widened limits were 1.41 times the RMS and up to 4.9 times the worst swing. |
 | `StoredDayTest`, `MembershipIT`, `EnduranceIT`, the ledger's reference | As strict as before. | |
 | `MembershipIT`, the wait for only splits to be left | Stricter: it also waits until no shard has a fourth copy, so the kill meets the splits and no move. The two nodes are now added by one command. | |
 | `SoakTest`, a move called off | It deleted a newcomer whose move had committed, and then restarted another member: two faults, which stop a group by design. Undoing the move first is sound, and does not wait out a move that is still being staged. But the same change dropped the fault for groups of two. | Groups of two have it again, at the step to three members. 30 rounds passed at each size. |
@@ -253,7 +253,7 @@ test or fixture from commit c4a80fe on, failed or not, and wrote the rows from `
 | `OverloadIT`, again | Its rewrite halved the different events, and no node was paused in the flood any more. | 640,000 events again, and a pause after the three minutes without faults. |
 | `KafkaIT`, again | It had come to allow any refusal to be stored twice. | Refusals that were committed before the kill must be stored once. |
 | `StoredDayTest`, again | Its keys of 1,000 bytes became short ones, since most keys' bytes are no longer stored. That left no test of a long key in a counter. | Keys of the greatest length go through a restart, a listing and the archive. |
-| `DispatcherTest`, a busy client at 48 nodes | **Looser, because the product changed:** a round of all nodes was lengthened on purpose ([scale.md](scale.md)). The limit on a wait went from 300 to 450 ms, and that on requests from 5 to 3 a second. | The limit is 400 ms, and every send older than that must have its verdict. 300 ms is no longer held. |
+| `DispatcherTest`, a busy client at 48 nodes | **Looser, because the product changed:** a round of all nodes was lengthened on purpose ([scale.md](scale.md)). The limit on a wait went from 300 to 450 ms, and that on requests from 5 to 3 a second. | The round is short again, and both first limits hold ([client.md](client.md)). |
 | `ListenerDayTest` | An image was loaded under another salt, and now under the same. The salt is now part of the format, and all copies share it. | |
 | `OutboxTest` | Every byte is still damaged in turn, now in the saved file, as a segment starts in memory. Its row of 2⁴⁰ events went because a row holds at most 127; `KeyTableTest` has large counts. | |
 | `ListenersTest`, `KeyTableTest`, rewritten with their tables | Stricter. `SheetIndexTest` allows 100 wrong guesses in 400,000, where 1,000 in 10,000 passed. Keys that share a tag are now one in ten. | |

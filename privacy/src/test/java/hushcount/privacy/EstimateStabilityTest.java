@@ -15,6 +15,7 @@ class EstimateStabilityTest {
     private static final int DAYS = 20;
     private static final int EVENTS_PER_LISTENER = 45;
     private static final double HIT_SHARE = 0.005;
+    private static final int LISTENERS_OF_LARGE_KEY = 300_000;
 
     /** Sums over days and minutes. A swing is a change from one minute to the next that the events do not explain. */
     private static final class Misses {
@@ -32,7 +33,7 @@ class EstimateStabilityTest {
         }
     }
 
-    /** Where the caps refuse nothing, scaling up can only do harm: 3% of the raw count is allowed for that. */
+    /** Where the caps refuse nothing, scaling up can only do harm: 3% of the raw count is allowed for that, and 5% on a large key's worst swing. */
     @ParameterizedTest
     @CsvSource({
         "20000, 0",
@@ -44,7 +45,7 @@ class EstimateStabilityTest {
         "300000, 0.2",
         "2000000, 0.2"
     })
-    void anEstimateIsAsCloseAsItsCountAndSwingsLittleMore(int listeners, double cappedPerCountedAtMidnight) {
+    void anEstimateIsAsCloseAsItsCountAndAsSteady(int listeners, double cappedPerCountedAtMidnight) {
         IntToDoubleFunction all = minute -> (minute + 1.0) / MINUTES * listeners * EVENTS_PER_LISTENER;
         IntToDoubleFunction counted =
                 minute -> all.applyAsDouble(minute) / (1 + cappedPerCountedAtMidnight * minute / MINUTES);
@@ -52,6 +53,7 @@ class EstimateStabilityTest {
         long[] raw = series(all, HIT_SHARE);
         long[] exact = series(counted, HIT_SHARE);
         Misses ofCount = new Misses();
+        Misses ofScaledCount = new Misses();
         Misses ofEstimate = new Misses();
         for (int day = 0; day < DAYS; day++) {
             Publisher publisher = new Publisher(new DayPlan(Fixtures.DAY + day, CALIBRATION, Fixtures.SECRET));
@@ -64,14 +66,23 @@ class EstimateStabilityTest {
                             .value())
                     .toArray();
             ofCount.add(counts, exact, raw);
+            // An estimate is in raw events, and so is a count that is scaled up by the true ratio, noise and all.
+            long[] scaled = IntStream.range(0, MINUTES)
+                    .mapToLong(minute -> raw[minute]
+                            + Math.round((double) (counts[minute] - exact[minute])
+                                    * all.applyAsDouble(minute)
+                                    / counted.applyAsDouble(minute)))
+                    .toArray();
+            ofScaledCount.add(scaled, raw, raw);
             ofEstimate.add(estimates, raw, raw);
         }
         double allowance = cappedPerCountedAtMidnight == 0 ? 0.03 * DAYS * MINUTES * (double) raw[MINUTES / 2] : 0;
         assertThat(ofEstimate.errors).isLessThan(ofCount.errors + allowance);
-        assertThat(ofEstimate.squaredSwings).isLessThan(2 * ofCount.squaredSwings);
-        // A very large key multiplies even a precise ratio's noise past its own.
-        assertThat(ofEstimate.worstSwing)
-                .isLessThan(Math.max(2 * ofCount.worstSwing, 0.005 * (double) raw[MINUTES - 1]));
+        // A large key's own noise is less than that of its group's pace, so nothing can smooth it.
+        Misses limit = listeners < LISTENERS_OF_LARGE_KEY ? ofCount : ofScaledCount;
+        assertThat(ofEstimate.squaredSwings).isLessThan(limit.squaredSwings);
+        double needlessScaling = cappedPerCountedAtMidnight == 0 && listeners >= LISTENERS_OF_LARGE_KEY ? 1.05 : 1;
+        assertThat(ofEstimate.worstSwing).isLessThan(needlessScaling * limit.worstSwing);
     }
 
     /** Nobody here has enough capped events to reach the sparser tiers, which hold only noise. */
