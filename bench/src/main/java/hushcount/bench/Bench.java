@@ -1,6 +1,7 @@
 package hushcount.bench;
 
 import hushcount.bench.accuracy.AccuracyBenchmark;
+import hushcount.bench.accuracy.EstimatesBenchmark;
 import hushcount.bench.audit.AuditBenchmark;
 import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
             AccuracyBenchmark.class,
             AuditBenchmark.class,
             DayBenchmark.class,
+            EstimatesBenchmark.class,
             FaultsBenchmark.class,
             FleetBenchmark.class,
             GeneratorBenchmark.class,

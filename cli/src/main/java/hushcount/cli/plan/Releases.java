@@ -87,6 +87,10 @@ public final class Releases {
         return MINUTES;
     }
 
+    public double stddev(int minute) {
+        return calibration.stddev(0, minute);
+    }
+
     /** By minute, the counts of the key last published. */
     public long[] counts() {
         return counts;
