@@ -37,11 +37,11 @@ export function showBudget({ privacy, view }, spent) {
     part(`A budget of ε = ${rounded(epsilon)} a day`, promise + overDays),
     part(
       `Noise of up to ± ${formatNumber(Z_95 * view.max_stddev)}`,
-      "Each count has random noise added. 95 times in 100, the true count after caps is within the ± beside it. Asking again gives the same number and costs no budget.",
+      "Each count has random noise added. 95 times in 100, the count after caps is within the ± beside it. Asking again gives the same number and costs no budget.",
     ),
     part(
       `Caps on each listener`,
-      `At most ${formatNumber(caps.per_key)} of a listener's events count on one key. n of them cost up to n² of the listener's ${formatNumber(caps.points)} points a day.${hourly} Events past the caps are not counted.`,
+      `At most ${formatNumber(caps.per_key)} of a listener's events count on one key. n of them cost up to n² of the listener's ${formatNumber(caps.points)} points a day.${hourly} Events past the caps are not in a count; an estimate adds them back.`,
     ),
     part(
       `Listed from about ${formatNumber(view.min_threshold)}`,

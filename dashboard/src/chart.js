@@ -1,6 +1,6 @@
-import { byId, el, fill } from "./dom.js";
-import { formatMargin, formatNumber, standsClear } from "./figures.js";
-import { columnsOf, isMidHour } from "./columns.js";
+import { byId, el, fill, say } from "./dom.js";
+import { formatMargin, formatNumber, formatRange, standsClear } from "./figures.js";
+import { BAR_REACH_MINUTES, columnsOf, isMidHour } from "./columns.js";
 import { DAY, formatClock, HOUR } from "./time.js";
 import uPlot from "./uPlot.esm.js";
 
@@ -70,7 +70,7 @@ function createPlot() {
         line({ stroke: ink("ink-count"), width: 1.75 }),
       ],
       bands: [{ series: [4, 5], fill: () => (bars ? "transparent" : ink("ink-band")()) }],
-      hooks: { setCursor: [showReadout], draw: [drawWhiskers] },
+      hooks: { setCursor: [showReadout], draw: [drawWhiskers, outlineUnfinished] },
     },
     columnsOf(points, bars),
     frame,
@@ -89,11 +89,35 @@ function drawWhiskers(chart) {
   chart.ctx.fillStyle = ink("ink-count")();
   points.forEach(({ today }, minute) => {
     if (!today || !isMidHour(minute)) return;
-    const top = chart.valToPos(today.high, "y", true);
+    const top = chart.valToPos(Math.min(today.high, chart.scales.y?.max ?? 0), "y", true);
     const left = Math.round(chart.valToPos(minute, "x", true) - width / 2);
     chart.ctx.fillRect(left, top, width, chart.valToPos(today.low, "y", true) - top);
   });
   chart.ctx.restore();
+}
+
+/**
+ * An hour with minutes still to come, or without a release, is left hollow.
+ * @param {uPlot} chart
+ */
+function outlineUnfinished(chart) {
+  const { ctx } = chart;
+  ctx.save();
+  ctx.strokeStyle = ink("ink-unfinished")();
+  ctx.lineWidth = devicePixelRatio;
+  ctx.setLineDash([3 * devicePixelRatio, 3 * devicePixelRatio]);
+  points.forEach(({ today, unfinished }, minute) => {
+    if (!today || !unfinished || !isMidHour(minute)) return;
+    const left = chart.valToPos(minute - BAR_REACH_MINUTES, "x", true);
+    const top = chart.valToPos(today.value, "y", true);
+    ctx.strokeRect(
+      left,
+      top,
+      chart.valToPos(minute + BAR_REACH_MINUTES, "x", true) - left,
+      chart.valToPos(0, "y", true) - top,
+    );
+  });
+  ctx.restore();
 }
 
 /** Noise that filled the chart would look like something happening. */
@@ -128,14 +152,14 @@ function showReadout({ cursor, over }) {
   if (!point) return fill(readout);
   /** @type {(name: string, value: string) => Node} */
   const entry = (name, value) => el("p", {}, `${name} `, el("b", {}, value));
-  const { label, today, unfinished, estimate, yesterday } = point;
+  const { label, count, unfinished, estimate, yesterday } = point;
   fill(
     readout,
     el("p", {}, `${label} UTC`),
-    today && entry(unfinished ? "So far" : "Published", `${formatNumber(today.value)} ${formatMargin(today)}`),
-    today && !standsClear(today) && el("p", { className: "unclear" }, "Cannot be told from zero"),
-    estimate !== undefined && entry("Estimate", formatNumber(estimate)),
-    yesterday && entry("Day before", `${formatNumber(yesterday.value)} ${formatMargin(yesterday)}`),
+    count && entry(unfinished ? "So far" : "Published", `${formatNumber(count.value)} ${formatMargin(count)}`),
+    count && !standsClear(count) && el("p", { className: "unclear" }, "Cannot be told from zero"),
+    estimate && entry("Estimate", `${formatNumber(estimate.value)} (${formatRange(estimate)})`),
+    yesterday && entry("Day before", formatNumber(yesterday.value)),
   );
   const left = over.offsetLeft + (cursor.left ?? 0);
   const onRight = left < over.offsetWidth / 2;
@@ -150,7 +174,16 @@ export function showChart(dayPoints, hourly) {
   points = dayPoints;
   bars = hourly;
   byId("legend").classList.toggle("bars", hourly);
-  byId("legend-estimate").hidden = points.every((point) => point.estimate === undefined);
+  const estimated = points.some((point) => point.estimate);
+  say("legend-bar", estimated ? "Estimate before caps" : "Published count");
+  say(
+    "legend-grey",
+    hourly && points.some((point) => point.estimate?.saturated)
+      ? "Saturated, or cannot be told from zero"
+      : "Cannot be told from zero",
+  );
+  byId("legend-estimate").hidden = hourly || !estimated;
+  byId("legend-unfinished").hidden = points.every((point) => !point.unfinished);
   byId("legend-yesterday").hidden = points.every((point) => !point.yesterday);
   plot ??= createPlot();
   plot.setData(columnsOf(points, hourly));

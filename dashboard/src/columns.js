@@ -5,7 +5,7 @@ import { HOUR } from "./time.js";
 /** With more minutes than this, a line through every one would be a blur that hides its band. */
 const MOST_VERTICES = 200;
 const STRIDES = [1, 2, 5, 10];
-const BAR_GAP_MINUTES = 6;
+export const BAR_REACH_MINUTES = 24;
 
 /** @param {number} minute */
 export const isMidHour = (minute) => minute % HOUR === HOUR / 2;
@@ -27,10 +27,14 @@ export function columnsOf(points, hourly) {
   /** @param {Pick} pick */
   const curve = (pick) => through(pick, (minute) => (minute + 1) % stride === 0 || minute === newest);
   /** @param {number} minute */
-  const inBar = (minute) => Math.abs((minute % HOUR) - HOUR / 2) <= HOUR / 2 - BAR_GAP_MINUTES;
+  const inBar = (minute) => Math.abs((minute % HOUR) - HOUR / 2) <= BAR_REACH_MINUTES;
   /** @param {boolean} clear */
   const bars = (clear) =>
-    points.map(({ today }, minute) => (today && inBar(minute) && standsClear(today) === clear ? today.value : null));
+    points.map(({ today, estimate, unfinished }, minute) =>
+      today && !unfinished && inBar(minute) && (standsClear(today) && !estimate?.saturated) === clear
+        ? today.value
+        : null,
+    );
   /** @param {Pick} pick */
   const middles = (pick) => through(pick, isMidHour);
   return hourly
@@ -39,7 +43,7 @@ export function columnsOf(points, hourly) {
         bars(false),
         bars(true),
         middles(({ yesterday }) => yesterday?.value),
-        middles(({ today }) => today?.high),
+        middles(({ today }) => (today?.high === Infinity ? today.value : today?.high)),
         middles(({ today }) => today?.low),
         points.map(() => null),
         points.map(() => null),
@@ -51,7 +55,7 @@ export function columnsOf(points, hourly) {
         curve(({ yesterday }) => yesterday?.value),
         curve(({ today }) => today?.high),
         curve(({ today }) => today?.low),
-        curve(({ estimate }) => estimate),
+        curve(({ estimate }) => estimate?.value),
         curve(({ today }) => today?.value),
       ];
 }

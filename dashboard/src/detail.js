@@ -2,9 +2,18 @@ import { choice } from "./address.js";
 import { ifAbsent, read, readRows, urlOf } from "./api.js";
 import { showChart } from "./chart.js";
 import { byId, el, fill, say } from "./dom.js";
-import { compare, figureOf, formatChange, formatMargin, formatNumber, standsClear } from "./figures.js";
+import {
+  compareDays,
+  estimateOf,
+  figureOf,
+  formatChange,
+  formatMargin,
+  formatNumber,
+  formatRange,
+  standsClear,
+} from "./figures.js";
 import { labelsOf, nameOfView } from "./keys.js";
-import { DAY, formatClock, formatDay, formatEnd, formatMinute, HOUR, midnightBefore, parseMinute } from "./time.js";
+import { DAY, formatClock, formatDay, formatLength, formatMinute, HOUR, midnightBefore, parseMinute } from "./time.js";
 
 const kind = choice("chart", "charts", [
   { value: "", label: "Running total" },
@@ -12,14 +21,24 @@ const kind = choice("chart", "charts", [
 ]);
 
 /**
+ * The chart's rows for the day of a release.
+ * @param {number} last
+ * @param {Key} key
+ * @param {Record<string, string>} [options]
+ */
+export const seriesUrl = (last, key, options) =>
+  urlOf("series", { day: formatDay(last), to: formatMinute(last), ...(isHourly() && { per: "1h" }), ...options }, key);
+
+export const isHourly = () => Boolean(kind.current().value);
+
+/**
  * @param {Scene} scene
  * @param {Key} key
  */
 export async function loadDetail({ minute }, key) {
-  const hourly = Boolean(kind.current().value);
+  const hourly = isHourly();
   /** @param {number} last */
-  const seriesUpTo = (last) =>
-    readRows(urlOf("series", { day: formatDay(last), to: formatMinute(last), ...(hourly && { per: "1h" }) }, key));
+  const seriesUpTo = (last) => readRows(seriesUrl(last, key));
   /** @type {(options: Record<string, string>) => Promise<Row | undefined>} */
   const lookUp = (options) => read(urlOf("counts", options, key)).catch(ifAbsent);
   const [today, yesterday, sameTime, lastHour] = await Promise.all([
@@ -44,17 +63,28 @@ export function showDetail(scene, detail) {
   const [subject, ...others] = labelsOf(detail.key);
   const worldwide = nameOfView(scene.view, scene.privacy) === "Worldwide";
   fill(byId("key-name"), subject, ...others, worldwide && el("span", {}, "Worldwide"));
+  say("exact-key", [...detail.key].map(([field, value]) => `${field} = ${JSON.stringify(value)}`).join(", "));
   const count = figureOf(detail.today.at(-1), "count");
-  say("caveat", caveatFor(count));
+  say("caveat", caveatsFor(detail).filter(Boolean).join(" "));
   fill(byId("figures"), ...(count ? tiles(count, detail) : []));
   showChart(pointsOf(detail), detail.hourly);
 }
 
-/** @param {Figure | undefined} count */
-function caveatFor(count) {
-  if (!count) return "Not listed. This cluster publishes counts only for keys that are large enough to be listed.";
-  if (standsClear(count)) return "";
-  return `Cannot be told from zero. Noise alone could give this count: the true one may be anything from 0 to about ${formatNumber(Math.max(count.high, count.high - count.value))}.`;
+/** @param {Detail} detail */
+function caveatsFor({ today, hourly }) {
+  const newest = today.at(-1);
+  const count = figureOf(newest, "count");
+  if (!count) return ["Not listed. This cluster publishes counts only for keys that are large enough to be listed."];
+  const most = formatNumber(Math.max(count.high, count.high - count.value));
+  const saturated = newest?.saturated || (hourly && today.some((row) => row.change_saturated));
+  return [
+    !standsClear(count) &&
+      `Cannot be told from zero. Noise alone could give this count: after caps, it may be anything from 0 to about ${most}.`,
+    !newest?.listed &&
+      "This key is not listed. One that nobody played reads as noise too, which is now and then above zero: check its spelling.",
+    saturated &&
+      "The caps refused nearly all events, so counts have stopped following them. Saturated estimates are guesses, and may be far too low.",
+  ];
 }
 
 /**
@@ -62,26 +92,35 @@ function caveatFor(count) {
  * @param {Detail} detail
  */
 function tiles(count, { today, sameTime, lastHour }) {
-  const estimate = today.at(-1)?.estimate;
-  const change = figureOf(lastHour, "change");
-  const before = figureOf(sameTime, "count");
-  const comparison = before && compare(count, before);
+  const estimate = estimateOf(today.at(-1), "count");
+  const comparison = compareDays(today.at(-1), sameTime);
+  const before = (estimate && estimateOf(sameTime, "count")) ?? figureOf(sameTime, "count");
   const tone = standsClear(count) ? "" : "muted";
   return [
     tile("Published count", formatNumber(count.value), `${formatMargin(count)}, after caps`, tone),
-    typeof estimate === "number" && tile("Estimate before caps", formatNumber(estimate), "adds capped events", tone),
-    change &&
-      (standsClear(change)
-        ? tile("Last hour", formatChange(change.value), formatMargin(change), "")
-        : tile("Last hour", formatChange(change.value), `${formatMargin(change)}, may be zero`, "muted")),
-    comparison &&
+    estimate &&
       tile(
-        "Against the day before",
-        comparison.text,
-        `${formatNumber(before.value)} ${formatMargin(before)} at this time`,
-        comparison.trend,
+        "Estimate before caps",
+        formatNumber(estimate.value),
+        `${formatRange(estimate)}; ${formatNumber(100 * estimate.refusedShare)}% refused`,
+        estimate.saturated ? "muted" : tone,
       ),
+    lastHour && lastHourTile(lastHour),
+    comparison &&
+      before &&
+      tile("Against the day before", comparison.text, `${formatNumber(before.value)} at this time`, comparison.trend),
   ];
+}
+
+/** @param {Row} row */
+function lastHourTile(row) {
+  const estimate = estimateOf(row, "change");
+  const figure = estimate ?? figureOf(row, "change");
+  if (!figure) return undefined;
+  const name = row.missing_minutes ? `Last ${formatLength(HOUR - row.missing_minutes)} published` : "Last hour";
+  const clear = standsClear(figure) && !estimate?.saturated;
+  const note = estimate ? `estimated, ${formatRange(estimate)}` : formatMargin(figure) + (clear ? "" : ", may be zero");
+  return tile(name, formatChange(figure.value), note, clear ? "" : "muted");
 }
 
 /**
@@ -102,22 +141,26 @@ function pointsOf({ hourly, today, yesterday }) {
   /** @type {Point[]} */
   const points = Array.from({ length: DAY }, (_, minute) => {
     const start = minute - (minute % length);
-    return { label: `${hourly ? formatClock(start) : "00:00"} to ${formatEnd(start + length - 1)}` };
+    return { label: `${hourly ? formatClock(start) : "00:00"} through ${formatClock(start + length - 1)}` };
   });
-  /** @type {(rows: Row[], valuesOf: (row: Row, unfinished: boolean) => Partial<Point>) => void} */
+  /** @type {(rows: Row[], valuesOf: (row: Row) => Partial<Point>) => void} */
   const spread = (rows, valuesOf) =>
     rows.forEach((row) => {
       const last = parseMinute(row.minute) % DAY;
       const start = last - (last % length);
-      const values = valuesOf(row, last < start + length - 1);
+      const values = valuesOf(row);
       points.slice(start, start + length).forEach((point) => Object.assign(point, values));
     });
   const column = hourly ? "change" : "count";
-  spread(today, (row, unfinished) => ({
-    today: figureOf(row, column),
-    estimate: hourly ? undefined : (row.estimate ?? undefined),
-    unfinished,
+  // The caps refuse more as the day goes on, so bars of counts would show a steady track fading.
+  /** @param {Row} row */
+  const drawn = (row) => (hourly ? estimateOf(row, column) : undefined) ?? figureOf(row, column);
+  spread(today, (row) => ({
+    today: drawn(row),
+    count: figureOf(row, column),
+    estimate: estimateOf(row, column),
+    unfinished: Boolean(row.missing_minutes),
   }));
-  spread(yesterday, (row) => ({ yesterday: figureOf(row, column) }));
+  spread(yesterday, (row) => ({ yesterday: drawn(row) }));
   return points;
 }

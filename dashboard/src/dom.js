@@ -52,6 +52,7 @@ const keptChildren = new WeakMap();
  */
 export function keep(parent, items, create, update) {
   const focused = document.activeElement;
+  const focusedPlace = [...parent.children].findIndex((child) => child.contains(focused));
   const before = keptChildren.get(parent);
   const now = new Map();
   items.forEach((item, place) => {
@@ -62,7 +63,12 @@ export function keep(parent, items, create, update) {
   });
   [...parent.children].slice(items.length).forEach((child) => child.remove());
   keptChildren.set(parent, now);
-  if (focused instanceof HTMLElement && focused !== document.activeElement) focused.focus({ preventScroll: true });
+  if (focusedPlace >= 0 && focused !== document.activeElement) {
+    // A child that is gone hands the focus to the one in its place.
+    const heir = parent.children[Math.min(focusedPlace, items.length - 1)];
+    const target = focused?.isConnected ? focused : (heir?.querySelector("a") ?? heir);
+    if (target instanceof HTMLElement) target.focus({ preventScroll: true });
+  }
 }
 
 /**

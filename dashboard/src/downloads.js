@@ -1,9 +1,13 @@
 import { request, urlOf } from "./api.js";
+import { isHourly, seriesUrl } from "./detail.js";
 import { byId, el, keep } from "./dom.js";
 import { idOfView } from "./keys.js";
-import { formatDay, formatMinute } from "./time.js";
+import { nameOfRanking, rankingUrl } from "./ranking.js";
+import { formatMinute } from "./time.js";
 
 const FORMATS = ["CSV", "Parquet", "NDJSON"].map((label) => ({ id: label.toLowerCase(), label }));
+const MOST_RANKED = 10_000;
+const MOST_NAME_CHARACTERS = 40;
 const SAVING_MILLIS = 60_000;
 
 export function watchDownloads() {
@@ -23,31 +27,52 @@ export function watchDownloads() {
  * @param {Scene} scene
  * @param {Key | undefined} charted
  */
-export function showDownloads({ minute, view, filters, search }, charted) {
+export function showDownloads(scene, charted) {
+  const { minute, view, filters, search } = scene;
   const time = formatMinute(minute);
-  offer("release", time, (format) =>
-    urlOf(`releases/${time}/counts`, { key: idOfView(view), search, format }, filters),
+  const selection = [idOfView(view), ...filters.values(), search];
+  offer("ranking", fileName([nameOfRanking(), ...selection], time), (format) =>
+    rankingUrl(scene, MOST_RANKED, { format }),
   );
   offer(
     "series",
-    time,
-    charted && ((format) => urlOf("series", { day: formatDay(minute), to: time, format }, charted)),
+    fileName([isHourly() ? "hourly" : "running", ...(charted?.values() ?? [])], time),
+    charted && ((format) => seriesUrl(minute, charted, { format })),
+  );
+  offer("release", fileName(["release", ...selection], time), (format) =>
+    urlOf(`releases/${time}/counts`, { key: idOfView(view), search, format }, filters),
   );
 }
 
 /**
- * @param {"release" | "series"} what
+ * Only letters and digits are kept of users' text. The release is named as `hushcount export` names it.
+ * @param {string[]} parts
  * @param {string} time
+ */
+function fileName(parts, time) {
+  const words = parts.flatMap(
+    (part) =>
+      [...part]
+        .slice(0, MOST_NAME_CHARACTERS)
+        .join("")
+        .match(/[\p{L}\p{M}\p{N}]+/gu) ?? [],
+  );
+  return ["hushcount", ...words, time.replace(/:(\d\d):00/, "$1")].join("-");
+}
+
+/**
+ * @param {"ranking" | "series" | "release"} what
+ * @param {string} name
  * @param {((format: string) => string) | undefined} urlFor
  */
-function offer(what, time, urlFor) {
+function offer(what, name, urlFor) {
   keep(
     byId(`download-${what}`),
     FORMATS,
     ({ label }) => el("button", { ariaLabel: `${what} as ${label}` }, label),
     (button, { id }) => {
       button.disabled = !urlFor;
-      button.onclick = () => urlFor && save(button, urlFor(id), `hushcount-${what}-${time.replaceAll(":", "")}.${id}`);
+      button.onclick = () => urlFor && save(button, urlFor(id), `${name}.${id}`);
     },
   );
 }

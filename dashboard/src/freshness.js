@@ -1,7 +1,7 @@
 import { linkTo } from "./address.js";
 import { Problem, request, urlOf } from "./api.js";
 import { byId, el, fill, keep, say } from "./dom.js";
-import { formatDay, formatEnd, formatLength, formatMinute, parseMinute } from "./time.js";
+import { formatClock, formatDay, formatLength, formatMinute, parseMinute } from "./time.js";
 
 /** A release comes seconds after its minute ends, and a failover adds a few more. */
 const GRACE_MILLIS = 30_000;
@@ -42,7 +42,7 @@ export async function checkFreshness() {
  * @returns {typeof standing}
  */
 function delayed(cause) {
-  const shown = latest === undefined ? "" : ` The counts up to ${formatEnd(latest)} UTC stand.`;
+  const shown = latest === undefined ? "" : ` The counts of release ${formatClock(latest)} UTC stand.`;
   return { state: "delayed", label: "Delayed", message: `${cause}${shown} This page catches up by itself.` };
 }
 
@@ -64,7 +64,9 @@ export function showFreshness(shown) {
   byId("freshness").dataset.state = past ? "past" : standing.state;
   byId("delay").dataset.state = standing.state;
   say("delay", standing.message);
-  const upTo = shown !== undefined && el("span", {}, `up to ${formatEnd(shown)} UTC`);
+  const release =
+    shown !== undefined &&
+    el("span", { title: "It counts through the end of that minute." }, `release ${formatClock(shown)} UTC`);
   // One kept link, so that it stays focused from poll to poll.
   keep(
     byId("freshness"),
@@ -72,7 +74,11 @@ export function showFreshness(shown) {
     () => el("a", {}),
     (link) => {
       link.href = linkTo({ day: "" });
-      fill(link, el("b", {}, past ? formatDay(shown) : standing.label), past ? el("span", {}, "back to live") : upTo);
+      fill(
+        link,
+        el("b", {}, past ? formatDay(shown) : standing.label),
+        past ? el("span", {}, "back to live") : release,
+      );
     },
   );
 }

@@ -54,6 +54,19 @@ export function nameOfValue(field, value) {
 }
 
 /**
+ * The code that {@link nameOfValue} spells out as this text in lower case, or that is this text.
+ * @param {string} field
+ * @param {string} text
+ */
+export function codeOfPlace(field, text) {
+  const letters = [..."ABCDEFGHIJKLMNOPQRSTUVWXYZ"];
+  return letters
+    .flatMap((first) => letters.map((second) => first + second))
+    .filter((code) => nameOfValue(field, code) !== code)
+    .find((code) => [code, nameOfValue(field, code)].some((name) => name.toLowerCase() === text));
+}
+
+/**
  * A node for each value, isolated so that right-to-left text cannot reorder its neighbours.
  * @param {Key} key
  */

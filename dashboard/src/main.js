@@ -7,11 +7,12 @@ import { loadDetail, showDetail } from "./detail.js";
 import { byId, el, fill, say } from "./dom.js";
 import { showDownloads, watchDownloads } from "./downloads.js";
 import { checkFreshness, isLive, latestMinute, showFreshness } from "./freshness.js";
+import { showLookUp, watchLookUp } from "./lookup.js";
 import { loadRanking, showRanking } from "./ranking.js";
 import { loadScene, minuteToShow } from "./scene.js";
 import { showSession, signOut, takeTokenFromAddress, token, watchSession } from "./session.js";
 import { watchTheme } from "./theme.js";
-import { loadFilterRows, showToolbar, watchToolbar } from "./toolbar.js";
+import { loadLargestRows, showToolbar, watchToolbar } from "./toolbar.js";
 
 const POLL_MILLIS = 1000;
 
@@ -27,14 +28,20 @@ let newestLoad = 0;
 async function showRelease(minute, isWanted) {
   const address = location.hash;
   const scene = await loadScene(minute);
-  const [entries, filterRows, spent] = await Promise.all([loadRanking(scene), loadFilterRows(scene), loadSpent(scene)]);
+  const [entries, largestRows, spent] = await Promise.all([
+    loadRanking(scene),
+    loadLargestRows(scene),
+    loadSpent(scene),
+  ]);
   const charted = scene.chosen ?? entries[0]?.key;
   const [detail, breakdowns] = charted
     ? await Promise.all([loadDetail(scene, charted), loadBreakdowns(scene, charted)])
     : [];
   if (!isWanted()) return;
   byId("counts").hidden = false;
-  showToolbar(scene, filterRows, latestMinute() ?? minute);
+  byId("counts").classList.remove("unanswered");
+  showToolbar(scene, largestRows, latestMinute() ?? minute);
+  showLookUp(scene, largestRows);
   showRanking(scene, entries, charted);
   showDetail(scene, detail);
   showBreakdowns(scene, breakdowns ?? [], charted);
@@ -47,6 +54,7 @@ async function refresh() {
   const load = ++newestLoad;
   const isWanted = () => load === newestLoad && Boolean(token());
   const minute = minuteToShow(latestMinute());
+  byId("counts").ariaBusy = shown && location.hash !== shown.address ? "true" : null;
   try {
     if (minute !== undefined && (minute !== shown?.minute || location.hash !== shown.address)) {
       await showRelease(minute, isWanted);
@@ -55,7 +63,15 @@ async function refresh() {
   } catch (error) {
     if (isWanted()) report(error);
   }
-  if (isWanted()) showFreshness(shown?.minute);
+  if (!isWanted()) return;
+  byId("counts").ariaBusy = null;
+  showFreshness(shown?.minute);
+}
+
+/** Counts from another address would mislead. The toolbar stays, and with it the keyboard's focus. */
+function hideCounts() {
+  shown = undefined;
+  byId("counts").classList.add("unanswered");
 }
 
 /** @param {unknown} error */
@@ -66,16 +82,22 @@ function report(error) {
     shown = undefined;
     signOut(message);
   } else if (status >= 400 && status < 429) {
-    // The address itself is at fault, and counts from another address would mislead.
-    shown = undefined;
-    byId("counts").hidden = true;
+    // The address itself is at fault.
+    hideCounts();
     if (!byId("problem").textContent.startsWith(message)) {
       fill(
         byId("problem"),
         `${message} `,
-        el("a", { href: linkTo({ day: "", search: "" }, new Map()) }, "Back to the latest counts"),
+        el(
+          "a",
+          { href: linkTo({ day: "", search: "" }, new Map()), onclick: () => byId("search").focus() },
+          "Back to the latest counts",
+        ),
       );
     }
+  } else if (location.hash !== shown?.address) {
+    hideCounts();
+    say("problem", `These counts could not be loaded. ${message}`);
   } else {
     say("problem", isLive() ? `The page could not be updated. ${message}` : "");
   }
@@ -99,6 +121,7 @@ function open() {
 watchTheme(repaintChart);
 watchSession(open);
 watchToolbar();
+watchLookUp();
 watchDownloads();
 addEventListener("hashchange", open);
 // Where the chart is below the ranking, a chosen row would otherwise seem to do nothing.

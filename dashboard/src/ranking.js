@@ -1,10 +1,10 @@
 import { choice, linkTo } from "./address.js";
 import { ifAbsent, readRows, urlOf } from "./api.js";
 import { bar, byId, el, say, showLinks } from "./dom.js";
-import { compare, figureOf, formatChange, formatMargin, formatNumber, standsClear } from "./figures.js";
+import { compareDays, estimateOf, figureOf, formatChange, formatMargin, formatNumber, standsClear } from "./figures.js";
 import { idOfKey, keyOf, labelsOf } from "./keys.js";
 import { listing } from "./scene.js";
-import { DAY, formatMinute } from "./time.js";
+import { DAY, formatLength, formatMinute } from "./time.js";
 
 const ROWS = 12;
 
@@ -18,20 +18,32 @@ const period = choice("over", "windows", [
   { value: "6h", label: "6 hours", since: "6h" },
 ]);
 
-/** @typedef {{key: Key, row: Row, figure: Figure, before: Figure | undefined}} Entry */
+/** @typedef {{key: Key, row: Row, figure: Figure, before: Row | undefined}} Entry */
+
+const isRising = () => Boolean(list.current().value);
+
+export const nameOfRanking = () => (isRising() ? `rising-${period.current().since}` : "top");
+
+/**
+ * @param {Scene} scene
+ * @param {number} rows
+ * @param {Record<string, string>} [more]
+ */
+export function rankingUrl(scene, rows, more) {
+  const options = { ...listing(scene, rows), search: scene.search, ...more };
+  return isRising()
+    ? urlOf("risers", { ...options, since: period.current().since }, scene.filters)
+    : urlOf("top", options, scene.filters);
+}
 
 /**
  * @param {Scene} scene
  * @returns {Promise<Entry[]>}
  */
 export async function loadRanking(scene) {
-  const { minute, view, filters, search } = scene;
-  const options = { ...listing(scene, ROWS), search };
-  const rising = Boolean(list.current().value);
-  const url = rising
-    ? urlOf("risers", { ...options, since: period.current().since }, filters)
-    : urlOf("top", options, filters);
-  const rows = await readRows(url);
+  const { minute, view } = scene;
+  const rising = isRising();
+  const rows = await readRows(rankingUrl(scene, ROWS));
   const keys = rows.map((row) => Object.fromEntries(keyOf(row, view)));
   const dayBefore = rising
     ? undefined
@@ -40,7 +52,7 @@ export async function loadRanking(scene) {
     key: keyOf(row, view),
     row,
     figure: /** @type {Figure} */ (figureOf(row, rising ? "change" : "count")),
-    before: figureOf(dayBefore?.[place], "count"),
+    before: dayBefore?.[place],
   }));
 }
 
@@ -50,11 +62,16 @@ export async function loadRanking(scene) {
  * @param {Key | undefined} charted
  */
 export function showRanking(scene, entries, charted) {
-  const rising = Boolean(list.current().value);
+  const rising = isRising();
   list.show();
   period.show();
   byId("windows").hidden = !rising;
-  say("ranking-note", entries.some(({ before }) => before) ? "against the day before" : "");
+  const missing = entries[0]?.row.missing_minutes;
+  const compared = entries.some(({ row, before }) => compareDays(row, before));
+  say(
+    "ranking-note",
+    missing ? `without ${formatLength(missing)} that have no release` : compared ? "against the day before" : "",
+  );
   const largest = entries[0]?.figure.value ?? 0;
   showLinks(
     byId("ranking"),
@@ -66,6 +83,7 @@ export function showRanking(scene, entries, charted) {
     })),
   );
   say("no-rows", entries.length > 0 ? "" : explainEmpty(scene));
+  byId("look-up-search").hidden = entries.length > 0 || !scene.search;
 }
 
 /**
@@ -75,8 +93,9 @@ export function showRanking(scene, entries, charted) {
 function describe({ key, row, figure, before }, rising) {
   const [subject, ...others] = labelsOf(key);
   const clear = standsClear(figure);
-  const comparison = before && compare(figure, before);
-  const estimate = !rising && typeof row.estimate === "number" ? ` · est. ${formatNumber(row.estimate)}` : "";
+  const comparison = compareDays(row, before);
+  const raw = estimateOf(row, rising ? "change" : "count");
+  const estimate = raw ? ` · est. ${raw.saturated ? "saturated" : formatNumber(raw.value)}` : "";
   return [
     el("span", { className: "subject" }, subject),
     el("span", { className: clear ? "amount" : "amount muted" }, (rising ? formatChange : formatNumber)(figure.value)),

@@ -26,7 +26,7 @@ export async function loadScene(minute) {
     privacy,
     view,
     filters: valuesOf(FILTER, view.key.slice(1)),
-    search: setting("search"),
+    search: setting("search").trim(),
     chosen: chosen.size === view.key.length ? chosen : undefined,
   };
 }

@@ -15,12 +15,6 @@ export const formatDay = (minute) => formatMinute(minute).slice(0, 10);
 /** @param {number} minute */
 export const formatClock = (minute) => formatMinute(minute).slice(11, 16);
 
-/**
- * The time up to which a minute's release counts.
- * @param {number} minute
- */
-export const formatEnd = (minute) => formatClock(minute + 1).replace("00:00", "24:00");
-
 /** @param {number} minute */
 export const midnightBefore = (minute) => minute - (minute % DAY);
 

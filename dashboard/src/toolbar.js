@@ -5,17 +5,35 @@ import { idOfView, nameOfValue, nameOfView, subjectOf, valueOf, viewsOf } from "
 import { listing } from "./scene.js";
 import { formatDay } from "./time.js";
 
-/** A filter offers the values that occur in this many of the largest rows. */
-const FILTER_SOURCE_ROWS = 1000;
+/** Filters and the look-up offer the values that occur in this many of the largest rows. */
+const LARGEST_ROWS = 1000;
 const TYPING_MILLIS = 200;
 
 export function watchToolbar() {
   const search = inputById("search");
   let typing = 0;
+  let committed = "";
+  const commit = () => {
+    clearTimeout(typing);
+    if (search.value === setting("search")) return;
+    location.replace(linkTo({ search: search.value }, new Map()));
+    committed = location.href;
+  };
   search.oninput = () => {
     clearTimeout(typing);
-    typing = window.setTimeout(() => location.replace(linkTo({ search: search.value }, new Map())), TYPING_MILLIS);
+    typing = window.setTimeout(commit, TYPING_MILLIS);
   };
+  search.onblur = commit;
+  // Only a move to another address, such as Back, replaces typed text. A redraw never does.
+  const follow = () => {
+    if (location.href !== committed) {
+      clearTimeout(typing);
+      search.value = setting("search");
+    }
+    committed = "";
+  };
+  addEventListener("hashchange", follow);
+  follow();
   addEventListener("keydown", (event) => {
     if (event.key === "/" && !(event.target instanceof HTMLInputElement)) {
       event.preventDefault();
@@ -26,24 +44,17 @@ export function watchToolbar() {
   day.onchange = () => {
     if (day.validity.valid) location.assign(linkTo({ day: day.value === day.max ? "" : day.value }));
   };
-  byId("look-up-form").onsubmit = (event) => {
-    event.preventDefault();
-    const fields = [...byId("look-up-fields").querySelectorAll("input")];
-    location.assign(linkTo({}, new Map(fields.map((input) => [input.name, input.value]))));
-    byId("detail").scrollIntoView({ block: "nearest" });
-  };
 }
 
 /** @param {Scene} scene */
-export const loadFilterRows = async (scene) =>
-  scene.view.key.length > 1 ? readRows(urlOf("top", listing(scene, FILTER_SOURCE_ROWS))) : [];
+export const loadLargestRows = (scene) => readRows(urlOf("top", listing(scene, LARGEST_ROWS)));
 
 /**
  * @param {Scene} scene
- * @param {Row[]} filterRows
+ * @param {Row[]} largestRows
  * @param {number} latest
  */
-export function showToolbar({ minute, privacy, view, filters }, filterRows, latest) {
+export function showToolbar({ minute, privacy, view, filters, chosen }, largestRows, latest) {
   showLinks(
     byId("views"),
     viewsOf(privacy).map((each) => ({
@@ -55,29 +66,23 @@ export function showToolbar({ minute, privacy, view, filters }, filterRows, late
   );
   inputById("search").placeholder = `Search by ${subjectOf(view)}`;
   Object.assign(inputById("day"), { min: "1971-01-01", max: formatDay(latest) });
-  setUnlessInUse(inputById("search"), setting("search"));
-  setUnlessInUse(inputById("day"), formatDay(minute));
-
-  const fields = view.key.map((id) => ({ id }));
-  keep(byId("filters"), fields.slice(1), createFilter, (select, { id }) =>
-    updateFilter(select, id, filterRows, filters.get(id) ?? ""),
+  if (inputById("day") !== document.activeElement) inputById("day").value = formatDay(minute);
+  keep(
+    byId("filters"),
+    view.key.slice(1).map((id) => ({ id })),
+    ({ id }) => el("select", { ariaLabel: id }),
+    (select, { id }) => {
+      updateFilter(select, id, largestRows, filters.get(id) ?? "");
+      // The chosen track stays, and moves to the chosen region.
+      select.onchange = () =>
+        location.assign(
+          linkTo(
+            { [FILTER + id]: select.value },
+            chosen && select.value ? new Map([...chosen, [id, select.value]]) : undefined,
+          ),
+        );
+    },
   );
-  keep(byId("look-up-fields"), fields, ({ id }) => el("label", {}, id, el("input", { name: id, required: true })));
-}
-
-/**
- * @param {HTMLInputElement} input
- * @param {string} value
- */
-function setUnlessInUse(input, value) {
-  if (input !== document.activeElement) input.value = value;
-}
-
-/** @param {{id: string}} field */
-function createFilter({ id }) {
-  const select = el("select", { ariaLabel: id });
-  select.onchange = () => location.assign(linkTo({ [FILTER + id]: select.value }, new Map()));
-  return select;
 }
 
 /**

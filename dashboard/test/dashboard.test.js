@@ -44,6 +44,18 @@ const shows = (page, selector, text) => page.locator(selector, { hasText: text }
 /** @type {(page: Page, name: string) => Promise<void>} */
 const follow = (page, name) => page.getByRole("link", { name, exact: true }).click();
 
+/** @type {(page: Page, label: string) => Promise<{name: string, lines: string[]}>} */
+async function download(page, label) {
+  if (!(await page.getByLabel(label).isVisible())) await page.getByText("Download", { exact: true }).click();
+  const [file] = await Promise.all([page.waitForEvent("download"), page.getByLabel(label).click()]);
+  return {
+    name: file.suggestedFilename(),
+    lines: readFileSync(await file.path(), "utf8")
+      .trim()
+      .split("\n"),
+  };
+}
+
 /** @param {number} value */
 const spelt = (value) => value.toLocaleString("en");
 
@@ -69,21 +81,25 @@ test("follows releases without losing the focus, and shows the published numbers
   await cluster.play(3000, { track: HOSTILE, region: "DE", time });
   await cluster.advanceTo("2026-03-06T23:30:00Z");
   const page = await open({});
-  await shows(page, "#freshness", /Live.*23:30 UTC/);
+  await shows(page, "#freshness", /Live.*release 23:29 UTC/);
   await page.locator("#ranking a").first().focus();
 
   await cluster.play(15_000, { track: "New Song", region: "DE", time: "2026-03-06T23:30:00Z" });
   await cluster.advanceTo("2026-03-06T23:59:00Z");
-  await shows(page, "#freshness", /Live.*23:59 UTC/);
+  await shows(page, "#freshness", /Live.*release 23:58 UTC/);
   await shows(page, "#ranking li:nth-child(2) :focus", "Old Song");
   await page.keyboard.press("Enter");
   await shows(page, "#key-name", /Old Song.*United States/);
   const row = await cluster.call("analyst", "counts?track=Old+Song&region=US");
   await shows(page, "#figures", `Published count${spelt(row.count)}± ${spelt(row.high - row.count)}`);
-  await shows(page, "#figures", `Estimate before caps${spelt(row.estimate)}`);
+  await shows(
+    page,
+    "#figures",
+    `Estimate before caps${spelt(row.estimate)}${spelt(row.estimate_low)} to ${spelt(row.estimate_high)}`,
+  );
   await shows(page, "#figures", /Against the day before▲ \d+%/);
   await page.locator("#chart").press("ArrowLeft");
-  await shows(page, "#readout", `00:00 to 23:59 UTCPublished ${spelt(row.count)}`);
+  await shows(page, "#readout", `00:00 through 23:58 UTCPublished ${spelt(row.count)}`);
 });
 
 test("filters, searches and ranks risers, all kept in an address without the token", async () => {
@@ -100,15 +116,99 @@ test("filters, searches and ranks risers, all kept in an address without the tok
   await page.reload();
   await shows(page, "#key-name", /New Song.*Worldwide/);
   await page.locator("#chart").press("End");
-  await shows(page, "#readout", /23:00 to 24:00 UTCSo far 1\d,\d{3}/);
+  await shows(page, "#readout", /23:00 through 23:59 UTCSo far 1\d,\d{3}.*Estimate [\d,]+ \([\d,]+ to [\d,]+\)/);
+  await shows(page, "#legend", "Estimate before caps");
+  await page.locator("#legend-unfinished").waitFor();
   assert.equal(page.url(), `${cluster.url}/#list=rising&only.region=US&view=track&search=new+s&chart=hourly`);
 
   await page.getByLabel("Day (UTC)").fill("2026-03-05");
   await shows(page, "#no-rows", "No listed key matches");
   await page.getByLabel("Day (UTC)").fill("2026-03-01");
   await shows(page, "#problem", "before the cluster was created");
+  await page.locator("#day:focus").waitFor();
+  assert.equal(await page.locator("#ranking").isVisible(), false);
   await follow(page, "Back to the latest counts");
   await shows(page, "#ranking", "Old Song");
+});
+
+test("downloads what is shown, under a name that says so", async () => {
+  const page = await open({ list: "rising", chart: "hourly" });
+  await shows(page, "#key-name", "New Song");
+  const ranking = await download(page, "ranking as CSV");
+  assert.equal(ranking.name, "hushcount-rising-1h-track-region-2026-03-06T2358Z.csv");
+  assert.match(ranking.lines.join("\n"), /^track,.*,change,.*\n"New Song",DE,/);
+  const series = await download(page, "series as CSV");
+  assert.equal(series.name, "hushcount-hourly-New-Song-DE-2026-03-06T2358Z.csv");
+  assert.match(String(series.lines[0]), /,change_estimate,/);
+  assert.equal(series.lines.length, 1 + 24);
+
+  await follow(page, "Top");
+  await page.getByRole("combobox", { name: "region" }).selectOption("DE");
+  await shows(page, "#ranking li:nth-child(2):last-child", "<img");
+  const top = await download(page, "ranking as CSV");
+  assert.equal(top.name, "hushcount-top-track-region-DE-2026-03-06T2358Z.csv");
+  assert.ok(top.lines[1]?.startsWith(`"New Song"`), top.lines[1]);
+});
+
+test("looks a key up as the page spells it, and leads there from an empty search", async () => {
+  const page = await open({ search: "Old Song " });
+  await shows(page, "#ranking li:only-child", "Old Song");
+  await page.getByText("Look up an exact key").click();
+  assert.equal(await page.locator("datalist option[value=DE][label=Germany]").count(), 1);
+  await page.locator("[name=track]").fill("new song ");
+  await page.locator("[name=region]").fill("Germany");
+  await page.keyboard.press("Enter");
+  await shows(page, "#exact-key", `track = "New Song", region = "DE"`);
+  assert.equal(await page.locator("#caveat").isVisible(), false);
+
+  await page.getByLabel("Search").fill("Unheard ");
+  await page.getByRole("button", { name: "Look it up as an exact key" }).click();
+  await page.keyboard.type("sweden");
+  await page.keyboard.press("Enter");
+  await shows(page, "#exact-key", `track = "Unheard", region = "SE"`);
+  await shows(page, "#caveat", "This key is not listed");
+});
+
+test("keeps the chosen track in another country, and typed text until Back", async () => {
+  const page = await open({ "key.track": "Old Song", "key.region": "US" });
+  await page.getByRole("combobox", { name: "region" }).selectOption("DE");
+  await shows(page, "#key-name", /Old Song.*Germany/);
+  await page.getByLabel("Search").fill("new");
+  await page.getByLabel("Day (UTC)").focus();
+  await shows(page, "#ranking li:only-child", "New Song");
+  assert.equal(await page.getByLabel("Search").inputValue(), "new");
+  await page.getByLabel("Search").focus();
+  await page.goBack();
+  await shows(page, "#key-name", /Old Song.*United States/);
+  assert.equal(await page.getByLabel("Search").inputValue(), "");
+});
+
+test("hides rows that do not fit the filter while the node does not answer", async () => {
+  const page = await open({});
+  await shows(page, "#ranking", "Old Song");
+  await page.context().setOffline(true);
+  await page.getByRole("combobox", { name: "region" }).selectOption("DE");
+  await shows(page, "#problem", "could not be loaded");
+  assert.equal(await page.locator("#ranking").isVisible(), false);
+  await page.context().setOffline(false);
+  await shows(page, "#ranking li:first-child", "New Song");
+});
+
+test("marks a saturated estimate wherever it shows", async () => {
+  const page = await open({ chart: "hourly" });
+  await page.route(/v1\/(top|series|counts)/, async (route) => {
+    const response = await route.fetch();
+    const body = (await response.text())
+      .replaceAll(/(saturated":)false/g, "$1true")
+      .replaceAll(/(estimate_high":)-?\d+/g, "$1null");
+    await route.fulfill({ response, body });
+  });
+  await page.reload();
+  await shows(page, "#caveat", "Saturated estimates are guesses");
+  await shows(page, "#ranking", "est. saturated");
+  await shows(page, "#figures", /saturated: [\d,]+ or more/);
+  await shows(page, "#legend", "Saturated");
+  await page.unrouteAll({ behavior: "wait" });
 });
 
 test("says when a count cannot be told from zero", async () => {
@@ -135,11 +235,7 @@ test("keeps a hostile key as text, on a dark phone and in a download", async () 
   assert.equal(await page.locator("main img").count(), 0);
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
 
-  await page.getByText("Download", { exact: true }).click();
-  const [download] = await Promise.all([page.waitForEvent("download"), page.getByLabel("release as CSV").click()]);
-  const lines = readFileSync(await download.path(), "utf8")
-    .trim()
-    .split("\n");
+  const { lines } = await download(page, "release as CSV");
   assert.equal(lines.length, 2);
   assert.ok(lines[1]?.startsWith(`"'${HOSTILE.replaceAll('"', '""')}",DE,`), lines[1]);
 
@@ -176,7 +272,7 @@ test("keeps the counts and says that releases are delayed when most nodes are go
   const page = await open({});
   await shows(page, "#key-name", "firstvinyl");
   cluster.killOtherNodes();
-  await shows(page, "#delay", /Releases are delayed.*up to 00:02 UTC stand/);
+  await shows(page, "#delay", /Releases are delayed.*release 00:01 UTC stand/);
   await shows(page, "#freshness", "Delayed");
   await shows(page, "#ranking", "first");
 });

@@ -9,6 +9,13 @@ interface Row {
   low: number | null;
   high: number | null;
   estimate?: number | null;
+  estimate_low?: number | null;
+  estimate_high?: number | null;
+  refused_percent?: number | null;
+  saturated?: boolean | null;
+  listed?: boolean;
+  change_since?: string;
+  missing_minutes?: number;
   change?: number | null;
   change_stddev?: number | null;
   change_low?: number | null;
@@ -22,6 +29,12 @@ interface Figure {
   stddev: number;
   low: number;
   high: number;
+}
+
+/** An estimate of raw events. Its stddev is the noise's alone. A saturated one has no upper bound: high is Infinity. */
+interface Estimate extends Figure {
+  refusedShare: number;
+  saturated: boolean;
 }
 
 /** The main key or a rollup. */
@@ -53,8 +66,10 @@ interface Scene {
 /** What the chart shows at one minute of the day. */
 interface Point {
   label: string;
+  /** What the line or the bar shows: the count or, by the hour, its estimate. */
   today?: Figure;
+  count?: Figure;
   unfinished?: boolean;
-  estimate?: number;
+  estimate?: Estimate;
   yesterday?: Figure;
 }
