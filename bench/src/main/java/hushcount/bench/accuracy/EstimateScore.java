@@ -38,7 +38,10 @@ final class EstimateScore {
                 long low = estimate.low(Interval.ofRow(estimate.value(), 0));
                 bounded += weight;
                 held += low <= raw && raw <= estimate.high() ? weight : 0;
-                widths += weight * (double) (estimate.high() - low) / 2 / (double) Math.max(1, Math.max(raw, estimate.high()));
+                widths += weight
+                        * (double) (estimate.high() - low)
+                        / 2
+                        / (double) Math.max(1, Math.max(raw, estimate.high()));
             }
         }
 
@@ -123,7 +126,8 @@ final class EstimateScore {
                 .put("large_hours", largeHours.figures());
         return largeHours.all == 0
                 ? figures
-                : figures.put("late_over_early", lateOverEarly(estimates)).put("late_over_early_of_counts", lateOverEarly(counts));
+                : figures.put("late_over_early", lateOverEarly(estimates))
+                        .put("late_over_early_of_counts", lateOverEarly(counts));
     }
 
     /** What a steady track would seem to do: 1 if hourly figures are as near the raw ones at night as in the morning. */
@@ -132,6 +136,7 @@ final class EstimateScore {
     }
 
     private double shareOfRaw(double[] reported, int from, int to) {
-        return Arrays.stream(reported, from, to).sum() / Arrays.stream(raws, from, to).sum();
+        return Arrays.stream(reported, from, to).sum()
+                / Arrays.stream(raws, from, to).sum();
     }
 }

@@ -31,7 +31,9 @@ public final class EstimatesBenchmark implements Runnable {
     @Option(names = "--events", description = "Events in each day, which decides its listeners.")
     private double events = 5e8;
 
-    @Option(names = "--seed", description = "Decides the days and the noise. The intervals were tuned on albums, seed 1.")
+    @Option(
+            names = "--seed",
+            description = "Decides the days and the noise. The intervals were tuned on albums, seed 1.")
     private long seed = 2;
 
     @Override
@@ -53,7 +55,8 @@ public final class EstimatesBenchmark implements Runnable {
         Figures figures = new Figures().put("listeners", shape.listeners());
         trials.forEach((name, trial) -> figures.put(
                 name,
-                simulation.forEachKey(() -> new EstimateScore(new Releases(simulation, trial)), EstimateScore::add)
+                simulation
+                        .forEachKey(() -> new EstimateScore(new Releases(simulation, trial)), EstimateScore::add)
                         .stream()
                         .reduce(EstimateScore::merge)
                         .orElseThrow()

@@ -12,6 +12,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** An answer's rows, made narrow enough for a terminal, and what a reader must know about them. */
 record TerminalRows(List<JsonNode> rows) {
     private static final List<String> COVERAGE = List.of("change_since", "missing_minutes");
+    private static final List<String> ABOUT_COUNT = List.of("stddev", "low", "high");
     private static final List<String> ABOUT_ESTIMATE =
             List.of("estimate_low", "estimate_high", "refused_percent", "saturated");
 
@@ -27,6 +28,7 @@ record TerminalRows(List<JsonNode> rows) {
                 } else if (name.equals(prefix + "refused_percent")) {
                     shown.put("refused %", value.isNull() ? "" : value.asString());
                 } else if (!ABOUT_ESTIMATE.contains(name.replaceFirst("^change_", ""))
+                        && (prefix.isEmpty() || !ABOUT_COUNT.contains(name))
                         && (gaps || !COVERAGE.contains(name))) {
                     shown.set(name, value);
                 }
