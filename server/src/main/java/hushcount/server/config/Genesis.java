@@ -56,16 +56,18 @@ public record Genesis(
                 HashKey.random(random),
                 HashKey.random(random),
                 HashKey.random(random),
-                Math.max(
-                        FEWEST_COUNTER_SHARDS,
-                        nodes.size() - (sparesController(nodes.size()) ? LARGEST_CONTROLLER : 0)),
+                counterShardsFor(nodes.size()),
                 nodes,
                 settings,
                 tokens,
                 testClockMillis);
     }
 
-    /** Whether the controller's nodes hold no shards in a cluster of that size. */
+    public static int counterShardsFor(int nodes) {
+return Math.max(FEWEST_COUNTER_SHARDS, nodes - (sparesController(nodes) ? LARGEST_CONTROLLER : 0));
+}
+
+/** Whether the controller's nodes hold no shards in a cluster of that size. */
     public static boolean sparesController(int nodes) {
         return nodes >= NODES_TO_SPARE_THE_CONTROLLER;
     }

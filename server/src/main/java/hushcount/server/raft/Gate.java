@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.env.Clock;
 import hushcount.server.raft.FloorRule.Floor;
 import java.io.IOException;
 import java.util.Collections;
@@ -10,7 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -37,15 +38,27 @@ final class Gate {
         }
     }
 
-    private final GroupLink link;
+    /** Asks another replica how far it is, once it has moved to at least that term. Empty if it does not answer. */
+    interface Survey {
+        CompletableFuture<Optional<ReplicaStanding>> ask(String node, long leastTerm);
+    }
+
+    private final Clock clock;
+    private final String self;
+    private final Tuning tuning;
+    private final Survey others;
     private final ReplicaFiles files;
     private volatile @Nullable Floor floor;
     private volatile boolean open;
     private volatile String reason = "";
-    private long nextSurveyNanos = System.nanoTime();
+    private long nextSurveyNanos;
 
-    Gate(GroupLink link, ReplicaFiles files) {
-        this.link = link;
+    Gate(Clock clock, String self, Tuning tuning, ReplicaFiles files, Survey others) {
+        this.clock = clock;
+        this.self = self;
+        this.tuning = tuning;
+        this.others = others;
+        nextSurveyNanos = clock.nanoTime();
         this.files = files;
     }
 
@@ -74,11 +87,9 @@ final class Gate {
         return known != null && term >= known.term();
     }
 
-    boolean admitsCandidate(RequestVoteRequestProto request) {
+    boolean admitsCandidate(boolean preVote, long term, TermIndex last) {
         Floor known = floor;
-        return known != null
-                && (request.getPreVote() || request.getCandidateTerm() > known.term())
-                && (open || TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(known.last()) >= 0);
+        return known != null && (preVote || term > known.term()) && (open || last.compareTo(known.last()) >= 0);
     }
 
     /** Closes for a restart within this process, which remembers how far it was if it can, and so needs no peer. */
@@ -108,31 +119,32 @@ final class Gate {
         return known != null && known.last().equals(SnapshotLabel.SEED.position());
     }
 
-    void advance(RatisRun run, GroupView view) throws IOException {
+    /** Returns whether the gate has opened just now. Blocks. */
+    boolean advance(Supplier<ReplicaStanding> own, Supplier<TermIndex> synced, GroupView view) throws IOException {
         if (open) {
-            return;
+            return false;
         }
         // Ask again while below the floor: the entry that set it may have been uncommitted, and be gone.
-        if (!reachesFloor(run) && System.nanoTime() > nextSurveyNanos) {
-            seekFloor(run, view);
-            nextSurveyNanos = System.nanoTime() + link.tuning().heartbeat().toNanos();
+        if (!reachesFloor(synced.get()) && clock.nanoTime() - nextSurveyNanos >= 0) {
+            seekFloor(own, view);
+            nextSurveyNanos = clock.nanoTime() + tuning.heartbeat().toNanos();
         }
-        if (reachesFloor(run)) {
+        if (reachesFloor(synced.get())) {
             files.markIntact();
             open = true;
-            run.allowElections();
         }
+        return open;
     }
 
-    private boolean reachesFloor(RatisRun run) {
+    private boolean reachesFloor(TermIndex synced) {
         Floor known = floor;
-        return known != null && run.lastSynced().compareTo(known.last()) >= 0;
+        return known != null && synced.compareTo(known.last()) >= 0;
     }
 
-    private void seekFloor(RatisRun run, GroupView view) throws IOException {
-        var outcome = FloorRule.assess(link.self(), survey(run, view, 0), view);
+    private void seekFloor(Supplier<ReplicaStanding> own, GroupView view) throws IOException {
+        var outcome = FloorRule.assess(self, survey(own.get(), view, 0), view);
         if (floor == null && outcome instanceof FloorRule.Unfenced(Floor unfenced)) {
-            outcome = FloorRule.assess(link.self(), survey(run, view, unfenced.term() + 1), view);
+            outcome = FloorRule.assess(self, survey(own.get(), view, unfenced.term() + 1), view);
             if (outcome instanceof FloorRule.Unfenced(Floor fenced)) {
                 outcome = fenced;
             }
@@ -156,16 +168,16 @@ final class Gate {
     }
 
     /** Asks the caller's members and everyone that an answer names, and keeps the answers from the given term on. */
-    private Map<String, ReplicaStanding> survey(RatisRun run, GroupView view, long leastTerm) {
-        ReplicaStanding own = run.standing();
-        Map<String, ReplicaStanding> answers = new HashMap<>(Map.of(link.self(), own));
+    private Map<String, ReplicaStanding> survey(ReplicaStanding own, GroupView view, long leastTerm) {
+
+        Map<String, ReplicaStanding> answers = new HashMap<>(Map.of(self, own));
         Set<String> asked = new HashSet<>(answers.keySet());
         Set<String> toAsk = new HashSet<>(view.members());
         toAsk.addAll(own.members().all());
         toAsk.removeAll(asked);
         while (!toAsk.isEmpty()) {
             Map<String, CompletableFuture<Optional<ReplicaStanding>>> calls = new HashMap<>();
-            toAsk.forEach(node -> calls.put(node, link.standing(node, leastTerm)));
+            toAsk.forEach(node -> calls.put(node, others.ask(node, leastTerm)));
             asked.addAll(toAsk);
             calls.forEach((node, call) -> call.join()
                     .filter(answer -> answer.term() >= leastTerm)

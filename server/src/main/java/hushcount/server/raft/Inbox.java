@@ -64,7 +64,11 @@ final class Inbox {
     }
 
     synchronized RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
-        if (!parts.gate().admitsCandidate(request)
+        if (!parts.gate()
+                        .admitsCandidate(
+                                request.getPreVote(),
+                                request.getCandidateTerm(),
+                                TermIndex.valueOf(request.getCandidateLastEntry()))
                 || (!request.getPreVote() && request.getCandidateTerm() <= borrowedVoteTerm)) {
             // With the term, from which a candidate below the floor's term learns where to stand.
             return RequestVoteReplyProto.newBuilder()

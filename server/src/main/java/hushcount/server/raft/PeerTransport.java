@@ -1,4 +1,5 @@
 package hushcount.server.raft;
+import org.apache.ratis.server.protocol.TermIndex;
 
 import hushcount.wire.RpcException;
 import java.io.IOException;
@@ -64,7 +65,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         health.canvassed();
-        if (!parts.gate().isOpen() || !parts.gate().admitsCandidate(request)) {
+        if (!parts.gate().isOpen() || !parts.gate().admitsCandidate(request.getPreVote(), request.getCandidateTerm(), TermIndex.valueOf(request.getCandidateLastEntry()))) {
             throw new IOException("the restart gate keeps this replica from standing");
         }
         if (!request.getPreVote()) {

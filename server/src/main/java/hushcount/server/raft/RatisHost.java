@@ -1,12 +1,12 @@
 package hushcount.server.raft;
 
+import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /** The Raft replicas of one node, each in a subdirectory named for its group. */
 public final class RatisHost implements RaftHost {
@@ -69,7 +68,7 @@ public final class RatisHost implements RaftHost {
             var link = new GroupLink(peers, groupId, tuning);
             var files = files(link);
             var snapshotter = new Snapshotter(files, tuning, snapshotTurn, metrics.snapshotsWritten());
-            var gate = new Gate(link, files);
+            var gate = new Gate(Environment.SYSTEM, link.self(), tuning, files, link::standing);
             if (unborn.remove(groupId)) {
                 gate.awaitOnlySeed();
             }
@@ -85,14 +84,7 @@ public final class RatisHost implements RaftHost {
     /** The replica adopts or deletes the seed when it runs. No lock is taken, since a machine calls this from an apply. */
     @Override
     public void seed(long groupId, Path prepared) throws IOException {
-        var files = files(new GroupLink(peers, groupId, tuning));
-        if (Files.exists(files.seed())) {
-            Directories.deleteTree(prepared);
-            return;
-        }
-        SnapshotLabel.SEED.seal(prepared);
-        Directories.create(files.directory());
-        Directories.move(prepared, files.seed());
+        files(new GroupLink(peers, groupId, tuning)).takeSeed(prepared);
     }
 
     @Override
@@ -118,11 +110,7 @@ public final class RatisHost implements RaftHost {
 
     @Override
     public Set<Long> storedGroups() throws IOException {
-        return Directories.list(directory).stream()
-                .map(path -> path.getFileName().toString())
-                .filter(name -> name.matches("\\d{1,18}"))
-                .map(Long::valueOf)
-                .collect(Collectors.toSet());
+        return ReplicaFiles.groupsIn(directory);
     }
 
     @Override

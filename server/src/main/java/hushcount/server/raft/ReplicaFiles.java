@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
@@ -42,6 +44,15 @@ final class ReplicaFiles {
         this.log = new LogFiles(directory.resolve(id.getUuid().toString()).resolve("current"));
     }
 
+    /** The groups that have a replica's directory within this one. */
+    static Set<Long> groupsIn(Path directory) throws IOException {
+        return Directories.list(directory).stream()
+                .map(path -> path.getFileName().toString())
+                .filter(name -> name.matches("\\d{1,18}"))
+                .map(Long::valueOf)
+                .collect(Collectors.toSet());
+    }
+
     Path directory() {
         return directory;
     }
@@ -71,6 +82,17 @@ final class ReplicaFiles {
 
     Path seed() {
         return directory.resolve("seed");
+    }
+
+    /** See {@link RaftHost#seed}. */
+    void takeSeed(Path prepared) throws IOException {
+        if (Files.exists(seed())) {
+            Directories.deleteTree(prepared);
+            return;
+        }
+        SnapshotLabel.SEED.seal(prepared);
+        Directories.create(directory);
+        Directories.move(prepared, seed());
     }
 
     Path draft() {

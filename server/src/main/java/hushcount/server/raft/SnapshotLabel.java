@@ -2,9 +2,11 @@ package hushcount.server.raft;
 
 import hushcount.server.store.ChecksummedInput;
 import hushcount.server.store.ChecksummedOutput;
+import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.FileFormat;
 import hushcount.server.store.Manifest;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -25,6 +27,15 @@ record SnapshotLabel(TermIndex position, LogEntryProto membersEntry) {
         try (var input = new ChecksummedInput(snapshot.resolve(NAME), FORMAT)) {
             return new SnapshotLabel(
                     TermIndex.valueOf(input.readLong(), input.readLong()), LogEntryProto.parseFrom(input.readSized()));
+        }
+    }
+
+    /** The index of a snapshot, or of nothing if it is missing or its label is damaged. */
+    static long checkedIndex(Path snapshot) throws IOException {
+        try {
+            return readFrom(snapshot).position().getIndex();
+        } catch (DamagedFileException | NoSuchFileException e) {
+            return ReplicaStanding.NOTHING.getIndex();
         }
     }
 

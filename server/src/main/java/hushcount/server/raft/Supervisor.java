@@ -6,7 +6,6 @@ import hushcount.server.store.Directories;
 import hushcount.wire.RpcException;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -151,7 +150,9 @@ final class Supervisor {
         } else if (fetcher.poll(current.commitIndex())) {
             installIfAhead(files.incoming(), current.commitIndex());
         } else {
-            parts.gate().advance(current, view);
+            if (parts.gate().advance(current::standing, current::lastSynced, view)) {
+                current.allowElections();
+            }
             parts.snapshotter().step(current);
         }
     }
@@ -163,7 +164,7 @@ final class Supervisor {
                 && !Files.exists(files.directory());
         long lastIndex = files.recover().getIndex();
         // A split's child takes no events until it runs, so it saves the restart that a later seed needs.
-        if (checkedIndex(files.seed()) > lastIndex) {
+        if (SnapshotLabel.checkedIndex(files.seed()) > lastIndex) {
             install(files.seed());
             // Reading it through would take long. The machine checks what it reads, and may not need to.
             files.recoverLog();
@@ -208,7 +209,7 @@ final class Supervisor {
     }
 
     private void installIfAhead(Path snapshot, long index) throws IOException, InterruptedException {
-        if (checkedIndex(snapshot) <= index) {
+        if (SnapshotLabel.checkedIndex(snapshot) <= index) {
             Directories.deleteTree(snapshot);
             return;
         }
@@ -222,14 +223,6 @@ final class Supervisor {
     private void install(Path snapshot) throws IOException {
         files.adopt(snapshot);
         metrics.snapshotsInstalled().inc();
-    }
-
-    private static long checkedIndex(Path snapshot) throws IOException {
-        try {
-            return SnapshotLabel.readFrom(snapshot).position().getIndex();
-        } catch (DamagedFileException | NoSuchFileException e) {
-            return ReplicaStanding.NOTHING.getIndex();
-        }
     }
 
     private void becomeSoleMember() throws IOException, InterruptedException {
