@@ -13,6 +13,7 @@
     <module>client</module>
     <module>generator</module>
     <module>server</module>
+    <module>simulation</module>
     <module>cli</module>
     <module>bench</module>
   </modules>
@@ -55,6 +56,11 @@
       <dependency>
         <groupId>hushcount</groupId>
         <artifactId>hushcount-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>hushcount</groupId>
+        <artifactId>hushcount-simulation</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -18,6 +18,10 @@
       <groupId>hushcount</groupId>
       <artifactId>hushcount-cli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>hushcount</groupId>
+      <artifactId>hushcount-simulation</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -46,6 +46,7 @@ import picocli.CommandLine.ScopeType;
             ControllerBenchmark.class,
             ScaleBenchmark.class,
             ShuffleBenchmark.class,
+            SimulateBenchmark.class,
             TallyCheck.class,
         })
 public final class Bench {

@@ -64,10 +64,10 @@ public record Genesis(
     }
 
     public static int counterShardsFor(int nodes) {
-return Math.max(FEWEST_COUNTER_SHARDS, nodes - (sparesController(nodes) ? LARGEST_CONTROLLER : 0));
-}
+        return Math.max(FEWEST_COUNTER_SHARDS, nodes - (sparesController(nodes) ? LARGEST_CONTROLLER : 0));
+    }
 
-/** Whether the controller's nodes hold no shards in a cluster of that size. */
+    /** Whether the controller's nodes hold no shards in a cluster of that size. */
     public static boolean sparesController(int nodes) {
         return nodes >= NODES_TO_SPARE_THE_CONTROLLER;
     }

@@ -1,4 +1,5 @@
 package hushcount.server.controller;
+import tools.jackson.databind.SerializationFeature;
 
 import hushcount.env.Environment;
 import hushcount.privacy.DaySecret;
@@ -185,7 +186,7 @@ final class Tenure {
                 LOG.info("Operator {}: {}", entry.operator(), entry.action());
             }
         }
-        return new Outcome(200, Json.MAPPER.valueToTree(decision.answer()));
+        return new Outcome(200, Json.MAPPER.writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS).valueToTree(decision.answer()));
     }
 
     /** Producers wait for this, but each change goes to every node, and a flurry of them would hold up the release. */

@@ -1,5 +1,4 @@
 package hushcount.server.raft;
-import org.apache.ratis.server.protocol.TermIndex;
 
 import hushcount.wire.RpcException;
 import java.io.IOException;
@@ -27,6 +26,7 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,12 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         health.canvassed();
-        if (!parts.gate().isOpen() || !parts.gate().admitsCandidate(request.getPreVote(), request.getCandidateTerm(), TermIndex.valueOf(request.getCandidateLastEntry()))) {
+        if (!parts.gate().isOpen()
+                || !parts.gate()
+                        .admitsCandidate(
+                                request.getPreVote(),
+                                request.getCandidateTerm(),
+                                TermIndex.valueOf(request.getCandidateLastEntry()))) {
             throw new IOException("the restart gate keeps this replica from standing");
         }
         if (!request.getPreVote()) {

@@ -1,0 +1,104 @@
+package hushcount.bench;
+
+import hushcount.simulation.Fault;
+import hushcount.simulation.Outcome;
+import hushcount.simulation.Scenario;
+import hushcount.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "simulate",
+        description =
+                "Runs whole clusters from a seed, on one thread and in simulated time. Exits with 1 if a promise is broken.")
+final class SimulateBenchmark implements Callable<Integer> {
+    @Option(
+            names = "--nodes",
+            description =
+                    "One cluster of this size with default settings. Without it, small clusters under random faults.")
+    @Nullable
+    Integer nodes;
+
+    @Option(names = "--minutes", description = "With --nodes, how long the load lasts.")
+    int minutes = 5;
+
+    @Option(
+            names = "--faults",
+            split = ",",
+            description = "With --nodes, these strike in turn: ${COMPLETION-CANDIDATES}.")
+    List<Fault> faults = List.of();
+
+    @Option(names = "--seed", description = "The first seed.")
+    long seed;
+
+    @Option(names = "--seeds", description = "How many seeds to run.")
+    int seeds = 1;
+
+    @Option(names = "--until-violation", description = "Stop after the first seed that breaks a promise.")
+    boolean untilViolation;
+
+    @Option(names = "--verbose", description = "Print the scenario, the faults and the nodes' logs.")
+    boolean verbose;
+
+    @Override
+    public Integer call() {
+        long startNanos = System.nanoTime();
+        List<Outcome> outcomes = new ArrayList<>();
+        int largest = 0;
+        int violations = 0;
+        for (long next = seed; next < seed + seeds && !(untilViolation && violations > 0); next++) {
+            Scenario scenario = nodes == null
+                    ? Scenario.of(next)
+                    : Scenario.ofSize(next, nodes, Duration.ofMinutes(minutes), faults);
+            Outcome outcome = run(scenario);
+            outcomes.add(outcome);
+            largest = Math.max(largest, scenario.nodes());
+            violations += outcome.violations().size();
+        }
+        new Figures()
+                .put("nodes", largest)
+                .put("seeds", outcomes.size())
+                .put("violations", violations)
+                .put("max_lag_s", most(outcomes, Outcome::maxLagSeconds))
+                .put("messages_per_node_s", most(outcomes, Outcome::messagesPerNodeSecond))
+                .put("peers_per_node", (int) most(outcomes, Outcome::peersPerNode))
+                .put("counted_events", sum(outcomes, Outcome::countedEvents))
+                .put("releases", sum(outcomes, Outcome::releases))
+                .put("checked_values", sum(outcomes, Outcome::checkedValues))
+                .put("steps", sum(outcomes, Outcome::steps))
+                .put(
+                        "simulated_s",
+                        outcomes.stream().mapToDouble(Outcome::simulatedSeconds).sum())
+                .put("wall_s", (System.nanoTime() - startNanos) / 1e9)
+                .put("trace", HexFormat.of().toHexDigits(sum(outcomes, Outcome::trace)))
+                .print();
+        return violations == 0 ? 0 : 1;
+    }
+
+    private Outcome run(Scenario scenario) {
+        Consumer<String> journal = verbose ? System.out::println : _ -> {};
+        journal.accept(scenario.toString());
+        Outcome outcome = Simulation.run(scenario, journal);
+        outcome.violations()
+                .forEach((promise, evidence) -> System.out.println(
+                        "VIOLATION " + promise + ": " + evidence + " (seed " + scenario.seed() + ")"));
+        journal.accept(outcome.toString());
+return outcome; }
+
+    private static double most(List<Outcome> outcomes, ToDoubleFunction<Outcome> figure) {
+        return outcomes.stream().mapToDouble(figure).max().orElse(0);
+    }
+
+    private static long sum(List<Outcome> outcomes, ToLongFunction<Outcome> figure) {
+        return outcomes.stream().mapToLong(figure).sum();
+    }
+}

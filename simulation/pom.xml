@@ -1,0 +1,31 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>hushcount</groupId>
+    <artifactId>hushcount-parent</artifactId>
+    <version>2.0.0</version>
+  </parent>
+  <artifactId>hushcount-simulation</artifactId>
+  <description>Whole clusters run from a seed; not shipped</description>
+
+  <properties>
+    <!-- Simulated threads need the JDK's own package, and those of a finished run must be garbage. -->
+    <argLine>
+      -Xmx2g -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
+      --add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false
+    </argLine>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>hushcount</groupId>
+      <artifactId>hushcount-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <version>1.6.8</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,122 @@
+package hushcount.server.raft;
+
+import hushcount.server.peer.Peers;
+import hushcount.server.store.FileCopier;
+import hushcount.simulation.machine.SimulatedProcess;
+import hushcount.wire.ByteReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.apache.ratis.protocol.RaftGroupId;
+
+/** A simulated node's replicas. {@code RaftContract} holds it and {@link RatisHost} to the same behaviour. */
+public final class ModelHost implements RaftHost {
+    private final SimulatedProcess process;
+    private final Path directory;
+    private final Peers peers;
+    private final FileCopier copier;
+    private final Tuning tuning;
+    private final Map<Long, ModelReplica> replicas = new HashMap<>();
+    private final Set<Long> unborn = new HashSet<>();
+    private final Semaphore snapshotTurn = new Semaphore(1);
+    private boolean closed;
+
+    /** @param logBytes how much a replica applies between two snapshots */
+    public ModelHost(SimulatedProcess process, Path directory, Peers peers, FileCopier copier, long logBytes) {
+        this.process = process;
+        this.directory = directory;
+        this.peers = peers;
+        this.copier = copier;
+        tuning = new Tuning(Tuning.forDisk(0).electionTimeout(), logBytes);
+        for (GroupLink.Method method : GroupLink.Method.values()) {
+            peers.register(method.number, request -> {
+                ByteReader in = new ByteReader(request);
+                return replica(in.readVarlong()).handle(method, in);
+            });
+        }
+        copier.serve(
+                SnapshotFetcher.KIND,
+                name -> replica(Long.parseLong(name)).snapshots().offer());
+    }
+
+    @Override
+    public Replica open(long groupId, List<String> members, boolean mayStartEmpty, ReplicatedMachine machine) {
+        if (closed) {
+            throw new IllegalStateException("the Raft host is closed");
+        }
+        GroupView view = new GroupView(members, mayStartEmpty);
+        ModelReplica replica = replicas.get(groupId);
+        if (replica == null) {
+            ModelLink link = new ModelLink(process, peers, groupId, tuning);
+            replica = new ModelReplica(process, link, files(groupId), machine, view, copier, snapshotTurn);
+            replicas.put(groupId, replica);
+            replica.start(unborn.remove(groupId));
+        }
+        replica.setView(view);
+        return replica;
+    }
+
+    @Override
+    public void seed(long groupId, Path prepared) throws IOException {
+        files(groupId).takeSeed(prepared);
+        Optional.ofNullable(replicas.get(groupId))
+                .ifPresent(replica -> replica.snapshots().seedArrived());
+    }
+
+    @Override
+    public void expectSeeded(long groupId) {
+        if (!replicas.containsKey(groupId)) {
+            unborn.add(groupId);
+        }
+    }
+
+    @Override
+    public void remove(long groupId) throws IOException {
+        Optional.ofNullable(replicas.get(groupId))
+                .ifPresent(replica -> replica.close().join());
+        try {
+            files(groupId).delete();
+        } finally {
+            replicas.remove(groupId);
+        }
+    }
+
+    @Override
+    public Set<Long> storedGroups() throws IOException {
+        return ReplicaFiles.groupsIn(directory);
+    }
+
+    @Override
+    public void resign() {
+        replicas.values().forEach(ModelReplica::resign);
+        long deadlineNanos = process.nanoTime() + 2 * tuning.electionTimeout().toNanos();
+        while (process.nanoTime() < deadlineNanos && replicas.values().stream().anyMatch(Replica::isLeader)) {
+            process.parkNanos(tuning.heartbeat().toNanos());
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        replicas.values().stream().map(ModelReplica::close).toList().forEach(CompletableFuture::join);
+    }
+
+    private ModelReplica replica(long groupId) {
+        ModelReplica replica = replicas.get(groupId);
+        if (replica == null) {
+            throw new IllegalStateException("group " + groupId + " is not open on " + peers.self());
+        }
+        return replica;
+    }
+
+    private ReplicaFiles files(long groupId) {
+        return new ReplicaFiles(directory.resolve(Long.toString(groupId)), RaftGroupId.emptyGroupId());
+    }
+}

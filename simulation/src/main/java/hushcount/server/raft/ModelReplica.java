@@ -1,0 +1,355 @@
+package hushcount.server.raft;
+
+import hushcount.env.Signal;
+import hushcount.env.Urgency;
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.Directories;
+import hushcount.server.store.FileCopier;
+import hushcount.simulation.machine.Costs;
+import hushcount.simulation.machine.SimulatedProcess;
+import hushcount.wire.ByteReader;
+import hushcount.wire.RpcException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica of the model, and the thread that keeps it running and applies its entries. As in the product, every
+ * mishap has the same cure: end the run, mend the files, restore the machine, and start again behind the gate.
+ */
+final class ModelReplica implements Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(ModelReplica.class);
+
+    private final SimulatedProcess process;
+    private final ModelLink link;
+    private final ReplicaFiles files;
+    private final ReplicatedMachine machine;
+    private final Gate gate;
+    private final ModelSnapshots snapshots;
+    private final Signal wakeUp;
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+    private GroupView view;
+    private @Nullable ModelVoter run;
+    private @Nullable CompletableFuture<Void> override;
+    private String problem = "starting";
+    private boolean closing;
+
+    ModelReplica(
+            SimulatedProcess process,
+            ModelLink link,
+            ReplicaFiles files,
+            ReplicatedMachine machine,
+            GroupView view,
+            FileCopier copier,
+            Semaphore snapshotTurn) {
+        this.process = process;
+        this.link = link;
+        this.files = files;
+        this.machine = machine;
+        this.view = view;
+        gate = new Gate(process, link.self(), link.tuning(), files, this::standingOf);
+        wakeUp = new Signal(process);
+        snapshots = new ModelSnapshots(link, files, copier, snapshotTurn, wakeUp::raise);
+    }
+
+    void start(boolean unborn) {
+        if (unborn) {
+            gate.awaitOnlySeed();
+        }
+        process.threads("raft-" + link.groupId(), Urgency.VERDICT)
+                .newThread(this::supervise)
+                .start();
+    }
+
+    void setView(GroupView newView) {
+        view = newView;
+    }
+
+    void wake() {
+        wakeUp.raise();
+    }
+
+    ModelSnapshots snapshots() {
+        return snapshots;
+    }
+
+    CompletableFuture<Void> close() {
+        closing = true;
+        wake();
+        return closed;
+    }
+
+    void resign() {
+        leading().ifPresent(leader -> leader.resignTo(status().members()));
+    }
+
+    CompletableFuture<byte[]> handle(GroupLink.Method method, ByteReader in) {
+        ModelVoter voter =
+                running().orElseThrow(() -> new IllegalStateException("the replica does not answer: " + problem));
+        String sender = in.readString();
+        long term = in.readVarlong();
+        switch (method) {
+            case APPEND, HEARTBEAT -> {
+                return voter.append(sender, term, in, method == GroupLink.Method.HEARTBEAT);
+            }
+            case VOTE -> {
+                return voter.vote(sender, term, in);
+            }
+            case STANDING -> {
+                voter.observe(term);
+                return voter.sync().thenApply(_ -> standing(voter).encode());
+            }
+            case TAKE_OVER -> voter.takeOver(term);
+            case OFFER_SNAPSHOT -> {
+                if (in.readVarlong() > voter.commitIndex()) {
+                    snapshots.fetchFrom(sender);
+                }
+            }
+        }
+        return CompletableFuture.completedFuture(new byte[0]);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> propose(byte[] entry) {
+        if (entry.length > MAX_ENTRY_BYTES) {
+            throw new IllegalArgumentException("an entry of " + entry.length + " bytes is over " + MAX_ENTRY_BYTES);
+        }
+        return leading().map(leader -> leader.propose(entry)).orElseGet(this::notLeader);
+    }
+
+    @Override
+    public CompletableFuture<Void> readBarrier() {
+        return leading().map(ModelLeader::readBarrier).orElseGet(this::notLeader);
+    }
+
+    @Override
+    public boolean isLeader() {
+        return leading().isPresent();
+    }
+
+    @Override
+    public Optional<String> leaderHint() {
+        return running().flatMap(ModelVoter::leaderHint);
+    }
+
+    @Override
+    public void transferLeadership(String nodeId) {
+        leading().ifPresent(leader -> leader.handOver(nodeId));
+    }
+
+    @Override
+    public void changeMembers(List<String> members) {
+        leading().ifPresent(leader -> leader.changeMembers(members));
+    }
+
+    @Override
+    public void snapshotSoon() {
+        snapshots.request();
+    }
+
+    @Override
+    public void shortenLog() {
+        snapshots.hurry();
+    }
+
+    @Override
+    public CompletableFuture<Void> continueAlone() {
+        override = override == null ? new CompletableFuture<>() : override;
+        wake();
+        return override;
+    }
+
+    @Override
+    public long unappliedBytes() {
+        long bytes = 0;
+        for (long index = run == null ? 0 : run.appliedIndex(); run != null && index < run.log.lastIndex(); ) {
+            bytes += run.log.entry(++index).data().length;
+        }
+        return bytes;
+    }
+
+    @Override
+    public ReplicaStatus status() {
+        long snapshot = files.snapshotLabel().position().getIndex();
+        ReplicaStatus.Role working = isLeader() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER;
+        return running()
+                .map(voter -> new ReplicaStatus(
+                        gate.isOpen() ? working : ReplicaStatus.Role.GATED,
+                        voter.log.term(),
+                        voter.log.members().all(),
+                        voter.isSettled(),
+                        voter.log.lastIndex(),
+                        voter.appliedIndex(),
+                        snapshot,
+                        gate.isOpen() ? "" : gate.reason()))
+                .orElseGet(() ->
+                        new ReplicaStatus(ReplicaStatus.Role.STOPPED, 0, List.of(), false, -1, -1, snapshot, problem));
+    }
+
+    private Optional<ModelVoter> running() {
+        return run != null && run.health.isUp() ? Optional.of(run) : Optional.empty();
+    }
+
+    private Optional<ModelLeader> leading() {
+        return run == null ? Optional.empty() : run.asLeader();
+    }
+
+    private <T> CompletableFuture<T> notLeader() {
+        return CompletableFuture.failedFuture(new NotLeaderException(link.groupId(), leaderHint()));
+    }
+
+    private ReplicaStanding standing(ModelVoter voter) {
+        return new ReplicaStanding(
+                voter.log.term(),
+                voter.log.last(),
+                voter.log.members(),
+                voter.asLeader().isPresent(),
+                gate.state(),
+                files.isIntact(),
+                voter.appliedIndex());
+    }
+
+    private CompletableFuture<Optional<ReplicaStanding>> standingOf(String node, long leastTerm) {
+        return link.call(node, GroupLink.Method.STANDING, link.request(leastTerm))
+                .thenApply(answer -> Optional.of(ReplicaStanding.decode(answer)))
+                .exceptionally(_ -> Optional.empty());
+    }
+
+    private void supervise() {
+        Tuning tuning = link.tuning();
+        try {
+            if (gate.awaitsOnlySeed() && !Files.exists(files.seed())) {
+                wakeUp.await(tuning.patience());
+            }
+            while (!closing) {
+                try {
+                    step();
+                    wakeUp.await(
+                            gate.isOpen() && run != null && !snapshots.isDue()
+                                    ? tuning.patience()
+                                    : tuning.electionTimeout().dividedBy(8));
+                } catch (IOException | RuntimeException e) {
+                    failed(e);
+                    process.sleep(tuning.electionTimeout());
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        stopRun();
+        finishOverride(done -> done.completeExceptionally(new IOException("the replica was closed")));
+        closed.complete(null);
+    }
+
+    private void step() throws IOException {
+        if (override != null) {
+            becomeSoleMember();
+        }
+        ModelVoter voter = run == null ? startRun() : run;
+        voter.health.check();
+        if (snapshots.takeSeed()) {
+            installIfAhead(files.seed(), voter.log.lastIndex());
+        } else if (snapshots.takeFetched()) {
+            installIfAhead(files.incoming(), voter.commitIndex());
+        } else {
+            gate.advance(() -> standing(voter), voter.log::synced, view);
+            applyCommitted(voter);
+            snapshots.writeIfDue(voter, machine);
+        }
+    }
+
+    private void applyCommitted(ModelVoter voter) throws IOException {
+        while (voter.health.isUp() && !closing && voter.appliedIndex() < voter.commitIndex()) {
+            long index = voter.appliedIndex() + 1;
+            ModelEntry entry = voter.log.entry(index);
+            process.work(Costs.APPLIED_BYTE * entry.data().length);
+            voter.applied(index, entry.isData() ? machine.apply(index, entry.data()) : entry.data());
+            snapshots.applied(entry.data().length);
+        }
+    }
+
+    private ModelVoter startRun() throws IOException {
+        ModelLog log = recover();
+        if (Files.exists(files.seed()) && SnapshotLabel.checkedIndex(files.seed()) > log.lastIndex()) {
+            files.adopt(files.seed());
+            log = recover();
+        }
+        Optional<Path> snapshot = files.snapshot();
+        try {
+            if (snapshot.isPresent()) {
+                machine.restore(snapshot.get());
+            } else {
+                machine.reset();
+            }
+        } catch (DamagedFileException e) {
+            files.setAside(snapshot.orElseThrow(), RpcException.describe(e));
+            throw e;
+        }
+        run = new ModelVoter(link, log, gate, () -> view, this::wake);
+        return run;
+    }
+
+    private ModelLog recover() throws IOException {
+        files.recover();
+        ModelLog log = new ModelLog(new RecordFile(process, files), files.snapshotLabel());
+        log.sync().join();
+        return log;
+    }
+
+    private void stopRun() {
+        ModelVoter stopping = run;
+        if (stopping != null) {
+            run = null;
+            stopping.stop();
+            gate.close(Optional.of(standing(stopping)));
+            stopping.log.sync().exceptionally(_ -> null).join();
+            snapshots.awaitIdle();
+        }
+    }
+
+    private void installIfAhead(Path snapshot, long index) throws IOException {
+        if (SnapshotLabel.checkedIndex(snapshot) <= index) {
+            Directories.deleteTree(snapshot);
+        } else {
+            problem = "installing a snapshot";
+            stopRun();
+            files.adopt(snapshot);
+        }
+        wake();
+    }
+
+    private void becomeSoleMember() throws IOException {
+        stopRun();
+        ModelLog log = recover();
+        log.vote(log.term() + 1, "");
+        log.put(log.lastIndex() + 1, ModelEntry.of(log.term(), Membership.of(List.of(link.self()))));
+        log.sync().join();
+        files.markIntact();
+        gate.waive();
+        finishOverride(done -> done.complete(null));
+    }
+
+    private void failed(Exception cause) {
+        String message = RpcException.describe(cause);
+        if (!message.equals(problem)) {
+            LOG.warn("Group {} failed here, and will start again", link.groupId(), cause);
+        }
+        problem = message;
+        finishOverride(done -> done.completeExceptionally(cause));
+        stopRun();
+    }
+
+    private void finishOverride(Consumer<CompletableFuture<Void>> finish) {
+        CompletableFuture<Void> done = override;
+        override = null;
+        Optional.ofNullable(done).ifPresent(finish);
+    }
+}

@@ -1,0 +1,104 @@
+package hushcount.simulation;
+
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Minutes;
+import hushcount.simulation.disk.Disk;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What stops releases until the operator takes one of the ways out in docs/operations.md. It needs a test clock. */
+public enum Disaster {
+    /** Two nodes lose all their ledgers and counters at once. */
+    TWO_COPIES_LOST {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            Cluster cluster = stage.cluster();
+            View view = cluster.freshView();
+            List<SimulatedNode> victims = stage.shuffled().subList(0, 2);
+            victims.forEach(SimulatedNode::kill);
+            stage.interrupt(victims, node -> node.deleteData(path -> !path.startsWith(CONTROLLER_FILES)));
+            for (LedgerShard shard : view.topology().ledgers()) {
+                List<String> left = new ArrayList<>(shard.placement().members());
+                left.removeAll(Cluster.ids(victims));
+                if (left.size() == 1) {
+                    cluster.order(new AdminRequest.DeclareLost(shard.id(), left.getFirst()));
+                }
+            }
+            cluster.settle();
+            stage.workload().mayLoseFrom(view.progress().nextMinute());
+        }
+    },
+    /** Every data directory is put back to a copy from before a release. */
+    ROLLBACK {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            List<SimulatedNode> nodes = stage.all();
+            List<Disk.Image> images =
+                    nodes.stream().map(SimulatedNode::copyData).toList();
+            int first = stage.cluster().freshView().progress().nextMinute();
+            stage.world().await(Cluster.PATIENCE, () -> stage.publications().nextMinute() > first + 1);
+            stage.interrupt(nodes, node -> node.replaceData(images.get(nodes.indexOf(node))));
+            abandon(stage, stage.publications().nextMinute());
+        }
+    },
+    /** Every data directory is emptied, and the closed days come back from a backup. */
+    ALL_DISKS_LOST {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            Backup backup = Backup.take(stage.cluster());
+            stage.interrupt(stage.all(), node -> node.replaceData(null));
+            abandon(stage, stage.publications().nextMinute());
+            backup.restore(stage.cluster());
+        }
+    },
+    /** Most of the controller's nodes lose its log. */
+    CONTROLLER_LOST {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            Cluster cluster = stage.cluster();
+            List<String> members =
+                    cluster.freshView().topology().roster().controller().members();
+            List<SimulatedNode> holders = members.stream().map(cluster::named).toList();
+            holders.forEach(SimulatedNode::kill);
+            holders.subList(1, holders.size())
+                    .forEach(node -> node.deleteData(path -> path.startsWith(CONTROLLER_FILES)));
+            holders.getFirst().declareControllerLost();
+            stage.interrupt(holders, _ -> {});
+            abandon(stage, stage.publications().nextMinute());
+        }
+    };
+
+    private static final String CONTROLLER_FILES = "raft/0/";
+
+    /** Strikes a settled cluster, and returns once the operator has done all that is needed. */
+    abstract void strike(Stage stage) throws InterruptedException;
+
+    private static void abandon(Stage stage, int firstLost) throws InterruptedException {
+        Cluster cluster = stage.cluster();
+        World world = stage.world();
+        stage.time().hold(true);
+        if (!world.await(
+                Duration.ofMinutes(1),
+                () -> cluster.nodes.stream()
+                        .allMatch(node -> node.view()
+                                .filter(view -> view.progress().halted())
+                                .isPresent()))) {
+            world.check(
+                    false, Promise.P5_BUDGET, () -> "the cluster goes on as if nothing was lost: " + cluster.status());
+            throw new Stuck("it has not halted");
+        }
+        long nowMillis = stage.time().mostMillis();
+        cluster.insist(
+                "the clock", () -> cluster.orderOnce(new AdminRequest.SetClock(Instant.ofEpochMilli(nowMillis))));
+        int today = Minutes.day(Minutes.of(nowMillis));
+        stage.workload().mayLoseFrom(firstLost);
+        cluster.order(new AdminRequest.AbandonDay(LocalDate.ofEpochDay(today)));
+        stage.time().reach(Minutes.startMillis(Minutes.firstOf(today + 1)));
+        stage.time().hold(false);
+    }
+}

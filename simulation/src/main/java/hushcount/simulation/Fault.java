@@ -1,0 +1,232 @@
+package hushcount.simulation;
+
+import hushcount.server.cluster.AdminRequest;
+import hushcount.server.config.Role;
+import hushcount.server.config.SettingsToml;
+import hushcount.server.config.Token;
+import hushcount.simulation.disk.Disk;
+import java.time.Duration;
+import java.util.List;
+
+/** What a cluster must ride out by itself, within the fault model of docs/faults.md, and its operator's routine. */
+public enum Fault {
+    KILL {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.interrupt(stage.one(), SimulatedNode::kill);
+        }
+    },
+    POWER_LOSS {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.interrupt(stage.one(), SimulatedNode::losePower);
+        }
+    },
+    PAUSE {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.afflict(node -> node.setPaused(true), node -> node.setPaused(false));
+        }
+    },
+    /** Of one node or of several, and one way or both. Producers reach every side. */
+    PARTITION {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            World world = stage.world();
+            List<String> nodes = Cluster.ids(stage.shuffled());
+            List<String> some = nodes.subList(0, world.random.nextInt(1, nodes.size()));
+            List<String> others = nodes.subList(some.size(), nodes.size());
+            world.network.cut(some, others);
+            if (world.random.nextBoolean()) {
+                world.network.cut(others, some);
+            }
+            world.note("  between " + some + " and " + others);
+            stage.linger();
+            world.network.heal();
+        }
+    },
+    SLOW_LINK {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            World world = stage.world();
+            String machine = world.random.nextBoolean() ? stage.cluster().any().id() : "p1";
+            world.network.delay(machine, Duration.ofMillis(1L << world.random.nextInt(5, 13)));
+            stage.linger();
+            world.network.heal();
+        }
+    },
+    LOST_MESSAGES {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.world().network.lose(stage.world().random.nextDouble(0.2));
+            stage.linger();
+            stage.world().network.heal();
+        }
+    },
+    SLOW_DISK {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            Duration slow = Duration.ofMillis(1L << stage.world().random.nextInt(4, 11));
+            stage.afflict(node -> node.disk.syncTime = slow, node -> node.disk.syncTime = Disk.USUAL_SYNC_TIME);
+        }
+    },
+    /** So slow that its heartbeats starve. */
+    SLOW_PROCESSOR {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            int factor = 1 << stage.world().random.nextInt(4, 11);
+            stage.afflict(node -> node.machine.speed /= factor, node -> node.machine.speed *= factor);
+        }
+    },
+    SPIKE {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            for (int batch = 0; batch < 10; batch++) {
+                stage.producers().send(stage.world().scenario.eventsPerSecond() * 2);
+                stage.world().sleepUpTo(Duration.ofMillis(200));
+            }
+        }
+    },
+    KILL_ALL {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.interrupt(stage.all(), SimulatedNode::kill);
+        }
+    },
+    BLACKOUT {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.interrupt(stage.all(), SimulatedNode::losePower);
+        }
+    },
+    STOP {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.interrupt(stage.one(), SimulatedNode::stop);
+        }
+    },
+    FULL_DISK {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            long free = stage.world().pick(List.of(0L, 3000L, 50_000L, 10_000_000L));
+            stage.afflict(node -> node.disk.leaveFree(free), node -> node.disk.leaveFree(Long.MAX_VALUE));
+        }
+    },
+    FULL_MEMORY {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.afflict(
+                    node -> node.machine.residentBytes = node.machine.memoryBytes,
+                    node -> node.machine.residentBytes = 0);
+        }
+    },
+    WRONG_CLOCK {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            long error = (1L << stage.world().random.nextInt(10, 32))
+                    * (stage.world().random.nextBoolean() ? 1 : -1);
+            stage.afflict(node -> node.machine.clockErrorMillis = error, node -> node.machine.clockErrorMillis = 0);
+            // Other nodes keep a reading for some seconds, and only one clock may be wrong at a time.
+            stage.world().sleep(Duration.ofSeconds(6));
+        }
+    },
+    EMPTY_DISK {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.cluster().settle();
+            stage.interrupt(stage.one(), node -> node.replaceData(null));
+        }
+    },
+    OLD_DISK {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.cluster().settle();
+            SimulatedNode victim = stage.cluster().any();
+            Disk.Image image = victim.copyData();
+            stage.linger();
+            stage.cluster().settle();
+            stage.interrupt(List.of(victim), node -> node.replaceData(image));
+        }
+    },
+    /** A node that is cut off misses entries, and then one that has them forgets them, while the third is away. */
+    FORGETFUL_MAJORITY {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            World world = stage.world();
+            stage.cluster().settle();
+            List<SimulatedNode> nodes = stage.shuffled();
+            Disk.Image image = nodes.get(1).copyData();
+            nodes.get(0).setPaused(true);
+            world.network.cut(Cluster.ids(nodes), List.of(nodes.get(0).id()));
+            world.sleep(Duration.ofSeconds(4));
+            nodes.get(2).setPaused(true);
+            nodes.get(1).replaceData(image);
+            nodes.get(1).start();
+            nodes.get(0).setPaused(false);
+            world.network.heal();
+            world.sleep(Duration.ofSeconds(4));
+            nodes.get(2).setPaused(false);
+        }
+    },
+    DAMAGED_DISK {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.cluster().settle();
+            SimulatedNode victim = stage.cluster().any();
+            for (int bits = stage.world().random.nextInt(1, 6); bits > 0; bits--) {
+                victim.damageData().ifPresent(file -> stage.world().note("  " + file + " on " + victim.id()));
+            }
+            stage.world().sleepUpTo(Duration.ofSeconds(8));
+            // A replica reads its log only when it starts, and damage that piles up unseen is beyond the fault model.
+            stage.interrupt(List.of(victim), SimulatedNode::kill);
+        }
+    },
+    /** Ledgers split, and copies move. */
+    ADD_NODE {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.cluster().addNode();
+        }
+    },
+    /** A node is drained, alive or dead. */
+    REPLACE_NODE {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.cluster().settle();
+            SimulatedNode victim = stage.cluster().any();
+            if (stage.cluster().nodes.size() < 5) {
+                stage.cluster().addNode();
+            }
+            if (stage.world().random.nextBoolean()) {
+                victim.losePower();
+            }
+            stage.cluster().remove(victim);
+        }
+    },
+    ADMINISTER {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            Cluster cluster = stage.cluster();
+            String name = "analyst" + stage.world().random.nextInt(1 << 20);
+            cluster.order(new AdminRequest.CreateToken(Token.of(name, Role.ANALYST, name)));
+            cluster.order(
+                    new AdminRequest.ApplyConfig(SettingsToml.parse(SettingsToml.format(cluster.genesis.settings()))));
+            cluster.any()
+                    .tryAsk(api -> api.services()
+                            .link
+                            .admin("operator", new AdminRequest.RevokeToken(name))
+                            .get());
+            cluster.order(new AdminRequest.AuditLog());
+            cluster.any()
+                    .tryAsk(api ->
+                            api.services().ingest.totals(api.services().ingest.today()));
+        }
+    };
+
+    /** Those that lose nothing that was synced, and so may strike during any other. */
+    static final List<Fault> MISHAPS =
+            List.of(KILL, POWER_LOSS, PAUSE, PARTITION, SLOW_LINK, LOST_MESSAGES, SLOW_DISK, SLOW_PROCESSOR, SPIKE);
+
+    /** Returns once the fault is over, which may be before the cluster has recovered. */
+    abstract void strike(Stage stage) throws InterruptedException;
+}

@@ -1,0 +1,14 @@
+package hushcount.simulation;
+
+/** What a run can find broken. docs/architecture.md states the first five. */
+public enum Promise {
+    P1_ONE_VALUE,
+    P2_EXACTLY_ONCE,
+    P3_WHOLE_AND_IN_ORDER,
+    P4_CAPS,
+    P5_BUDGET,
+    /** Once the faults are over, every event gets its verdict, releases catch up and the cluster settles. */
+    RECOVERY,
+    /** No code fails in a way that no fault explains. */
+    NO_ERROR
+}

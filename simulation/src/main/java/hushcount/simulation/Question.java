@@ -1,0 +1,90 @@
+package hushcount.simulation;
+
+import hushcount.server.config.Json;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.read.Catalogue;
+import hushcount.server.read.Listings;
+import hushcount.server.read.LookUps;
+import hushcount.server.read.Period;
+import hushcount.server.read.Release;
+import hushcount.server.read.Selection;
+import hushcount.server.read.Series;
+import hushcount.server.read.Table;
+import hushcount.server.read.format.RowFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A read of a published minute, whose answer must never change. */
+record Question(Kind kind, int minute, int keyIndex, String track, String region, RowFormat format) {
+    enum Kind {
+        LOOK_UP,
+        CATALOGUE,
+        SUM,
+        SERIES,
+        PERIODS,
+        DOWNLOAD,
+        SEARCH,
+        TOP,
+        RISERS
+    }
+
+    List<String> fields(Release release) {
+        return release.day()
+                .day()
+                .plan()
+                .calibration()
+                .parameters()
+                .keys()
+                .get(keyIndex)
+                .fields();
+    }
+
+    Table ask(SimulatedNode.Api api, Release release) {
+        CounterReader counters = api.services().counter.reader();
+        List<String> fields = fields(release);
+        Map<String, String> key = keyOf(fields, track);
+        Selection all = new Selection(Set.copyOf(fields), Map.of(), "");
+        int first = Math.max(release.firstOfDay(), release.view().schedule().firstMinute());
+        Period period = Period.ofLength(3, release);
+        return switch (kind) {
+            case LOOK_UP -> new LookUps(api.env(), counters).one(release, period, key);
+            case CATALOGUE -> new LookUps(api.env(), counters).many(release, null, catalogue(fields, Map.of()));
+            case SUM ->
+                new LookUps(api.env(), counters)
+                        .many(release, period, catalogue(fields, Map.of("group_by", fields.subList(1, fields.size()))));
+            case SERIES ->
+                new Series(api.env(), counters).read(release.view(), Math.max(first, minute - 20), minute, 1, key);
+            case PERIODS ->
+                new Series(api.env(), counters).readPer(release.view(), Math.max(first, minute - 20), minute, 1, key);
+            case DOWNLOAD -> new Listings(api.env(), counters).all(release, all, false);
+            case SEARCH ->
+                new Listings(api.env(), counters)
+                        .all(
+                                release,
+                                new Selection(
+                                        Set.copyOf(fields), keyIndex == 0 ? Map.of("region", region) : Map.of(), "t"),
+                                true);
+            case TOP -> new Listings(api.env(), counters).top(release, all, 3);
+            case RISERS -> new Listings(api.env(), counters).risers(release, period, all, 3);
+        };
+    }
+
+    private Map<String, String> keyOf(List<String> fields, String someTrack) {
+        return fields.stream()
+                .collect(Collectors.toMap(field -> field, field -> field.equals("track") ? someTrack : region));
+    }
+
+    private Catalogue catalogue(List<String> fields, Map<String, Object> options) {
+        Map<String, Object> body = new TreeMap<>(options);
+        body.put(
+                "keys",
+                IntStream.range(0, Workload.TRACKS)
+                        .mapToObj(number -> keyOf(fields, Workload.track(number)))
+                        .toList());
+        return Catalogue.parse(Json.write(body));
+    }
+}

@@ -1,0 +1,90 @@
+package hushcount.simulation;
+
+import hushcount.server.config.Genesis;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that decides a run.
+ *
+ * @param settings a settings file's text
+ * @param snapshotBytes how much a replica applies between two snapshots
+ * @param length of the load, and of the faults
+ * @param faults in their order; while each lasts, a mishap may strike too
+ * @param disaster what the operator must mend once the faults are over
+ */
+public record Scenario(
+        long seed,
+        int nodes,
+        int counterShards,
+        boolean testClock,
+        Instant start,
+        String settings,
+        long memoryBytes,
+        long snapshotBytes,
+        int producers,
+        int eventsPerSecond,
+        Duration length,
+        List<Fault> faults,
+        @Nullable Disaster disaster) {
+    private static final Instant MIDNIGHT = Instant.parse("2027-03-02T00:00:00Z");
+
+    private static final String ROLLUPS = """
+            [[rollups]]
+            key = ["track"]
+            share = 0.2
+            """;
+
+    private static final List<String> SETTINGS = List.of(
+            "",
+            ROLLUPS,
+            "[privacy]\nepsilon = 20.0\n[retention]\ndays = 1\n" + ROLLUPS,
+            "[privacy]\nepsilon = 20.0\n[caps]\npoints = 12\nper_key = 2\n[time]\nlateness = \"30m\"\n",
+            "[privacy]\nepsilon = 20.0\nlookups = \"listed\"\n[caps]\npoints = 14\nper_key = 3\nper_hour = 9\nrepeats = \"spaced\"\n");
+
+    /** A small cluster with a hard life. Most pass a midnight. */
+    public static Scenario of(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        boolean testClock = random.nextInt(3) > 0;
+        int nodes = World.pick(random, List.of(3, 3, 3, 3, 4, 4, 5, 6));
+        List<Fault> faults = Stream.generate(() -> World.pick(random, List.of(Fault.values())))
+                .limit(random.nextInt(2, 6))
+                .toList();
+        return new Scenario(
+                seed,
+                nodes,
+                random.nextInt(2, 7),
+                testClock,
+                MIDNIGHT.minusSeconds(random.nextInt(10, testClock ? 400 : 100)),
+                World.pick(random, SETTINGS),
+                random.nextInt(4) == 0 ? 48L << 20 : 4L << 30,
+                1L << random.nextInt(11, 16),
+                2,
+                testClock ? 80 : 30,
+                Duration.ofSeconds(testClock ? 20 : 70),
+                faults,
+                testClock && random.nextBoolean() ? World.pick(random, List.of(Disaster.values())) : null);
+    }
+
+    /** A cluster as {@code init} makes it, with default settings on the real clock. */
+    public static Scenario ofSize(long seed, int nodes, Duration length, List<Fault> faults) {
+        return new Scenario(
+                seed,
+                nodes,
+                Genesis.counterShardsFor(nodes),
+                false,
+                MIDNIGHT.minus(Duration.ofHours(12)),
+                "",
+                4L << 30,
+                32 << 20,
+                4,
+                Math.max(100, nodes),
+                length,
+                faults,
+                null);
+    }
+}

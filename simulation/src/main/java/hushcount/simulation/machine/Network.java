@@ -1,0 +1,80 @@
+package hushcount.simulation.machine;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The links between machines, and their faults. Machines are known by their names. */
+public final class Network {
+    private static final long LATENCY_NANOS = 150_000;
+
+    /** Of a link of about 2 Gbit/s. */
+    private static final long NANOS_PER_BYTE = 4;
+
+    private record Link(String from, String to) {}
+
+    private final Scheduler scheduler;
+    private final Map<String, Endpoint> listening = new HashMap<>();
+    private final Set<Link> cut = new HashSet<>();
+    private final Map<String, Long> longestDelayNanos = new HashMap<>();
+    private double lossChance;
+    private int endpoints;
+
+    public Network(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Connects a process, in the place of any earlier one on its machine. */
+    public Endpoint attach(SimulatedProcess process) {
+        Endpoint endpoint = new Endpoint(scheduler, this, process, endpoints++);
+        listening.put(endpoint.self(), endpoint);
+        return endpoint;
+    }
+
+    /** Loses all that the first machines send to the second. */
+    public void cut(Collection<String> from, Collection<String> to) {
+        from.forEach(sender -> to.forEach(receiver -> cut.add(new Link(sender, receiver))));
+    }
+
+    /** Holds up each message to or from the machine by a random time. */
+    public void delay(String machine, Duration longest) {
+        longestDelayNanos.put(machine, longest.toNanos());
+    }
+
+    /** Loses this share of all messages, as connections that break do. */
+    public void lose(double share) {
+        lossChance = share;
+    }
+
+    public void heal() {
+        cut.clear();
+        longestDelayNanos.clear();
+        lossChance = 0;
+    }
+
+    @Nullable
+    Endpoint find(String machine) {
+        return listening.get(machine);
+    }
+
+    boolean loses(String from, String to) {
+        return !from.equals(to)
+                && ((!cut.isEmpty() && cut.contains(new Link(from, to)))
+                        || (lossChance > 0 && scheduler.random().nextDouble() < lossChance));
+    }
+
+    long transitNanos(String from, String to, int bytes) {
+        if (from.equals(to)) {
+            return 0;
+        }
+        long spread = LATENCY_NANOS;
+        if (!longestDelayNanos.isEmpty()) {
+            spread += longestDelayNanos.getOrDefault(from, 0L) + longestDelayNanos.getOrDefault(to, 0L);
+        }
+        return LATENCY_NANOS + bytes * NANOS_PER_BYTE + scheduler.random().nextLong(spread);
+    }
+}
