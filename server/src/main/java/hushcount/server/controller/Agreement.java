@@ -94,7 +94,7 @@ final class Agreement {
         return Math.max(known, durable);
     }
 
-    /** Whether some counter shard has the newest release on no disk yet, and a copy is on its way there. */
+    /** Whether some counter shard has the newest release on no disk yet, and a copy is, or may be, on its way there. */
     static boolean isSaving(ControllerState state, Census census) {
         Topology topology = state.topology();
         Publication published = state.progress().published();
@@ -103,10 +103,12 @@ final class Agreement {
         }
         boolean canReplay = topology.ledgers().stream()
                 .allMatch(shard ->
-                        census.copiesOf(shard).stream().anyMatch(copy -> copy.sealedMinute() >= published.minute()));
+                        census.mayBeStarting(shard) || census.copiesOf(shard).stream().anyMatch(copy -> copy.sealedMinute() >= published.minute()));
         return IntStream.range(0, topology.counters().size())
-                .mapToObj(shard -> census.counterCopies(topology, shard))
-                .anyMatch(copies -> copies.stream().noneMatch(copy -> copy.durableMinute() >= published.minute())
-                        && copies.stream().anyMatch(copy -> copy.trouble() == null && (copy.current() || canReplay)));
+                .anyMatch(shard -> {
+List<CounterCopy> copies = census.counterCopies(topology, shard);
+return copies.stream().noneMatch(copy -> copy.durableMinute() >= published.minute())
+&& (topology.counters().get(shard).holders().stream().anyMatch(census::isAwaited) || copies.stream().anyMatch(copy -> copy.trouble() == null && (copy.current() || canReplay)));
+});
     }
 }

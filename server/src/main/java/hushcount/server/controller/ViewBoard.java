@@ -1,4 +1,6 @@
 package hushcount.server.controller;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 
 import hushcount.server.cluster.View;
 import java.util.HashMap;
@@ -21,7 +23,7 @@ final class ViewBoard {
 
     private final NavigableMap<Long, View> recent = new TreeMap<>();
     /** No view may come for a day, so one that times out must leave nothing behind. */
-    private final Set<Waiter> waiting = ConcurrentHashMap.newKeySet();
+    private final Queue<Waiter> waiting = new ConcurrentLinkedQueue<>();
 
     private @Nullable Post newest;
 
