@@ -92,7 +92,8 @@ final class SimulateBenchmark implements Callable<Integer> {
                 .forEach((promise, evidence) -> System.out.println(
                         "VIOLATION " + promise + ": " + evidence + " (seed " + scenario.seed() + ")"));
         journal.accept(outcome.toString());
-return outcome; }
+        return outcome;
+    }
 
     private static double most(List<Outcome> outcomes, ToDoubleFunction<Outcome> figure) {
         return outcomes.stream().mapToDouble(figure).max().orElse(0);

@@ -1,14 +1,23 @@
 package hushcount.simulation;
 
 import hushcount.server.cluster.DayBackups;
+import hushcount.server.store.BackupCipher;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.NoSuchAlgorithmException;
 import java.time.LocalDate;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 
-/** The files of every closed day, in the order in which they must be restored. */
+/** The controller's file and those of every closed day, in the order in which they must be restored. */
 final class Backup {
+    /** It only seals backups, whose bytes no node acts on, so it need not come from the seed. */
+    static final KeyPair AUTHORITY = newAuthority();
+
     private final Map<String, byte[]> files = new LinkedHashMap<>();
 
     private Backup() {}
@@ -18,6 +27,7 @@ final class Backup {
         DayBackups.Catalogue catalogue = cluster.insist(
                 "the closed days",
                 () -> cluster.any().ask(api -> api.services().backups.catalogue()));
+        backup.export(cluster, Objects.requireNonNull(catalogue.controller()));
         for (LocalDate day : catalogue.days()) {
             backup.export(cluster, day + ".plan");
             for (int shard = 0; shard < catalogue.counterShards(); shard++) {
@@ -32,11 +42,27 @@ final class Backup {
             cluster.insist(
                     "restoring " + file.getKey(),
                     () -> cluster.any().ask(api -> {
-                        api.services()
+                        byte[] key = BackupCipher.fileKey(
+                                BackupCipher.encapsulation(new ByteArrayInputStream(file.getValue()))
+                                        .orElseThrow(),
+                                AUTHORITY.getPrivate());
+                        return api.services()
                                 .backups
-                                .restore(file.getKey(), new ByteArrayInputStream(file.getValue()), "operator");
-                        return true;
+                                .restore(
+                                        new DayBackups.Upload(
+                                                file.getKey(), HexFormat.of().formatHex(key), Cluster.OPERATOR, true),
+                                        new ByteArrayInputStream(file.getValue()));
                     }));
+        }
+    }
+
+    private static KeyPair newAuthority() {
+        try {
+            KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+            generator.initialize(256);
+            return generator.generateKeyPair();
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
         }
     }
 

@@ -25,6 +25,8 @@ final class Cluster {
     /** For an order to be carried out, or for the cluster to settle. A node is given up after one of these minutes. */
     static final Duration PATIENCE = Duration.ofMinutes(5);
 
+    static final Token OPERATOR = Token.of("operator", Role.OPERATOR, "operator");
+
     final Genesis genesis;
 
     /** Those that belong to the cluster now. */
@@ -48,9 +50,7 @@ final class Cluster {
                 scenario.counterShards(),
                 IntStream.range(0, scenario.nodes()).mapToObj(Cluster::address).toList(),
                 SettingsToml.parse(scenario.settings()),
-                List.of(
-                        Token.of("producer", Role.INGEST, SimulatedNode.PRODUCER_TOKEN),
-                        Token.of("operator", Role.OPERATOR, "operator")),
+                List.of(Token.of("producer", Role.INGEST, SimulatedNode.PRODUCER_TOKEN), OPERATOR),
                 scenario.testClock() ? scenario.start().toEpochMilli() : null);
         genesis.nodes().forEach(address -> nodes.add(create(address, genesis.nodes())));
     }

@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import hushcount.server.cluster.View;
 import hushcount.server.config.Json;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.Catalogue;
@@ -32,6 +33,13 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
         RISERS
     }
 
+    private static final int PERIOD_MINUTES = 3;
+
+    /** A change rightly covers less once the day before has expired, or is lost. */
+    boolean seesWholePeriod(Release release) {
+        return release.view().standing(minute - PERIOD_MINUTES) instanceof View.Published;
+    }
+
     List<String> fields(Release release) {
         return release.day()
                 .day()
@@ -49,7 +57,7 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
         Map<String, String> key = keyOf(fields, track);
         Selection all = new Selection(Set.copyOf(fields), Map.of(), "");
         int first = Math.max(release.firstOfDay(), release.view().schedule().firstMinute());
-        Period period = Period.ofLength(3, release);
+        Period period = Period.ofLength(PERIOD_MINUTES, release);
         return switch (kind) {
             case LOOK_UP -> new LookUps(api.env(), counters).one(release, period, key);
             case CATALOGUE -> new LookUps(api.env(), counters).many(release, null, catalogue(fields, Map.of()));

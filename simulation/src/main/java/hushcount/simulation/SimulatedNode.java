@@ -1,5 +1,4 @@
 package hushcount.simulation;
-import hushcount.server.ledger.state.Image;
 
 import hushcount.env.Environment;
 import hushcount.server.cluster.Refusal;
@@ -53,7 +52,7 @@ final class SimulatedNode {
     private final Consumer<View> watcher;
     private final List<Endpoint> endpoints = new ArrayList<>();
     private @Nullable Life life;
-private int dying;
+    private int dying;
 
     /** What an HTTP request has to work with. */
     record Api(Environment env, Services services, Releases releases) {}
@@ -107,10 +106,15 @@ private int dying;
         }
     }
 
-    void kill() { disk.unmount(); end(true); }
+    void kill() {
+        disk.unmount();
+        end(true);
+    }
 
-/** Whether all its dead processes have freed their memory. */
-boolean isCleanedUp() { return dying == 0; }
+    /** Whether all its dead processes have freed their memory. */
+    boolean isCleanedUp() {
+        return dying == 0;
+    }
 
     void losePower() {
         disk.losePower();
@@ -228,6 +232,7 @@ boolean isCleanedUp() { return dying == 0; }
                     process,
                     directory,
                     config,
+                    Backup.AUTHORITY.getPublic(),
                     peers,
                     peers::know,
                     (path, copier) -> new ModelHost(process, path, peers, copier, world.scenario.snapshotBytes()),
@@ -272,7 +277,7 @@ boolean isCleanedUp() { return dying == 0; }
         ended.process.setPaused(false);
         ended.endpoint.close(machineIsUp);
         dying++;
-var _ = ended.started
+        var _ = ended.started
                 .thenAcceptAsync(api -> api.services().close(), ended.process::spawn)
                 .whenComplete((_, _) -> dying--);
     }

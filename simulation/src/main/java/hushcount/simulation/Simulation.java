@@ -27,11 +27,11 @@ public final class Simulation {
             List.of(IOException.class, UncheckedIOException.class, RpcException.class, InterruptedException.class);
 
     static {
-// Prometheus samples exemplars with a real thread, whose lock a simulated one could have to wait for.
-System.setProperty("io.prometheus.metrics.exemplars_enabled", "false");
-}
+        // Prometheus samples exemplars with a real thread, whose lock a simulated one could have to wait for.
+        System.setProperty("io.prometheus.metrics.exemplars_enabled", "false");
+    }
 
-private final World world;
+    private final World world;
     private final Publications publications;
     private final Cluster cluster;
     private final Timekeeper time;
@@ -164,6 +164,7 @@ private final World world;
         running = false;
         world.outside.markDead();
         cluster.everyNode.forEach(SimulatedNode::kill);
-        return world.await(Duration.ofSeconds(30), () -> cluster.everyNode.stream().allMatch(SimulatedNode::isCleanedUp));
+        return world.await(
+                Duration.ofSeconds(30), () -> cluster.everyNode.stream().allMatch(SimulatedNode::isCleanedUp));
     }
 }

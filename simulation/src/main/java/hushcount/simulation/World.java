@@ -1,5 +1,4 @@
 package hushcount.simulation;
-import java.util.random.RandomGenerator;
 
 import hushcount.simulation.machine.Machine;
 import hushcount.simulation.machine.Network;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** What the parts of one run share. */
 final class World {
@@ -55,9 +55,13 @@ final class World {
         }
     }
 
-    <T> T pick(List<T> choices) { return pick(random, choices); }
+    <T> T pick(List<T> choices) {
+        return pick(random, choices);
+    }
 
-static <T> T pick(RandomGenerator random, List<T> choices) { return choices.get(random.nextInt(choices.size())); }
+    static <T> T pick(RandomGenerator random, List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
 
     void sleep(Duration time) throws InterruptedException {
         outside.sleep(time);

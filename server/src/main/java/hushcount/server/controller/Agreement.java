@@ -102,13 +102,14 @@ final class Agreement {
             return false;
         }
         boolean canReplay = topology.ledgers().stream()
-                .allMatch(shard ->
-                        census.mayBeStarting(shard) || census.copiesOf(shard).stream().anyMatch(copy -> copy.sealedMinute() >= published.minute()));
-        return IntStream.range(0, topology.counters().size())
-                .anyMatch(shard -> {
-List<CounterCopy> copies = census.counterCopies(topology, shard);
-return copies.stream().noneMatch(copy -> copy.durableMinute() >= published.minute())
-&& (topology.counters().get(shard).holders().stream().anyMatch(census::isAwaited) || copies.stream().anyMatch(copy -> copy.trouble() == null && (copy.current() || canReplay)));
-});
+                .allMatch(shard -> census.mayBeStarting(shard)
+                        || census.copiesOf(shard).stream().anyMatch(copy -> copy.sealedMinute() >= published.minute()));
+        return IntStream.range(0, topology.counters().size()).anyMatch(shard -> {
+            List<CounterCopy> copies = census.counterCopies(topology, shard);
+            return copies.stream().noneMatch(copy -> copy.durableMinute() >= published.minute())
+                    && (topology.counters().get(shard).holders().stream().anyMatch(census::isAwaited)
+                            || copies.stream()
+                                    .anyMatch(copy -> copy.trouble() == null && (copy.current() || canReplay)));
+        });
     }
 }

@@ -1,5 +1,4 @@
 package hushcount.server.controller;
-import org.jspecify.annotations.Nullable;
 
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.NodeReport;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What the leader has heard from the nodes, and how long ago. Times are milliseconds on any steady clock. */
 final class Census {
@@ -20,15 +20,15 @@ final class Census {
     static final long GONE_AFTER_MILLIS = 60_000;
 
     /** Long enough for restarted nodes to report, and for their ledgers to pass the gate and elect leaders. */
-private static final long RESTART_MILLIS = 20_000;
+    private static final long RESTART_MILLIS = 20_000;
 
-private record Heard(
+    private record Heard(
             NodeReport report, long atMillis, Map<Integer, LedgerCopy> ledgers, Map<Integer, CounterCopy> counters) {}
 
     private final Map<String, Heard> heard = new HashMap<>();
     private final Map<String, Long> awaitedSince = new HashMap<>();
     private final Map<Integer, Long> ledAtMillis = new HashMap<>();
-private long nowMillis;
+    private long nowMillis;
     private long silentAfterMillis;
 
     /** Heartbeats slow down in a large cluster, so that the leader gets 50 a second up to 200 nodes, and 200 from 800. */
@@ -50,7 +50,9 @@ private long nowMillis;
     boolean hear(NodeReport report) {
         boolean news = report(report.node()).filter(report::equals).isEmpty();
         if (awaitedSince.containsKey(report.node())) {
-report.ledgers().stream().filter(LedgerCopy::leader).forEach(copy -> ledAtMillis.put(copy.shard(), nowMillis));
+            report.ledgers().stream()
+                    .filter(LedgerCopy::leader)
+                    .forEach(copy -> ledAtMillis.put(copy.shard(), nowMillis));
             heard.put(
                     report.node(),
                     new Heard(
@@ -106,16 +108,18 @@ report.ledgers().stream().filter(LedgerCopy::leader).forEach(copy -> ledAtMillis
     }
 
     /** Whether a shard without a leader may only be restarting, so that its copies' reports do not show all it holds. */
-boolean mayBeStarting(LedgerShard shard) {
-return !isLed(shard) && shard.placement().holders().stream().anyMatch(node -> isRecent(ledAtMillis.getOrDefault(shard.id(), awaitedSince.get(node))));
-}
+    boolean mayBeStarting(LedgerShard shard) {
+        return !isLed(shard)
+                && shard.placement().holders().stream()
+                        .anyMatch(node -> isRecent(ledAtMillis.getOrDefault(shard.id(), awaitedSince.get(node))));
+    }
 
-/** Whether a node has not reported to this leader, and has had little time to. */
-boolean isAwaited(String node) {
-return !heard.containsKey(node) && isRecent(awaitedSince.get(node));
-}
+    /** Whether a node has not reported to this leader, and has had little time to. */
+    boolean isAwaited(String node) {
+        return !heard.containsKey(node) && isRecent(awaitedSince.get(node));
+    }
 
-/** The copies of a counter shard that follow the topology's origin. */
+    /** The copies of a counter shard that follow the topology's origin. */
     List<CounterCopy> counterCopies(Topology topology, int shard) {
         return topology.counters().get(shard).holders().stream()
                 .flatMap(node -> counter(node, shard).stream())
@@ -141,10 +145,10 @@ return !heard.containsKey(node) && isRecent(awaitedSince.get(node));
     }
 
     private boolean isRecent(@Nullable Long millis) {
-return millis != null && nowMillis - millis < RESTART_MILLIS;
-}
+        return millis != null && nowMillis - millis < RESTART_MILLIS;
+    }
 
-private Optional<Heard> recent(String node) {
+    private Optional<Heard> recent(String node) {
         return Optional.ofNullable(heard.get(node)).filter(last -> nowMillis - last.atMillis() <= silentAfterMillis);
     }
 }

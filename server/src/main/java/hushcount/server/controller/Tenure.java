@@ -1,5 +1,4 @@
 package hushcount.server.controller;
-import tools.jackson.databind.SerializationFeature;
 
 import hushcount.env.Environment;
 import hushcount.privacy.DaySecret;
@@ -34,6 +33,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.SerializationFeature;
 
 /**
  * One term as the controller's leader, run by one thread. Each change is decided, logged, witnessed and only then
@@ -186,7 +186,11 @@ final class Tenure {
                 LOG.info("Operator {}: {}", entry.operator(), entry.action());
             }
         }
-        return new Outcome(200, Json.MAPPER.writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS).valueToTree(decision.answer()));
+        return new Outcome(
+                200,
+                Json.MAPPER
+                        .writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+                        .valueToTree(decision.answer()));
     }
 
     /** Producers wait for this, but each change goes to every node, and a flurry of them would hold up the release. */

@@ -1,15 +1,13 @@
 package hushcount.server.controller;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 
 import hushcount.server.cluster.View;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Where the leader posts views for the nodes. A view is posted only once witnesses hold its published minute. */

@@ -18,7 +18,7 @@ record Attributes(Inode fileKey) implements BasicFileAttributes {
 
     @Override
     public FileTime creationTime() {
-        return lastModifiedTime();
+        return FileTime.fromMillis(0);
     }
 
     @Override

@@ -56,6 +56,7 @@ public final class Disk {
     private final List<List<Naming>> journal = new ArrayList<>();
 
     private final Set<FileContent> dirty = new LinkedHashSet<>();
+    private long files;
     private long journalled;
     private long usedBytes;
     private long busyUntilNanos;
@@ -112,18 +113,22 @@ public final class Disk {
 
     /** Flips a bit in one of the files whose paths fit, and returns its path. */
     public Optional<String> damage(Predicate<String> paths) {
-        List<Map.Entry<String, FileContent>> files = new ArrayList<>();
+        List<Map.Entry<String, FileContent>> fitting = new ArrayList<>();
         forEachFile("", root, (path, file) -> {
             if (file.size() > 0 && paths.test(path)) {
-                files.add(Map.entry(path, file));
+                fitting.add(Map.entry(path, file));
             }
         });
-        if (files.isEmpty()) {
+        if (fitting.isEmpty()) {
             return Optional.empty();
         }
-        Map.Entry<String, FileContent> chosen = files.get(scheduler.random().nextInt(files.size()));
+        Map.Entry<String, FileContent> chosen = fitting.get(scheduler.random().nextInt(fitting.size()));
         chosen.getValue().flipBit(scheduler.random());
         return Optional.of(chosen.getKey());
+    }
+
+    FileContent newFile() {
+        return new FileContent(++files);
     }
 
     boolean isMountedAs(Mount candidate) {
@@ -229,9 +234,9 @@ public final class Disk {
         }
     }
 
-    private static Inode copy(Inode inode) {
+    private Inode copy(Inode inode) {
         return switch (inode) {
-            case FileContent file -> file.copy();
+            case FileContent file -> file.copy(++files);
             case Inode.Directory directory -> {
                 Inode.Directory copy = new Inode.Directory();
                 directory.entries.forEach((name, entry) -> copy.entries.put(name, copy(entry)));

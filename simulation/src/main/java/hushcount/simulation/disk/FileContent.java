@@ -31,6 +31,13 @@ final class FileContent implements Inode {
 
     long modifiedMillis;
 
+    /** No other file of the disk has it, not even a copy. */
+    final long number;
+
+    FileContent(long number) {
+        this.number = number;
+    }
+
     int size() {
         return size;
     }
@@ -95,8 +102,8 @@ final class FileContent implements Inode {
         mirror(position, position + 1);
     }
 
-    FileContent copy() {
-        FileContent copy = new FileContent();
+    FileContent copy(long newNumber) {
+        FileContent copy = new FileContent(newNumber);
         copy.bytes = Arrays.copyOf(bytes, size);
         copy.size = size;
         copy.modifiedMillis = modifiedMillis;

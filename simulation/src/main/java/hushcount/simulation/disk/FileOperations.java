@@ -19,9 +19,11 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileAttributeView;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.spi.FileSystemProvider;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -46,7 +48,7 @@ final class FileOperations extends FileSystemProvider {
         if (writes
                 && (options.contains(StandardOpenOption.CREATE_NEW)
                         || (options.contains(StandardOpenOption.CREATE) && !exists(path)))) {
-            create(path, new FileContent());
+            create(path, mount.disk.newFile());
         }
         Inode inode = require(path);
         if (writes && options.contains(StandardOpenOption.TRUNCATE_EXISTING) && inode instanceof FileContent file) {
@@ -135,8 +137,9 @@ final class FileOperations extends FileSystemProvider {
     }
 
     @Override
-    public Map<String, Object> readAttributes(Path path, String attributes, LinkOption... options) {
-        throw new UnsupportedOperationException();
+    public Map<String, Object> readAttributes(Path path, String attributes, LinkOption... options) throws IOException {
+        FileContent file = (FileContent) require(path);
+        return Map.of("ino", file.number, "nlink", file.links, "creationTime", new Attributes(file).creationTime());
     }
 
     @Override
@@ -176,7 +179,22 @@ final class FileOperations extends FileSystemProvider {
 
     @Override
     public <V extends FileAttributeView> V getFileAttributeView(Path path, Class<V> type, LinkOption... options) {
-        throw new UnsupportedOperationException();
+        return type.cast(new BasicFileAttributeView() {
+            @Override
+            public String name() {
+                return "basic";
+            }
+
+            @Override
+            public BasicFileAttributes readAttributes() throws IOException {
+                return new Attributes(require(path));
+            }
+
+            @Override
+            public void setTimes(FileTime modified, FileTime accessed, FileTime created) throws IOException {
+                ((FileContent) require(path)).modifiedMillis = modified.toMillis();
+            }
+        });
     }
 
     @Override

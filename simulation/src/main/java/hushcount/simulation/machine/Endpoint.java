@@ -150,7 +150,7 @@ public final class Endpoint implements Peers {
     }
 
     @SuppressWarnings("EnumOrdinal") // Only a place in this array depends on it.
-private long inOrder(Endpoint server, Lane lane, long delayNanos) {
+    private long inOrder(Endpoint server, Lane lane, long delayNanos) {
         int link = server.number * LANES + lane.ordinal();
         if (link >= lastArrivalNanos.length) {
             lastArrivalNanos = Arrays.copyOf(lastArrivalNanos, link + link / 2 + 1);
