@@ -3,6 +3,7 @@ package hushcount.cli.read;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.Times;
+import hushcount.cli.send.FieldNames;
 import hushcount.cli.send.FileSource;
 import hushcount.cli.send.Totals;
 import hushcount.server.config.Json;
@@ -17,7 +18,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,7 @@ final class Catalogue {
             names = "--field",
             paramLabel = "FIELD=NAME",
             description = "The file's name for a field, such as track=isrc.")
-    Map<String, String> renamed = new LinkedHashMap<>();
+    List<String> fieldNames = new ArrayList<>();
 
     @Option(
             names = "--group-by",
@@ -88,6 +88,7 @@ final class Catalogue {
                 .distinct()
                 .filter(column -> !shared.containsKey(column))
                 .toList();
+        Map<String, String> renamed = FieldNames.parse(fieldNames);
         if (columns.isEmpty() || !columns.containsAll(renamed.keySet())) {
             throw new Failure(
                     columns.isEmpty()
@@ -95,7 +96,7 @@ final class Catalogue {
                             : "--field may only name " + String.join(", ", columns));
         }
         ArrayNode keys = request.putArray("keys");
-        for (List<String> values : read(columns, day)) {
+        for (List<String> values : read(EventLayout.ofFieldsOnly(columns, renamed), columns.size(), day)) {
             ObjectNode each = keys.addObject();
             shared.forEach(each::put);
             for (int column = 0; column < columns.size(); column++) {
@@ -110,17 +111,17 @@ final class Catalogue {
     }
 
     /** A bad record fails the whole, since a sum without it would be wrong. */
-    private Set<List<String>> read(List<String> columns, JsonNode day) throws IOException {
+    private Set<List<String>> read(EventLayout layout, int columns, JsonNode day) throws IOException {
         Set<List<String>> records = new LinkedHashSet<>();
         long repeats = 0;
         try (InputStream in = new FileSource(file).open()) {
-            EventReader reader = EventReader.open(in, null, EventLayout.ofFieldsOnly(columns, renamed));
+            EventReader reader = EventReader.open(in, null, layout);
             for (ParsedEvent record = reader.next(); record != null; record = reader.next()) {
                 if (record.problem() != null) {
-                    throw new Failure(file + ": " + record.problem() + (records.isEmpty() ? advice(day) : ""));
+                    throw new Failure(file + ": " + record.problem() + advice(record.problem(), day));
                 }
-                List<String> values = new ArrayList<>(columns.size());
-                for (int column = 0; column < columns.size(); column++) {
+                List<String> values = new ArrayList<>(columns);
+                for (int column = 0; column < columns; column++) {
                     values.add(record.field(column).toString());
                 }
                 repeats += records.add(values) ? 0 : 1;
@@ -129,7 +130,7 @@ final class Catalogue {
                 }
             }
         } catch (BadInputException e) {
-            throw new Failure(file + ": " + e.getMessage() + advice(day));
+            throw new Failure(file + ": " + e.getMessage() + advice(String.valueOf(e.getMessage()), day));
         }
         if (records.isEmpty()) {
             throw new Failure(file + " has no keys");
@@ -140,7 +141,10 @@ final class Catalogue {
         return records;
     }
 
-    private static String advice(JsonNode day) {
+    private static String advice(String problem, JsonNode day) {
+        if (!problem.endsWith("is missing") && !problem.contains("has no column")) {
+            return "";
+        }
         return day.path("rollups")
                 .valueStream()
                 .map(rollup -> " Or read a rollup: --key " + String.join(",", fields(rollup)) + ".")

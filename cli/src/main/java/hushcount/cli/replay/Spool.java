@@ -34,7 +34,7 @@ final class Spool implements Closeable {
     private final Map<Integer, ByteWriter> unwritten = new HashMap<>();
     private final List<String> sources = new ArrayList<>();
     private final Row out;
-    private final boolean keepsText;
+    private final boolean keepsRecords;
     private final int memoryBytes;
     private long unwrittenBytes;
 
@@ -56,9 +56,9 @@ final class Spool implements Closeable {
         }
     }
 
-    Spool(int fields, boolean keepsText, int memoryBytes) throws IOException {
+    Spool(int fields, boolean keepsRecords, int memoryBytes) throws IOException {
         this.out = new Row(fields);
-        this.keepsText = keepsText;
+        this.keepsRecords = keepsRecords;
         this.memoryBytes = memoryBytes;
     }
 
@@ -72,7 +72,7 @@ final class Spool implements Closeable {
         ByteWriter bytes = unwritten.computeIfAbsent(minute.number, _ -> new ByteWriter());
         int before = bytes.size();
         bytes.writeVarint(sources.size() - 1).writeVarint(row.line()).writeLong(row.timeMillis());
-        bytes.writeString(keepsText ? row.text() : "");
+        bytes.writeBytes(keepsRecords ? row.raw() : new byte[0]);
         for (int column = 0; column < row.columns(); column++) {
             bytes.writeBytes(row.array(column), row.offset(column), row.length(column));
             minute.valueBytes += column < Row.FIRST_FIELD ? 0 : row.length(column);
@@ -98,8 +98,8 @@ final class Spool implements Closeable {
                 String source = sources.get(in.readVarint());
                 long line = in.readVarlong();
                 long timeMillis = in.readLong();
-                String text = in.readString();
-                out.begin(source, line, timeMillis, () -> text);
+                byte[] raw = in.readBytes();
+                out.begin(source, line, timeMillis, () -> raw);
                 for (int column = 0; column < out.columns(); column++) {
                     int length = in.readVarint();
                     out.set(column, in.array(), in.skip(length), length);

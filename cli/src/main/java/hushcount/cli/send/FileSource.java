@@ -39,13 +39,16 @@ public record FileSource(Path file) {
     public void sendTo(Destination destination, LayoutOptions options, List<String> fields, boolean readIds) {
         EventLayout layout = options.layout(fields, readIds);
         Row row = new Row(fields.size());
+        ContentIds contentIds = new ContentIds();
         String name = isStandardInput() ? "stdin" : file.toString();
         try (InputStream raw = openRaw();
                 InputStream in = inflated(flushingWhenIdle(raw, destination))) {
             EventReader reader = EventReader.open(in, options.format, layout);
             for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
                 row.load(name, event.line(), event);
-                if (readIds) {
+                if (readIds && options.idsFromContent) {
+                    contentIds.assignTo(row);
+                } else if (readIds) {
                     row.set(Row.EVENT_ID, event.eventId());
                 }
                 destination.add(row);

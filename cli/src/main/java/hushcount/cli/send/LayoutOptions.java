@@ -5,7 +5,7 @@ import hushcount.server.ingest.EventLayout;
 import hushcount.server.ingest.EventReader;
 import hushcount.server.ingest.TimeFormat;
 import java.time.ZoneId;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -25,7 +25,12 @@ public final class LayoutOptions {
             paramLabel = "FIELD=NAME",
             description = "The input's name for a field, such as user=listener_id. In JSON a dot reaches into an"
                     + " object: region=context.country. May be repeated.")
-    Map<String, String> renamed = new LinkedHashMap<>();
+    List<String> fieldNames = new ArrayList<>();
+
+    @Option(
+            names = "--ids-from-content",
+            description = "For events with no event_id: make it from their user, time and key.")
+    boolean idsFromContent;
 
     @Option(
             names = "--time-unit",
@@ -48,6 +53,10 @@ public final class LayoutOptions {
     String pattern;
 
     EventLayout layout(List<String> keyFields, boolean readIds) {
+        Map<String, String> renamed = FieldNames.parse(fieldNames);
+        if (idsFromContent && renamed.containsKey("event_id")) {
+            throw new Failure("choose --ids-from-content or --field event_id");
+        }
         List<String> needed = Stream.concat(Stream.of("event_id", "user", "time"), keyFields.stream())
                 .toList();
         for (String field : renamed.keySet()) {
@@ -57,7 +66,7 @@ public final class LayoutOptions {
             }
         }
         try {
-            return new EventLayout(keyFields, renamed, TimeFormat.fromOptions(unit, zone, pattern), readIds);
+            return new EventLayout(keyFields, renamed, TimeFormat.fromOptions(unit, zone, pattern), readIds && !idsFromContent);
         } catch (IllegalArgumentException e) {
             throw new Failure("--time-format", e);
         }

@@ -1,12 +1,39 @@
 package hushcount.cli.send;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import hushcount.wire.EventRules;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
 
 /** Where refused events are reported, in the order of the input. One thread calls it at a time. */
 public interface Refusals extends Closeable {
-    /** The record is as the input had it, or empty unless {@link #needsRecords}. */
-    record Refused(String source, long line, String status, String reason, String record) {}
+    /**
+     * @param record as the input had it, or empty unless {@link #needsRecords}
+     * @param recordBase64 the record's bytes, if they are not UTF-8 and so do not survive as text
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Refused(
+            String source,
+            long line,
+            String status,
+            String reason,
+            String record,
+            @JsonProperty("record_base64") @Nullable String recordBase64) {
+        public static Refused of(String source, long line, String status, String reason, byte[] record) {
+            boolean text = EventRules.isWellFormed(record, 0, record.length);
+            String base64 = text ? null : Base64.getEncoder().encodeToString(record);
+            return new Refused(source, line, status, reason, new String(record, UTF_8), base64);
+        }
+
+        byte[] recordBytes() {
+            return recordBase64 == null ? record.getBytes(UTF_8) : Base64.getDecoder().decode(recordBase64);
+        }
+    }
 
     /** Keeping each record's text until its verdict costs time, so it is done only on request. */
     boolean needsRecords();

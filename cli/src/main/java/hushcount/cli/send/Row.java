@@ -21,7 +21,7 @@ public final class Row {
     private long line;
     private long timeMillis;
     private @Nullable String problem;
-    private Supplier<String> text = () -> "";
+    private Supplier<byte[]> raw = () -> new byte[0];
 
     public Row(int fields) {
         arrays = new byte[FIRST_FIELD + fields][0];
@@ -30,17 +30,17 @@ public final class Row {
     }
 
     /** Starts a valid record, whose columns are set next. */
-    public void begin(String newSource, long newLine, long newTimeMillis, Supplier<String> newText) {
+    public void begin(String newSource, long newLine, long newTimeMillis, Supplier<byte[]> newRaw) {
         source = newSource;
         line = newLine;
         timeMillis = newTimeMillis;
-        text = newText;
+        raw = newRaw;
         problem = null;
     }
 
     /** Takes all but the id, which not every source reads from its records. */
     public void load(String newSource, long newLine, ParsedEvent event) {
-        begin(newSource, newLine, event.timeMillis(), event::rawText);
+        begin(newSource, newLine, event.timeMillis(), event::raw);
         String fault = event.problem();
         // A reader's problem starts with its line, which is reported apart.
         problem = fault != null ? fault.replaceFirst("^line \\d+: ", "") : EventRules.checkTime(timeMillis);
@@ -67,7 +67,7 @@ public final class Row {
 
     /** The report of a row that has a {@link #problem}. */
     public Refusals.Refused asInvalid() {
-        return new Refusals.Refused(source, line, Verdict.INVALID.status(), String.valueOf(problem), text());
+        return Refusals.Refused.of(source, line, Verdict.INVALID.status(), String.valueOf(problem), raw());
     }
 
     public String source() {
@@ -83,8 +83,8 @@ public final class Row {
     }
 
     /** The record as the input had it. */
-    public String text() {
-        return text.get();
+    public byte[] raw() {
+        return raw.get();
     }
 
     public int columns() {

@@ -104,6 +104,9 @@ public final class SendCommand implements Callable<Integer> {
         if (options.refusedTopic != null && (refused.file != null || options.refusedTopic.equals(options.topic()))) {
             throw new Failure("--refused-topic must differ from --topic, and takes the place of --refused");
         }
+        if (options.idsFromOffsets && layoutOptions.idsFromContent) {
+            throw new Failure("choose --ids-from-offsets or --ids-from-content");
+        }
         Kafka kafka = options.load();
         try (HushcountClient client = connection.client().connect();
                 Refusals refusals = options.refusedTopic == null || dryRun

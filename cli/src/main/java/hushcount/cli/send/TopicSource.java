@@ -20,6 +20,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a topic whose values are events in JSON. A dry run starts at the group's offsets, but never joins it. */
 final class TopicSource implements Source {
@@ -33,6 +34,7 @@ final class TopicSource implements Source {
     private final Refusals refusals;
     private final boolean dryRun;
     private final JsonEventParser parser;
+    private final @Nullable ContentIds contentIds;
     private final Row row;
     private boolean sawEvent;
     private long invalid;
@@ -51,6 +53,7 @@ final class TopicSource implements Source {
         this.refusals = refusals;
         this.dryRun = dryRun;
         parser = new JsonEventParser(layout.layout(fields, !options.idsFromOffsets));
+        contentIds = layout.idsFromContent ? new ContentIds() : null;
         row = new Row(fields.size());
     }
 
@@ -138,6 +141,8 @@ final class TopicSource implements Source {
                     // A topic that is deleted and made again reuses its offsets, but not its timestamps.
                     byte[] id = (source + "/" + record.offset() + "@" + record.timestamp()).getBytes(UTF_8);
                     row.set(Row.EVENT_ID, id, 0, id.length);
+                } else if (contentIds != null) {
+                    contentIds.assignTo(row);
                 } else {
                     row.set(Row.EVENT_ID, event.eventId());
                 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Batches records from any source, and accounts for each one's verdict in the order of the input. For one thread. */
 public final class Uploader implements Destination {
     private static final int BATCH_EVENTS = 4096;
-    private static final int BATCH_TEXT_CHARS = 1 << 20;
+    private static final int BATCH_RECORD_BYTES = 1 << 20;
     private static final int BATCHES_IN_FLIGHT = 128;
 
     private final HushcountClient client;
@@ -40,7 +40,7 @@ public final class Uploader implements Destination {
             batch = new Batch();
         }
         batch.add(row);
-        if (batch.buffer.size() == BATCH_EVENTS || batch.textChars >= BATCH_TEXT_CHARS) {
+        if (batch.buffer.size() == BATCH_EVENTS || batch.recordBytes >= BATCH_RECORD_BYTES) {
             var _ = flush();
         }
     }
@@ -69,11 +69,11 @@ public final class Uploader implements Destination {
 
     private final class Batch {
         final EventBuffer buffer = client.newBuffer(BATCH_EVENTS);
-        int textChars;
+        int recordBytes;
         private final int[] columns = fields.stream().mapToInt(buffer::column).toArray();
         private final String[] sources = new String[BATCH_EVENTS];
         private final long[] lines = new long[BATCH_EVENTS];
-        private final List<String> texts = new ArrayList<>();
+        private final List<byte[]> records = new ArrayList<>();
 
         Batch() {
             if (!fields.containsAll(client.fields())) {
@@ -85,8 +85,8 @@ public final class Uploader implements Destination {
             sources[buffer.size()] = row.source();
             lines[buffer.size()] = row.line();
             if (refusals.needsRecords()) {
-                texts.add(row.text());
-                textChars += texts.getLast().length();
+                records.add(row.raw());
+                recordBytes += records.getLast().length;
             }
             String problem = row.problem();
             if (problem != null) {
@@ -114,8 +114,8 @@ public final class Uploader implements Destination {
                     Verdict verdict = verdicts.verdict(i);
                     String reason = verdicts.reason(i);
                     if (reason != null) {
-                        refusals.add(new Refusals.Refused(
-                                sources[i], lines[i], verdict.status(), reason, texts.isEmpty() ? "" : texts.get(i)));
+                        refusals.add(Refusals.Refused.of(
+                                sources[i], lines[i], verdict.status(), reason, records.isEmpty() ? new byte[0] : records.get(i)));
                     }
                 }
                 refusals.flush();

@@ -33,8 +33,8 @@ class SpoolTest {
         try (Spool spool = new Spool(1, true, 1000)) {
             Row row = new Row(1);
             for (int line = 1; line <= 3000; line++) {
-                String text = "récord " + line;
-                row.begin("file" + line / 1000, line, random.nextInt(50 * 60_000), () -> text);
+                byte[] raw = ("récord " + line).getBytes(UTF_8);
+                row.begin("file" + line / 1000, line, random.nextInt(50 * 60_000), () -> raw);
                 for (int column = 0; column < row.columns(); column++) {
                     byte[] value = ("-é" + random.nextLong()).getBytes(UTF_8);
                     row.set(column, value, 1, value.length - 1);
@@ -52,7 +52,7 @@ class SpoolTest {
     }
 
     private static String describe(Row row) {
-        return List.of(row.source(), row.line(), row.timeMillis(), row.text(), row.value(0), row.value(1), row.value(2))
+        return List.of(row.source(), row.line(), row.timeMillis(), new String(row.raw(), UTF_8), row.value(0), row.value(1), row.value(2))
                 .toString();
     }
 }

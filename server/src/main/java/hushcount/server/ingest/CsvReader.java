@@ -1,58 +1,93 @@
 package hushcount.server.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hushcount.server.ingest.ParsedEvent.Value;
 import hushcount.wire.EventRules;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * CSV with a header, as spreadsheets save it: commas, semicolons or tabs, any line ends, empty rows, and column names in
- * any case. A CSV library would let one unclosed quote swallow the rows after it.
+ * any case. A later header replaces the first. A CSV library would let one unclosed quote swallow the rows after it.
  */
 final class CsvReader implements EventReader {
-    private static final String SEPARATORS = ",;\t|";
+    private static final int ROWS_THAT_SHOW_THE_WIDTH = 16;
+    private static final Pattern YEAR_OR_TIMESTAMP = Pattern.compile("[0-9]{4}");
 
     private final Input input;
-    private final CsvRow row;
+    private final EventLayout layout;
     private final ParsedEvent event;
-    private final int[] columnOfSource;
+    private final CsvRow row;
+    private @Nullable CsvHeader header;
     private int separator = ',';
-    private int namedColumns;
-    private int allColumns;
+    private int headerCells;
+    /** The cells that a row may have, with the empty ones at its end; 0 until the first row. */
+    private int width;
+
     private long line = 1;
     private boolean rowInUse;
+    /** Lines up to this one stand inside a quoted cell, and may as well be rows. */
+    private long lastDoubtfulLine;
+
+    private String doubt = "";
 
     CsvReader(Input input, EventLayout layout) throws IOException {
         this.input = input;
+        this.layout = layout;
         row = new CsvRow(input);
         event = new ParsedEvent(layout);
-        columnOfSource = new int[layout.sources().size()];
-        while (namedColumns == 0 && input.at(0) != Input.END) {
-            List<String> names = splitHeader();
-            // Excel's own first line, "sep=;", has one name.
-            if (!names.isEmpty() && !(names.size() == 1 && names.getFirst().startsWith("sep="))) {
-                useHeader(names, layout.sources());
-            }
+        while (header == null && input.at(0) != Input.END) {
+            readHeader();
             line += row.consume();
+        }
+    }
+
+    private void readHeader() throws IOException {
+        List<String> names = splitHeader();
+        // Excel's own first line, "sep=;", has one name.
+        if (!names.isEmpty() && !(names.size() == 1 && names.getFirst().startsWith("sep="))) {
+            requireLineEnd();
+            header = new CsvHeader(names, layout, line);
+            headerCells = row.cells();
+            width = 0;
+            row.learnPadding();
+        }
+    }
+
+    /** Without its line ends a file is one long header, and would pass for a file without events. */
+    private void requireLineEnd() throws IOException {
+        if (input.at(row.length()) == Input.END
+                && YEAR_OR_TIMESTAMP.matcher(row.text()).find()) {
+            throw new BadInputException("the CSV has no line ends, so all of it is its header; curl's -d strips them,"
+                    + " and --data-binary does not");
         }
     }
 
     /** Takes the separator that gives the most cells. */
     private List<String> splitHeader() throws IOException {
+        row.forgetPadding();
         int most = 0;
-        for (int i = 0; i < SEPARATORS.length(); i++) {
-            if (row.scan(SEPARATORS.charAt(i), CsvRow.MOST_COLUMNS) == null && row.cells() > most) {
+        for (char candidate : CsvHeader.SEPARATORS.toCharArray()) {
+            boolean whole = row.scan(0, candidate, CsvRow.MOST_COLUMNS) == null;
+            if (!whole && row.cells() == CsvRow.MOST_COLUMNS) {
+                row.cutToFirstLine();
+                requireLineEnd();
+                throw new BadInputException("line " + line + ": the CSV header has more than 1,024 columns, the limit");
+            }
+            if (whole && row.cells() > most) {
                 most = row.cells();
-                separator = SEPARATORS.charAt(i);
+                separator = candidate;
             }
         }
-        String fault = row.scan(separator, CsvRow.MOST_COLUMNS);
+        String fault = row.scan(0, separator, CsvRow.MOST_COLUMNS);
         if (fault != null) {
-            throw new BadInputException("line " + line + ": in the CSV header, " + fault);
+            row.cutToFirstLine();
+            throw new BadInputException(
+                    "line %d: in the CSV header (%s), %s".formatted(line, Excerpts.of(row.text()), fault));
         }
         List<String> names = new ArrayList<>();
         Value name = new Value();
@@ -63,70 +98,126 @@ final class CsvReader implements EventReader {
         return names;
     }
 
-    private void useHeader(List<String> names, List<String> sources) throws BadInputException {
-        namedColumns = names.size();
-        allColumns = row.cells();
-        row.learnPadding();
-        for (int source = 0; source < sources.size(); source++) {
-            String wanted = sources.get(source);
-            Predicate<String> fits = names.contains(wanted)
-                    ? wanted::equals
-                    : name -> spaced(name).equalsIgnoreCase(spaced(wanted));
-            int[] columns = IntStream.range(0, names.size())
-                    .filter(i -> fits.test(names.get(i)))
-                    .toArray();
-            if (columns.length != 1) {
-                String fault = columns.length == 0 ? "no column" : "more than one column";
-                throw new BadInputException(
-                        "line %d: the CSV header has %s \"%s\"; it needs %s, with no title or comment above them"
-                                .formatted(line, fault, wanted, String.join(", ", sources)));
-            }
-            columnOfSource[source] = columns[0];
-        }
-    }
-
-    /** A spreadsheet's "Event ID" is {@code event_id}. */
-    private static String spaced(String name) {
-        return name.replace('_', ' ');
-    }
-
     @Override
     public @Nullable ParsedEvent next() throws IOException {
         while (true) {
             if (rowInUse) {
                 line += row.consume();
+                input.skipByteOrderMark();
             }
             rowInUse = input.at(0) != Input.END;
-            if (!rowInUse) {
+            if (!rowInUse || header == null) {
                 return null;
             }
-            String fault = row.scan(separator, allColumns);
-            if (fault != null || row.filledCells() > 0) {
-                return readRow(fault);
+            String fault = row.scan(0, separator, headerCells);
+            if (fault == null && row.filledCells() == 0) {
+                continue;
             }
+            if (fault == null && width == 0 && row.width() >= headerCells) {
+                width = usualWidth();
+            }
+            readRow(header, fault != null ? fault : shapeFault(header));
+            // A header has no valid time, so a good event need not be asked.
+            if ((event.problem() == null && !layout.listsKeys()) || !CsvHeader.isHeader(row.text(), layout)) {
+                return event;
+            }
+            readHeader();
         }
     }
 
-    private ParsedEvent readRow(@Nullable String scanFault) throws IOException {
+    /** Some programs end every row with a separator, but not the header. One row alone proves no such habit. */
+    private int usualWidth() throws IOException {
+        int least = row.width();
+        for (int rows = 1; rows < ROWS_THAT_SHOW_THE_WIDTH && least > headerCells; rows++) {
+            int next = row.length() + 1;
+            while (input.at(next) == '\n' || input.at(next) == '\r') {
+                next++;
+            }
+            if (input.at(next) < 0 || row.scan(next, separator, headerCells) != null) {
+                break;
+            }
+            least = row.width() < headerCells || row.filledCells() == 0 ? least : Math.min(least, row.width());
+        }
+        row.scan(0, separator, headerCells);
+        return least;
+    }
+
+    private @Nullable String shapeFault(CsvHeader columns) {
+        if (row.lines() > 1 && line > lastDoubtfulLine && linesLikeRows(columns) > 1) {
+            lastDoubtfulLine = line + row.lines() - 1;
+            doubt = "a quote on line %d is closed only on line %d, but these lines look like rows; a cell that holds"
+                            .formatted(line, lastDoubtfulLine)
+                    + " a quote must be in quotes, with its own doubled";
+        }
+        if (line <= lastDoubtfulLine) {
+            return doubt;
+        }
+        boolean tooWide = row.width() > Math.max(width, headerCells);
+        if (row.cells() < columns.namedColumns() || tooWide) {
+            return "the row has %d cells, and the header %d%s"
+                    .formatted(
+                            row.width(),
+                            columns.namedColumns(),
+                            tooWide ? "; a cell that holds the separator needs quotes" : "");
+        }
+        return null;
+    }
+
+    /** How many lines of the row would each pass for one, if quotes meant nothing. */
+    private long linesLikeRows(CsvHeader columns) {
+        Pattern cut = Pattern.compile(Pattern.quote(Character.toString(separator)));
+        return row.text()
+                .lines()
+                .map(text -> List.of(cut.split(text.replace("\"", ""), -1)))
+                .filter(cells -> cells.size() >= Math.max(2, columns.namedColumns()))
+                .filter(cells -> layout.listsKeys()
+                        || cells.stream()
+                                .skip(columns.columnOf(layout.timeSource))
+                                .anyMatch(cell -> layout.timeFormat()
+                                        .accepts(cell.strip().getBytes(UTF_8))))
+                .count();
+    }
+
+    private void readRow(CsvHeader columns, @Nullable String fault) throws IOException {
         event.begin(line);
-        if (scanFault != null || row.cells() < namedColumns) {
-            event.refuse(
-                    scanFault != null
-                            ? scanFault
-                            : "the row has " + row.cells() + " cells, and the header " + namedColumns);
+        if (fault != null) {
+            event.refuse(fault);
             row.cutToFirstLine();
         } else {
-            for (int source = 0; source < columnOfSource.length; source++) {
+            for (int source = 0; source < layout.sources().size(); source++) {
                 Value value = event.open(source);
-                row.copy(columnOfSource[source], value);
-                if (value.length <= ParsedEvent.MOST_VALUE_BYTES
-                        && !EventRules.isWellFormed(value.bytes, 0, value.length)) {
-                    event.refuse(source, "is not valid UTF-8; save the file as CSV UTF-8");
+                row.copy(columns.columnOf(source), value);
+                if (layout.listsKeys() && columns.isOfCounts()) {
+                    CsvCells.removeFormulaGuard(value);
+                }
+                String cellFault = cellFault(columns, source, value);
+                if (cellFault != null) {
+                    event.refuse(source, cellFault);
                 }
             }
             event.finish();
         }
         event.setRaw(input.bytes(), input.start(), input.start() + row.length());
-        return event;
+    }
+
+    private @Nullable String cellFault(CsvHeader columns, int source, Value value) {
+        if (value.length > ParsedEvent.MOST_VALUE_BYTES) {
+            return null;
+        }
+        if (!EventRules.isWellFormed(value.bytes, 0, value.length)) {
+            return "is not valid UTF-8; save the file as CSV UTF-8";
+        }
+        if (source == layout.timeSource || (layout.listsKeys() && columns.isOfCounts())) {
+            return null;
+        }
+        boolean quoted = row.isQuoted(columns.columnOf(source));
+        String fault = CsvCells.checkAny(value, quoted);
+        if (fault == null && (source == layout.idSource || source == layout.userSource)) {
+            fault = CsvCells.checkId(value, quoted);
+        }
+        if (fault == null && source == layout.userSource) {
+            fault = CsvCells.checkUser(value);
+        }
+        return fault == null && layout.listsKeys() ? CsvCells.checkTypedKey(value, quoted) : fault;
     }
 }

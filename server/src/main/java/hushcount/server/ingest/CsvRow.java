@@ -1,5 +1,7 @@
 package hushcount.server.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hushcount.server.ingest.ParsedEvent.Value;
 import java.io.IOException;
 import java.util.Arrays;
@@ -17,11 +19,16 @@ final class CsvRow {
     private final boolean[] padded = new boolean[MOST_COLUMNS];
     private int cells;
     private int filledCells;
+    private int width;
     private int length;
     private int lines;
 
     CsvRow(Input input) {
         this.input = input;
+    }
+
+    /** For a header, around whose names spaces never count. */
+    void forgetPadding() {
         Arrays.fill(padded, true);
     }
 
@@ -30,12 +37,13 @@ final class CsvRow {
         System.arraycopy(hadSpaces, 0, padded, 0, cells);
     }
 
-    /** Returns what is wrong with the row, or null. Cells past the most must be empty. */
+    /** Returns what is wrong with the row, or null. Cells past the most must be empty. Only a row at offset 0 may be used. */
     @Nullable
-    String scan(int separator, int mostCells) throws IOException {
-        cells = filledCells = 0;
+    String scan(int start, int separator, int mostCells) throws IOException {
+        cells = filledCells = width = 0;
         lines = 1;
-        for (int offset = 0; ; offset++) {
+        for (int offset = start; ; offset++) {
+            width++;
             boolean trim = cells == mostCells || padded[cells];
             int cellStart = offset;
             offset = trim ? pastSpaces(offset) : offset;
@@ -148,6 +156,23 @@ final class CsvRow {
     /** The cells up to the last one that is not blank. */
     int filledCells() {
         return filledCells;
+    }
+
+    /** The cells with the empty ones past the most. */
+    int width() {
+        return width;
+    }
+
+    int lines() {
+        return lines;
+    }
+
+    boolean isQuoted(int cell) {
+        return quoted[cell];
+    }
+
+    String text() {
+        return new String(input.bytes(), input.start(), length, UTF_8);
     }
 
     int length() {

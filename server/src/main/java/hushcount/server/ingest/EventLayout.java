@@ -19,6 +19,8 @@ public final class EventLayout {
     final int[] fieldSources;
 
     /**
+     * The layout that a command's options describe. Its refusals name the options that settle them.
+     *
      * @param fields the key fields that the cluster needs, in the order of {@link ParsedEvent#field}
      * @param renamed for a field (or {@code event_id}, {@code user} or {@code time}), its name in the input. In JSON a
      *     dot also reaches into an object: {@code context.country}.
@@ -59,6 +61,20 @@ public final class EventLayout {
     /** The distinct names that a record must have. */
     List<String> sources() {
         return sources;
+    }
+
+    /** Whether its records are keys to look up, and not events. */
+    boolean listsKeys() {
+        return timeSource == UNREAD;
+    }
+
+    /** The sentences, if any, that end a message about a source which the input lacks. */
+    String adviceIfMissing(int source) {
+        if (!timeFormat.hasOptions()) {
+            return "";
+        }
+        return ". Give the input's own name with --field"
+                + (source == idSource ? ", or --ids-from-content if its events have no ids" : "");
     }
 
     TimeFormat timeFormat() {

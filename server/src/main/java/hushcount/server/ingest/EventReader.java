@@ -48,6 +48,25 @@ public interface EventReader {
         while ("#/`".indexOf(input.at(offset)) >= 0) {
             offset = input.find(offset, '\n', '\n') + 1;
         }
-        return input.at(offset) == '{' ? Format.NDJSON : Format.CSV;
+        int lineEnd = input.find(offset, '\n', '\n');
+        if (input.at(offset) != '{') {
+            // What tail -c or split -b leaves of NDJSON starts in the middle of a record.
+            boolean cut = lastOfLine(input, lineEnd) == '}' && input.at(lineEnd + 1) == '{';
+            return cut ? Format.NDJSON : Format.CSV;
+        }
+        if (lastOfLine(input, lineEnd) == '{' && Input.isBlank(input.at(lineEnd + 1))) {
+            throw new BadInputException("the JSON is spread over indented lines. Events must stand each on one line,"
+                    + " as jq -c writes them, or all in one array");
+        }
+        return Format.NDJSON;
+    }
+
+    /** The last byte before the line's end that is not white space. */
+    private static int lastOfLine(Input input, int lineEnd) throws IOException {
+        int offset = lineEnd - 1;
+        while (offset >= 0 && Input.isBlank(input.at(offset))) {
+            offset--;
+        }
+        return offset < 0 ? Input.END : input.at(offset);
     }
 }

@@ -29,12 +29,7 @@ final class Input {
         unread.unread(head);
         int mark = head.length == 2 ? (head[0] & 0xFF) << 8 | (head[1] & 0xFF) : 0;
         Input input = new Input(mark == 0xFFFE || mark == 0xFEFF ? new Utf16Stream(unread) : unread);
-        if (mark == 0x1F8B) {
-            throw new BadInputException("the input is compressed with gzip, which was not declared");
-        }
-        if (input.at(0) == 'P' && input.at(1) == 'K' && input.at(2) == 3) {
-            throw new BadInputException("the input is a workbook or a ZIP archive; save it as CSV");
-        }
+        ForeignFormats.refuse(input);
         input.skipByteOrderMark();
         return input;
     }

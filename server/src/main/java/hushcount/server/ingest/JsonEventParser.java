@@ -3,7 +3,10 @@ package hushcount.server.ingest;
 import hushcount.server.config.Json;
 import hushcount.server.ingest.ParsedEvent.Value;
 import hushcount.wire.EventRules;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -28,6 +31,7 @@ public final class JsonEventParser {
             .build();
     private static final byte[] LINE_END = {'\n'};
     private static final int MOST_MESSAGE_CHARS = 160;
+    private static final int REGISTRY_PREFIX_BYTES = 5;
 
     /** The names wanted in one object. */
     private static final class Wanted {
@@ -55,12 +59,14 @@ public final class JsonEventParser {
 
     private static final Wanted NOTHING = new Wanted();
 
+    private final EventLayout layout;
     private final Wanted root = new Wanted();
     private final ParsedEvent event;
     private final FlatObjects flat;
     private JsonParser parser = newParser();
 
     public JsonEventParser(EventLayout layout) {
+        this.layout = layout;
         event = new ParsedEvent(layout);
         flat = new FlatObjects(layout);
         for (int source = 0; source < layout.sources().size(); source++) {
@@ -75,6 +81,11 @@ public final class JsonEventParser {
     ParsedEvent parse(byte[] bytes, int from, int to, long line) {
         event.begin(line);
         event.setRaw(bytes, from, to);
+        if (to - from > REGISTRY_PREFIX_BYTES && bytes[from] == 0) {
+            event.refuse("the record starts with a zero byte, as a schema registry's five leading bytes do, and is not"
+                    + " plain JSON");
+            return event;
+        }
         // Jackson lets overlong encodings through, and they would give one id two spellings.
         if (!EventRules.isWellFormed(bytes, from, to - from)) {
             event.refuse("the text is not valid UTF-8");
@@ -86,6 +97,7 @@ public final class JsonEventParser {
                 event.setRaw(bytes, from, to);
                 readRecord(bytes, from, to);
             }
+            explainMissing(bytes, from, to);
             event.finish();
         } catch (Malformed e) {
             startOver(String.valueOf(e.getMessage()));
@@ -94,6 +106,27 @@ public final class JsonEventParser {
             startOver("malformed JSON: " + message.substring(0, Math.min(message.length(), MOST_MESSAGE_CHARS)));
         }
         return event;
+    }
+
+    /** For a person at a command line, shows what the record has in place of a source. */
+    private void explainMissing(byte[] bytes, int from, int to) {
+        int source = layout.timeFormat().hasOptions() ? event.firstMissing() : EventLayout.UNREAD;
+        if (source == EventLayout.UNREAD) {
+            return;
+        }
+        List<String> names = new ArrayList<>();
+        String advice = layout.adviceIfMissing(source);
+        try (JsonParser members = FACTORY.createParser(ObjectReadContext.empty(), bytes, from, to - from)) {
+            members.nextToken();
+            while (members.nextToken() == JsonToken.PROPERTY_NAME) {
+                names.add(members.currentName());
+                if (members.nextToken() == JsonToken.START_ARRAY && Collections.disjoint(names, layout.sources())) {
+                    advice = ". If the events are inside \"" + Excerpts.of(names.getLast()) + "\", send that array alone";
+                }
+                members.skipChildren();
+            }
+        }
+        event.refuse(source, "is missing" + (names.isEmpty() ? "" : "; the record has " + Excerpts.ofNames(names)) + advice);
     }
 
     ParsedEvent tooLong(long line) {
@@ -116,7 +149,7 @@ public final class JsonEventParser {
                 return;
             }
         }
-        throw new Malformed("malformed JSON: more follows the event's closing brace");
+        throw new Malformed("malformed JSON: more follows the event's closing brace; several events cannot share one line");
     }
 
     private void readObject(Wanted wanted, int depth) throws Malformed {

@@ -75,8 +75,8 @@ public final class ParsedEvent {
     }
 
     /** The record as the input had it; empty if it was too long to keep. */
-    public String rawText() {
-        return new String(raw, rawFrom, rawTo - rawFrom, UTF_8);
+    public byte[] raw() {
+        return Arrays.copyOfRange(raw, rawFrom, rawTo);
     }
 
     void begin(long line) {
@@ -124,6 +124,16 @@ public final class ParsedEvent {
     /** For a fault of the whole record, which explains any that its fields showed. */
     void overrule(String reason) {
         problem = line == 0 ? reason : "line " + line + ": " + reason;
+    }
+
+    /** The first source that the record lacks, or {@link EventLayout#UNREAD}. */
+    int firstMissing() {
+        for (int source = 0; source < values.length; source++) {
+            if (values[source].length == MISSING) {
+                return source;
+            }
+        }
+        return EventLayout.UNREAD;
     }
 
     void finish() {

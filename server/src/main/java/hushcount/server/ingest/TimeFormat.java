@@ -11,10 +11,10 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -29,7 +29,11 @@ public final class TimeFormat {
     // The wrong unit is off by a factor of 1,000 or more, so it always falls outside these years.
     private static final BigDecimal YEAR_2000 = BigDecimal.valueOf(946_684_800_000L);
     private static final BigDecimal YEAR_2200 = BigDecimal.valueOf(7_258_118_400_000L);
-    private static final int MOST_SHOWN = 40;
+    /** A double that is printed in full, such as 1.7727732E9, is at least this precise. A spreadsheet keeps 6 digits. */
+    private static final BigDecimal COARSEST_MILLIS = BigDecimal.valueOf(100_000);
+
+    private static final int FIRST_FULL_YEAR = 1000;
+    private static final ZonedDateTime SAMPLE = ZonedDateTime.parse("2026-03-24T17:00:00Z[Europe/London]");
 
     /** The unit of a time that is given as a number since 1970. */
     public enum Unit {
@@ -63,7 +67,7 @@ public final class TimeFormat {
      * option that settles them.
      *
      * @param pattern as {@link DateTimeFormatter} takes it
-     * @throws IllegalArgumentException if the pattern is malformed
+     * @throws IllegalArgumentException if the pattern is malformed, or gives no date and time
      */
     public static TimeFormat fromOptions(@Nullable Unit unit, @Nullable ZoneId zone, @Nullable String pattern) {
         DateTimeFormatter formatter = pattern == null
@@ -74,7 +78,32 @@ public final class TimeFormat {
                         .parseDefaulting(ChronoField.ERA, 1)
                         .toFormatter(Locale.US)
                         .withResolverStyle(ResolverStyle.STRICT);
+        if (formatter != null && !readsBackWhatItWrites(formatter)) {
+            throw new IllegalArgumentException("'" + pattern + "' does not give a date and a time of day. Write it as"
+                    + " in 'dd/MM/yyyy HH:mm:ss', with no %, and mind the case: DD, YYYY and hh mean something else");
+        }
         return new TimeFormat(unit, zone, formatter, true);
+    }
+
+    private static boolean readsBackWhatItWrites(DateTimeFormatter formatter) {
+        try {
+            return formatter.parse(formatter.format(SAMPLE), LocalDateTime::from).equals(SAMPLE.toLocalDateTime());
+        } catch (DateTimeException e) {
+            return false;
+        }
+    }
+
+    boolean hasOptions() {
+        return hasOptions;
+    }
+
+    boolean accepts(byte[] text) {
+        try {
+            parseMillis(text, text.length);
+            return true;
+        } catch (DateTimeException e) {
+            return false;
+        }
     }
 
     /** @throws DateTimeException with the rest of a sentence that starts with the field's name */
@@ -97,12 +126,29 @@ public final class TimeFormat {
 
     private long fromPattern(DateTimeFormatter formatter, String text) {
         TemporalAccessor parsed;
+        LocalDateTime local;
         try {
-            parsed = formatter.parseBest(text, ZonedDateTime::from, LocalDateTime::from);
-        } catch (DateTimeParseException e) {
+            parsed = formatter.parse(text);
+            local = LocalDateTime.from(parsed);
+        } catch (DateTimeException e) {
             throw refusal(text, "is not a date and time in the given format", "check --time-format");
         }
-        return parsed instanceof LocalDateTime local ? inZone(local, text) : toMillis(Instant.from(parsed), text);
+        if (local.getYear() < FIRST_FULL_YEAR) {
+            throw refusal(text, "is in the year " + local.getYear(), "for two digits, write yy in --time-format");
+        }
+        ZoneOffset offset = parsed.query(TemporalQueries.offset());
+        ZoneId named = parsed.query(TemporalQueries.zoneId());
+        if (offset != null) {
+            return toMillis(local.toInstant(offset), text);
+        } else if (named == null) {
+            return inZone(local, text);
+        }
+        ZonedDateTime time = ZoneNames.resolve(text, local, ZonedDateTime.from(parsed), zone)
+                .orElseThrow(() -> refusal(
+                        text,
+                        "has an ambiguous name for its zone",
+                        "give --time-zone the zone that is called so on that date, such as Europe/London for BST"));
+        return toMillis(time.toInstant(), text);
     }
 
     private long inZone(LocalDateTime local, String text) {
@@ -129,16 +175,18 @@ public final class TimeFormat {
         if (unit == null) {
             throw refusal(text, "is a number in an unknown unit", "name it with --time-unit s, ms, us or ns");
         }
-        BigDecimal millis = new BigDecimal(text).movePointRight(unit.digitsToMillis);
+        BigDecimal millis = new BigDecimal(text).scaleByPowerOfTen(unit.digitsToMillis);
         if (millis.compareTo(YEAR_2000) < 0 || millis.compareTo(YEAR_2200) > 0) {
             throw refusal(text, "is not between the years 2000 and 2200 in the given unit", "check --time-unit");
+        }
+        if (millis.ulp().compareTo(COARSEST_MILLIS) > 0) {
+            throw refusal(text, "looks rounded by a spreadsheet", "export the column with all of its digits");
         }
         return millis.longValue();
     }
 
     private DateTimeException refusal(String text, String fault, String option) {
-        StringBuilder shown = new StringBuilder();
-        text.codePoints().limit(MOST_SHOWN).forEach(c -> shown.appendCodePoint(Character.isISOControl(c) ? '?' : c));
-        return new DateTimeException("(" + shown + ") " + fault + "; " + (hasOptions ? option : "write " + EXAMPLE));
+        return new DateTimeException(
+                "(" + Excerpts.of(text) + ") " + fault + "; " + (hasOptions ? option : "write " + EXAMPLE));
     }
 }

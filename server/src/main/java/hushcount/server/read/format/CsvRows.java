@@ -5,13 +5,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** CSV that is safe to open in a spreadsheet: text that could run as a formula gets an apostrophe in front. */
 final class CsvRows implements RowWriter {
-    // Apostrophes in front count too, so that taking one off gives the text back. A negative integer is no formula.
-    private static final Pattern FORMULA = Pattern.compile("'*+(?!-[0-9]+\\z)([\t\r\n]|\\s*+[-=+@＝＋－＠])");
     private static final int FLUSH_CHARS = 8192;
 
     private final OutputStream out;
@@ -50,8 +47,7 @@ final class CsvRows implements RowWriter {
     }
 
     private void appendText(String value) {
-        boolean plainStart = value.isEmpty() || Character.isLetterOrDigit(value.charAt(0));
-        String safe = !plainStart && FORMULA.matcher(value).lookingAt() ? "'" + value : value;
+        String safe = FormulaGuard.guarded(value);
         if (needsQuotes(safe)) {
             text.append('"').append(safe.replace("\"", "\"\"")).append('"');
         } else {
