@@ -66,7 +66,8 @@ public final class LayoutOptions {
             }
         }
         try {
-            return new EventLayout(keyFields, renamed, TimeFormat.fromOptions(unit, zone, pattern), readIds && !idsFromContent);
+            return new EventLayout(
+                    keyFields, renamed, TimeFormat.fromOptions(unit, zone, pattern), readIds && !idsFromContent);
         } catch (IllegalArgumentException e) {
             throw new Failure("--time-format", e);
         }

@@ -48,7 +48,8 @@ final class RefusalTopic implements Refusals {
         for (int part = 0; part < parts; part++) {
             int from = part * MOST_RECORD_BYTES;
             String base64 = Base64.getEncoder()
-                    .encodeToString(Arrays.copyOfRange(record, from, Math.min(from + MOST_RECORD_BYTES, record.length)));
+                    .encodeToString(
+                            Arrays.copyOfRange(record, from, Math.min(from + MOST_RECORD_BYTES, record.length)));
             ObjectNode json = Json.MAPPER.valueToTree(
                     new Refused(refused.source(), refused.line(), refused.status(), refused.reason(), "", base64));
             send(key, Json.write(json.put("part", part + 1).put("parts", parts)));

@@ -31,7 +31,9 @@ public interface Refusals extends Closeable {
         }
 
         byte[] recordBytes() {
-            return recordBase64 == null ? record.getBytes(UTF_8) : Base64.getDecoder().decode(recordBase64);
+            return recordBase64 == null
+                    ? record.getBytes(UTF_8)
+                    : Base64.getDecoder().decode(recordBase64);
         }
     }
 

@@ -115,7 +115,11 @@ public final class Uploader implements Destination {
                     String reason = verdicts.reason(i);
                     if (reason != null) {
                         refusals.add(Refusals.Refused.of(
-                                sources[i], lines[i], verdict.status(), reason, records.isEmpty() ? new byte[0] : records.get(i)));
+                                sources[i],
+                                lines[i],
+                                verdict.status(),
+                                reason,
+                                records.isEmpty() ? new byte[0] : records.get(i)));
                     }
                 }
                 refusals.flush();

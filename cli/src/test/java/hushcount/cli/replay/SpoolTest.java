@@ -52,7 +52,14 @@ class SpoolTest {
     }
 
     private static String describe(Row row) {
-        return List.of(row.source(), row.line(), row.timeMillis(), new String(row.raw(), UTF_8), row.value(0), row.value(1), row.value(2))
+        return List.of(
+                        row.source(),
+                        row.line(),
+                        row.timeMillis(),
+                        new String(row.raw(), UTF_8),
+                        row.value(0),
+                        row.value(1),
+                        row.value(2))
                 .toString();
     }
 }

@@ -22,8 +22,9 @@ final class CsvHeader {
         columnOfSource = new int[layout.sources().size()];
         for (int source = 0; source < columnOfSource.length; source++) {
             String wanted = layout.sources().get(source);
-            Predicate<String> fits =
-                    names.contains(wanted) ? wanted::equals : name -> folded(name).equals(folded(wanted));
+            Predicate<String> fits = names.contains(wanted)
+                    ? wanted::equals
+                    : name -> folded(name).equals(folded(wanted));
             int[] columns = IntStream.range(0, names.size())
                     .filter(i -> fits.test(names.get(i)))
                     .toArray();

@@ -173,8 +173,8 @@ final class CsvReader implements EventReader {
                 .filter(cells -> layout.listsKeys()
                         || cells.stream()
                                 .skip(columns.columnOf(layout.timeSource))
-                                .anyMatch(cell -> layout.timeFormat()
-                                        .accepts(cell.strip().getBytes(UTF_8))))
+                                .anyMatch(cell ->
+                                        layout.timeFormat().accepts(cell.strip().getBytes(UTF_8))))
                 .count();
     }
 

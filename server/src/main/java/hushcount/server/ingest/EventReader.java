@@ -52,7 +52,8 @@ public interface EventReader {
         if (input.at(offset) != '{') {
             // What tail -c or split -b leaves of NDJSON starts in the middle of a record.
             boolean cut = lastOfLine(input, lineEnd) == '}' && input.at(lineEnd + 1) == '{';
-            return cut ? Format.NDJSON : Format.CSV;
+            // No text starts with a zero byte, but a record that was saved from Kafka may.
+            return cut || input.at(0) == 0 ? Format.NDJSON : Format.CSV;
         }
         if (lastOfLine(input, lineEnd) == '{' && Input.isBlank(input.at(lineEnd + 1))) {
             throw new BadInputException("the JSON is spread over indented lines. Events must stand each on one line,"

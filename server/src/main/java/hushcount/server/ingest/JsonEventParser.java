@@ -121,12 +121,14 @@ public final class JsonEventParser {
             while (members.nextToken() == JsonToken.PROPERTY_NAME) {
                 names.add(members.currentName());
                 if (members.nextToken() == JsonToken.START_ARRAY && Collections.disjoint(names, layout.sources())) {
-                    advice = ". If the events are inside \"" + Excerpts.of(names.getLast()) + "\", send that array alone";
+                    advice = ". If the events are inside \"" + Excerpts.of(names.getLast())
+                            + "\", send that array alone";
                 }
                 members.skipChildren();
             }
         }
-        event.refuse(source, "is missing" + (names.isEmpty() ? "" : "; the record has " + Excerpts.ofNames(names)) + advice);
+        event.refuse(
+                source, "is missing" + (names.isEmpty() ? "" : "; the record has " + Excerpts.ofNames(names)) + advice);
     }
 
     ParsedEvent tooLong(long line) {
@@ -149,7 +151,8 @@ public final class JsonEventParser {
                 return;
             }
         }
-        throw new Malformed("malformed JSON: more follows the event's closing brace; several events cannot share one line");
+        throw new Malformed(
+                "malformed JSON: more follows the event's closing brace; several events cannot share one line");
     }
 
     private void readObject(Wanted wanted, int depth) throws Malformed {

@@ -87,7 +87,9 @@ public final class TimeFormat {
 
     private static boolean readsBackWhatItWrites(DateTimeFormatter formatter) {
         try {
-            return formatter.parse(formatter.format(SAMPLE), LocalDateTime::from).equals(SAMPLE.toLocalDateTime());
+            return formatter
+                    .parse(formatter.format(SAMPLE), LocalDateTime::from)
+                    .equals(SAMPLE.toLocalDateTime());
         } catch (DateTimeException e) {
             return false;
         }

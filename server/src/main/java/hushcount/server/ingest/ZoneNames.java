@@ -36,7 +36,8 @@ final class ZoneNames {
                 .or(() -> named(text, local, guess.getZone(), FULL_NAME));
     }
 
-    private static Optional<ZonedDateTime> named(String text, LocalDateTime local, ZoneId zone, DateTimeFormatter name) {
+    private static Optional<ZonedDateTime> named(
+            String text, LocalDateTime local, ZoneId zone, DateTimeFormatter name) {
         return zone.getRules().getValidOffsets(local).stream()
                 .map(offset -> ZonedDateTime.ofStrict(local, offset, zone))
                 .filter(time -> words(text).contains(words(name.format(time))))

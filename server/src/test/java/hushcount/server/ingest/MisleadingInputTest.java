@@ -50,10 +50,13 @@ class MisleadingInputTest {
 
     @Test
     void rowsBetweenTwoStrayQuotesAreEachRefused() throws IOException {
-        List<String> events = read("event_id,user,track,time,album\ne,u,t,@,\"Quiet\ne,u,t,@,x\ne,u,t,@,12\"\ne,u,t,@,x");
+        List<String> events =
+                read("event_id,user,track,time,album\ne,u,t,@,\"Quiet\ne,u,t,@,x\ne,u,t,@,12\"\ne,u,t,@,x");
         assertThat(events).hasSize(4).endsWith(READ);
         assertThat(events.subList(0, 3)).allMatch(problem -> problem.contains("line 2 is closed only on line 4"));
-        assertThat(readKeys("track,region\n\"Quiet,US\nb,US\n12\",US\nc,US")).hasSize(4).endsWith("c|US");
+        assertThat(readKeys("track,region\n\"Quiet,US\nb,US\n12\",US\nc,US"))
+                .hasSize(4)
+                .endsWith("c|US");
     }
 
     @Test
@@ -64,7 +67,8 @@ class MisleadingInputTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"album\n%2$s\n%1$s\n%1$s", "album\r\n%2$s,\r\n%1$s,\r\n%1$s,", "album,\n%2$s,\n%1$s,\n%1$s,"})
+    @ValueSource(
+            strings = {"album\n%2$s\n%1$s\n%1$s", "album\r\n%2$s,\r\n%1$s,\r\n%1$s,", "album,\n%2$s,\n%1$s,\n%1$s,"})
     void aRowWiderThanTheOthersIsRefusedThoughItsLastCellIsEmpty(String shape) throws IOException {
         List<String> events = read("event_id,user,time,track," + shape.formatted("e,u,@,t,", "e,u,@,Hello, Harbour,"));
         assertThat(events).hasSize(3).endsWith(READ, READ);
@@ -150,9 +154,10 @@ class MisleadingInputTest {
     @Test
     void otherShapesAndFormatsAreNamed() throws IOException {
         assertThat(read(GOOD + GOOD).getFirst()).contains("share one line");
-        assertThat(read(GOOD + "\n\0\0\0\0\7" + GOOD).getLast()).contains("schema registry");
+        assertThat(read("\0\0\0\0\7" + GOOD).getFirst()).contains("schema registry");
         assertThatThrownBy(() -> read(GOOD.replace("{", "{\n  "))).hasMessageContaining("each on one line");
-        assertThatThrownBy(() -> read(HEADER.strip() + ",x".repeat(1021) + "\n")).hasMessageContaining("1,024 columns");
+        assertThatThrownBy(() -> read(HEADER.strip() + ",x".repeat(1021) + "\n"))
+                .hasMessageContaining("1,024 columns");
         assertThatThrownBy(() -> read("(\265/\375\4X".getBytes(ISO_8859_1))).hasMessageContaining("zstd");
         assertThatThrownBy(() -> read("PAR1\25\0")).hasMessageContaining("Parquet");
         assertThatThrownBy(() -> read(HEADER.getBytes(UTF_16LE))).hasMessageContaining("UTF-16");
