@@ -8,11 +8,14 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import org.apache.kafka.common.config.SaslConfigs;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options by which a command finds Kafka. */
 public class KafkaOptions {
+    private static final String ALLOWED_TOKEN_ENDPOINTS = "org.apache.kafka.sasl.oauthbearer.allowed.urls";
+
     @Option(
             names = "--kafka",
             paramLabel = "BROKERS",
@@ -44,6 +47,11 @@ public class KafkaOptions {
         properties.stringPropertyNames().forEach(name -> given.put(name, properties.getProperty(name)));
         if (brokers.contains("/")) {
             throw new Failure("--kafka takes HOST:PORT, and --topic the topic");
+        }
+        // Kafka's list guards servers that run other people's configurations. This one is the user's own.
+        String tokenEndpoint = properties.getProperty(SaslConfigs.SASL_OAUTHBEARER_TOKEN_ENDPOINT_URL);
+        if (tokenEndpoint != null) {
+            System.getProperties().putIfAbsent(ALLOWED_TOKEN_ENDPOINTS, tokenEndpoint.strip());
         }
         return new Kafka(brokers, given);
     }

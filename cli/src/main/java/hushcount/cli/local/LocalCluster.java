@@ -38,12 +38,14 @@ public final class LocalCluster implements AutoCloseable {
     /** For nodes under light load, to which the optimizing compiler costs more than it gives. */
     public static final String QUICK_START = "-XX:TieredStopAtLevel=1";
 
+    static final String TEMPORARY_PREFIX = "hushcount-";
+
     private static final int MOST_NODES = 100;
     private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(15);
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(8);
 
     private final Path dir;
-    private final boolean temporary;
+    private final @Nullable Process janitor;
     private final Duration patience;
     private final DirectoryLock lock;
     private final Access access;
@@ -157,14 +159,13 @@ public final class LocalCluster implements AutoCloseable {
         return new Builder(dir, false);
     }
 
-    /** A cluster in a new temporary folder, which is deleted when the cluster stops. */
+    /** A cluster in a new temporary folder, which is deleted when the cluster stops or this JVM is killed. */
     public static Builder temporary() throws IOException {
-        return new Builder(Files.createTempDirectory("hushcount-"), true);
+        return new Builder(Files.createTempDirectory(TEMPORARY_PREFIX), true);
     }
 
     private LocalCluster(Builder builder, ClusterDirectory directory, DirectoryLock lock) throws IOException {
         this.dir = builder.dir;
-        this.temporary = builder.temporary;
         this.patience = builder.patience;
         this.lock = lock;
         this.access = Access.read(dir);
@@ -173,6 +174,7 @@ public final class LocalCluster implements AutoCloseable {
         this.nodes = directories.stream()
                 .map(node -> new LocalNode(node, directories.size(), builder.javaOptions))
                 .toList();
+        this.janitor = builder.temporary ? Janitor.watch(dir) : null;
     }
 
     private void launch(boolean resuming) throws IOException {
@@ -351,9 +353,10 @@ public final class LocalCluster implements AutoCloseable {
         nodes.forEach(LocalNode::terminate);
         Deadline deadline = Deadline.after(STOP_PATIENCE);
         nodes.forEach(node -> node.awaitExit(deadline));
-        if (temporary) {
+        if (janitor != null) {
             try {
                 Directories.deleteTree(dir);
+                janitor.destroy();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

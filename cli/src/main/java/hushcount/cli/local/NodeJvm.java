@@ -20,7 +20,7 @@ final class NodeJvm {
     static List<String> command(Path nodeDirectory, int nodesOnMachine, List<String> javaOptions) {
         String root = Objects.requireNonNull(System.getProperty("hushcount.root"), "-Dhushcount.root is not set");
         List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(java());
         command.add("@" + Path.of(root, "bin", "node.options").toAbsolutePath());
         long share = memoryShareBytes(nodesOnMachine);
         command.add("-D" + Environment.MEMORY_PROPERTY + "=" + share);
@@ -41,7 +41,11 @@ final class NodeJvm {
         return Math.min(machine, Math.max(machine / nodesOnMachine, 2 * LEAST_HEAP_MIB * MIB));
     }
 
-    private static String classPath() {
+    static String java() {
+        return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    }
+
+    static String classPath() {
         return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
                 .filter(entry -> !entry.isEmpty())
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())

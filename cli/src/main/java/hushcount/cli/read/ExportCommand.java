@@ -6,7 +6,6 @@ import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.OutputName;
 import hushcount.cli.kafka.Kafka;
-import hushcount.cli.kafka.KafkaOptions;
 import hushcount.server.config.Role;
 import hushcount.server.read.format.RowFormat;
 import java.io.FileDescriptor;
@@ -76,7 +75,7 @@ public final class ExportCommand implements Callable<Integer> {
 
     @ArgGroup(exclusive = false, heading = "%nTo publish releases to Kafka, in place of --out:%n")
     @Nullable
-    KafkaOptions kafka;
+    PublishOptions kafka;
 
     @Mixin
     KeyChoice keys = new KeyChoice();
@@ -116,13 +115,12 @@ public final class ExportCommand implements Callable<Integer> {
         }
     }
 
-    private void publish(Api api, KafkaOptions options) throws IOException {
+    private void publish(Api api, PublishOptions options) throws IOException {
         if (minute != null || out != null || format != null) {
             throw new Failure("--kafka takes no --minute, --out or --format");
         }
         try (TopicSink sink = new TopicSink(api, keys.question(), options.load(), options.topic())) {
-            Optional<Instant> next = sink.lastRelease()
-                    .map(last -> last.plusSeconds(60))
+            Optional<Instant> next = sink.nextRelease(options.resumeAt)
                     .filter(minute -> from == null || minute.isAfter(from));
             next.ifPresent(
                     minute -> System.err.println("Going on from " + minute + ", after the topic's last release."));

@@ -8,6 +8,7 @@ import hushcount.cli.kafka.Kafka;
 import hushcount.server.config.Json;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -37,23 +38,42 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
     private final String topic;
     private final Producer<byte[], byte[]> producer;
     private final Optional<Instant> lastRelease;
+    private final boolean lostItsPlace;
 
     TopicSink(Api api, Question question, Kafka kafka, String topic) {
         this.api = api;
         this.question = question.with("rows", true);
         this.topic = topic;
         try (Consumer<byte[], byte[]> consumer = kafka.consumer(null)) {
-            kafka.partitions(consumer, topic);
+            List<TopicPartition> partitions = kafka.partitions(consumer, topic);
             producer = kafka.producer(kafka.property("transactional.id", "hushcount-export-" + topic));
             // This settles the transaction that a killed run left open, so it must come before the search.
             producer.initTransactions();
-            lastRelease = findLastMarker(consumer, new TopicPartition(topic, 0));
+            // Partitions expire one by one, and any marker that is left is its partition's last.
+            lastRelease = partitions.stream()
+                    .flatMap(partition -> findLastMarker(consumer, partition).stream())
+                    .findFirst();
+            lostItsPlace = lastRelease.isEmpty()
+                    && consumer.beginningOffsets(partitions).values().stream().anyMatch(offset -> offset > 0);
         }
     }
 
-    /** The newest release that the topic held at the start. */
-    Optional<Instant> lastRelease() {
-        return lastRelease;
+    /**
+     * The release that the topic needs next, or none if the topic is new.
+     *
+     * @param resumeAt the user's word for it, which counts only once the markers have expired
+     */
+    Optional<Instant> nextRelease(@Nullable Instant resumeAt) {
+        if (lostItsPlace && resumeAt == null) {
+            throw new Failure("Kafka has deleted the last marker in " + topic + ", so going on could skip or repeat"
+                    + " releases. Run this once with --resume-at, and the minute after the last one that was published.");
+        }
+        if (!lostItsPlace && resumeAt != null) {
+            throw new Failure("leave out --resume-at: " + topic + " has not lost its last marker");
+        }
+        return Optional.ofNullable(resumeAt)
+                .map(time -> time.truncatedTo(ChronoUnit.MINUTES))
+                .or(() -> lastRelease.map(last -> last.plusSeconds(60)));
     }
 
     /** Aborted rows may follow the marker, so it reads ever longer tails. */

@@ -32,12 +32,15 @@ final class Intake implements Destination {
     @Override
     public void add(Row row) throws IOException {
         read.incrementAndGet();
+        int day = Minutes.day(Minutes.of(row.timeMillis()));
+        if (row.problem() == null && !Days.POSSIBLE.contains(day)) {
+            row.refuse("the time is not within " + Days.POSSIBLE);
+        }
         if (row.problem() != null) {
             totals.addInvalid();
             refusals.add(row.asInvalid());
             return;
         }
-        int day = Minutes.day(Minutes.of(row.timeMillis()));
         if (day < firstDay || day > lastDay) {
             onOtherDays++;
         } else {

@@ -1,6 +1,7 @@
 package hushcount.cli.replay;
 
-import hushcount.cli.api.Api;
+import static hushcount.cli.replay.Replay.isPrivate;
+
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.send.FileSource;
@@ -31,7 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -112,40 +113,13 @@ public final class ReplayCommand implements Callable<Integer> {
             try (Progress _ = new Progress(() -> "Sorting: " + Totals.grouped(intake.read()) + " records read")) {
                 sources.forEach(source -> source.sendTo(intake, layout, fields, true));
             }
-            List<Spool.Minute> minutes = List.copyOf(spool.finish());
-            if (minutes.isEmpty()) {
-                throw new Failure("there is no valid event" + (intake.onOtherDays() > 0 ? " on those days" : ""));
-            }
-            Days days = Days.of(minutes, from, to);
-            if (EventRules.checkTime(days.firstMinute() * Minutes.MILLIS) != null
-                    || days.last() - days.first() >= MOST_DAYS) {
-                throw new Failure(
-                        days + " must lie in the years 1971 to 2999 and within ten years: check --from and --to");
-            }
             requireCreatable(out.normalize());
-            boolean keepsAllDays = !isPrivate(settings.privacy());
-            Replay.Output output = new Replay.Output(
-                    out, format, (int) every.toMinutes(), keepsAllDays || from != null, keepsAllDays || to != null);
-            Replay replay = new Replay(spool, minutes, days, settings.privacy().keys());
-            try (LocalCluster cluster = replay.startCluster(settings)) {
-                HushcountClient client = cluster.client().connect();
-                Optional<Days> written;
-                try {
-                    Uploader uploader = new Uploader(client, fields, totals, refusals);
-                    written = replay.run(cluster, uploader, totals, output);
-                } finally {
-                    client.abort();
-                }
-                printTotals(intake.onOtherDays());
-                Api api = cluster.api(Role.ANALYST);
-                writeManifest(api, written, settings.privacy());
-                explain(
-                        days,
-                        written,
-                        written.isPresent()
-                                && replay.listsAKey(api, written.get().last()),
-                        settings.privacy());
-            }
+            DayChoice choice = new DayChoice(spool.finish(), number(from), number(to));
+            Replay.Output output = new Replay.Output(out, format, (int) every.toMinutes());
+            Replay.Result result = new Replay(spool, choice, settings, output).run(totals, refusals);
+            printTotals(intake.onOtherDays());
+            writeManifest(result, settings.privacy());
+            explain(result, spool.events(), settings.privacy());
         }
         return totals.of(Verdict.INVALID) > 0 ? SendCommand.SOME_INVALID : 0;
     }
@@ -160,6 +134,10 @@ public final class ReplayCommand implements Callable<Integer> {
         }
         if (from != null && to != null && from.isAfter(to)) {
             throw new Failure("--from is after --to");
+        }
+        if (Stream.of(from, to).anyMatch(day -> day != null && !Days.POSSIBLE.contains(day.toEpochDay()))
+                || (from != null && to != null && to.toEpochDay() - from.toEpochDay() >= MOST_DAYS)) {
+            throw new Failure("--from and --to must lie within " + Days.POSSIBLE + ", and within ten years");
         }
         if (Files.isDirectory(out)) {
             try (Stream<Path> entries = Files.list(out)) {
@@ -179,8 +157,8 @@ public final class ReplayCommand implements Callable<Integer> {
         }
     }
 
-    private static boolean isPrivate(Parameters privacy) {
-        return privacy.epsilon() <= Parameters.MAX_PRODUCTION_EPSILON;
+    private static @Nullable Integer number(@Nullable LocalDate day) {
+        return day == null ? null : (int) day.toEpochDay();
     }
 
     private void printTotals(long onOtherDays) {
@@ -198,31 +176,37 @@ public final class ReplayCommand implements Callable<Integer> {
     }
 
     /** The manifest comes last, and so marks the folder as complete. It holds nothing exact. */
-    private void writeManifest(Api api, Optional<Days> written, Parameters privacy) throws IOException {
+    private void writeManifest(Replay.Result result, Parameters privacy) throws IOException {
         ObjectNode manifest = Json.MAPPER.createObjectNode().put("private", isPrivate(privacy));
-        manifest.putArray("days")
-                .addAll(written.stream()
-                        .flatMapToInt(days -> IntStream.rangeClosed(days.first(), days.last()))
-                        .mapToObj(day -> api.read("/v1/privacy?day=" + Minutes.formatDay(day))
-                                .require())
-                        .toList());
+        manifest.putArray("days").addAll(result.privacyByDay());
         Files.write(Files.createDirectories(out).resolve("replay.json"), Json.write(manifest));
     }
 
-    private void explain(Days run, Optional<Days> written, boolean lastListsAKey, Parameters privacy) {
-        Progress.note(written.map(days -> "Wrote %s releases of %s to %s."
-                        .formatted(Totals.grouped(days.minutes() / every.toMinutes()), days, out))
-                .orElse("Wrote no releases to " + out + ", only replay.json."));
-        if (!lastListsAKey) {
+    private void explain(Replay.Result result, long events, Parameters privacy) {
+        List<Days> written = result.stretches().stream()
+                .flatMap(stretch -> stretch.written().stream())
+                .toList();
+        Progress.note(
+                written.isEmpty()
+                        ? "Wrote no releases to " + out + ", only replay.json."
+                        : "Wrote %s releases of %s to %s."
+                                .formatted(
+                                        Totals.grouped(written.stream().mapToLong(Days::minutes).sum() / every.toMinutes()),
+                                        written.stream().map(Days::toString).collect(Collectors.joining(", ")),
+                                        out));
+        if (events == 0) {
+            Progress.note("There is no valid event" + (from != null || to != null ? " on those days." : "."));
+        } else if (!result.lastListsAKey()) {
             Progress.note("%s: that takes a count of about %s. 'hushcount plan' shows why."
                     .formatted(
                             written.isEmpty() ? "No day lists a key" : "The last release lists no key",
                             Totals.grouped(Calibration.of(privacy).threshold(0, Minutes.PER_DAY - 1))));
         }
-        if (!written.equals(Optional.of(run))) {
-            Progress.note(
-                    "The replay ran " + run + ". Days at its ends that list no key were left out, since they would"
-                            + " give away that someone had an event. To get their empty releases, name the days with --from and --to.");
+        List<Days> run = result.stretches().stream().map(DayChoice.Stretch::run).toList();
+        if (!written.equals(run) || run.size() > 1) {
+            Progress.note("The replay ran " + new Days(run.getFirst().first(), run.getLast().last())
+                    + ". Days at its ends and gaps of over a week that list no key were left out, since they would give"
+                    + " away that someone had an event. To get their empty releases, name the days with --from and --to.");
         }
         Progress.note(
                 isPrivate(privacy)

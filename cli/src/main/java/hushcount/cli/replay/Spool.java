@@ -37,22 +37,17 @@ final class Spool implements Closeable {
     private final boolean keepsRecords;
     private final int memoryBytes;
     private long unwrittenBytes;
+    private long events;
 
     private record Extent(long start, int length) {}
 
     /** The events of one minute. */
     static final class Minute {
         final int number;
-        /** Where one of them stands in the input. */
-        final String example;
-
-        long events;
-        long valueBytes;
         private final List<Extent> extents = new ArrayList<>();
 
-        private Minute(int number, String example) {
+        private Minute(int number) {
             this.number = number;
-            this.example = example;
         }
     }
 
@@ -67,27 +62,34 @@ final class Spool implements Closeable {
         if (sources.isEmpty() || !sources.getLast().equals(row.source())) {
             sources.add(row.source());
         }
-        Minute minute = minutes.computeIfAbsent(
-                Minutes.of(row.timeMillis()), number -> new Minute(number, row.source() + ":" + row.line()));
+        Minute minute = minutes.computeIfAbsent(Minutes.of(row.timeMillis()), Minute::new);
         ByteWriter bytes = unwritten.computeIfAbsent(minute.number, _ -> new ByteWriter());
         int before = bytes.size();
         bytes.writeVarint(sources.size() - 1).writeVarint(row.line()).writeLong(row.timeMillis());
         bytes.writeBytes(keepsRecords ? row.raw() : new byte[0]);
         for (int column = 0; column < row.columns(); column++) {
             bytes.writeBytes(row.array(column), row.offset(column), row.length(column));
-            minute.valueBytes += column < Row.FIRST_FIELD ? 0 : row.length(column);
         }
-        minute.events++;
+        events++;
         unwrittenBytes += bytes.size() - before;
         if (unwrittenBytes >= memoryBytes) {
             writeOut();
         }
     }
 
-    /** Ends the input, and returns the minutes that have events, in order. */
-    Collection<Minute> finish() throws IOException {
+    /** Ends the input, and returns the days that have events. */
+    List<Integer> finish() throws IOException {
         writeOut();
-        return minutes.values();
+        return minutes.keySet().stream().map(Minutes::day).distinct().toList();
+    }
+
+    /** Those that have events, in order. */
+    Collection<Minute> minutesOf(Days days) {
+        return minutes.subMap(days.firstMinute(), days.lastMinute() + 1).values();
+    }
+
+    long events() {
+        return events;
     }
 
     void sendTo(Destination destination, Minute minute) throws IOException {

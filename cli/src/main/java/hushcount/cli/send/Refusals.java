@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** Where refused events are reported, in the order of the input. One thread calls it at a time. */
 public interface Refusals extends Closeable {
     /**
+     * One refused record.
+     *
      * @param record as the input had it, or empty unless {@link #needsRecords}
      * @param recordBase64 the record's bytes, if they are not UTF-8 and so do not survive as text
      */

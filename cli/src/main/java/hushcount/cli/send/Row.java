@@ -60,6 +60,10 @@ public final class Row {
         lengths[column] = length;
     }
 
+    public void refuse(String reason) {
+        problem = reason;
+    }
+
     /** Why the record is no event, or null. Only an event has a time and columns. */
     public @Nullable String problem() {
         return problem;

@@ -5,6 +5,7 @@ import hushcount.cli.api.Failure;
 import hushcount.cli.kafka.Kafka;
 import hushcount.client.HushcountClient;
 import hushcount.server.config.Json;
+import hushcount.server.config.Role;
 import hushcount.wire.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -113,9 +114,17 @@ public final class SendCommand implements Callable<Integer> {
                         ? refused.open(List.of())
                         : new RefusalTopic(kafka, options.refusedTopic)) {
             List<String> fields = client.fields();
-            return send(
-                    new TopicSource(kafka, options, layoutOptions, fields, refusals, dryRun), client, fields, refusals);
+            String group = options.group != null ? options.group : kafka.property("group.id", defaultGroup());
+            System.err.println("Reading " + options.topic() + " in the consumer group " + group + ".");
+            Source source = new TopicSource(kafka, group, options, layoutOptions, fields, refusals, dryRun);
+            return send(source, client, fields, refusals);
         }
+    }
+
+    /** Two clusters in one group would each get a part of the topic. */
+    private String defaultGroup() throws IOException {
+        return "hushcount-"
+                + connection.api(Role.INGEST).read("/v1/ingest/cluster").require().required("cluster").asString();
     }
 
     private int send(Source source, HushcountClient client, List<String> fields, Refusals refusals) throws IOException {

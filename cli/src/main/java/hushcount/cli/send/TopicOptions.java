@@ -9,7 +9,7 @@ final class TopicOptions extends KafkaOptions {
     @Option(
             names = "--group",
             paramLabel = "GROUP",
-            description = "The consumer group (default: group.id in --kafka-config, else hushcount).")
+            description = "The consumer group (default: group.id in --kafka-config, else hushcount-CLUSTER_ID).")
     @Nullable
     String group;
 

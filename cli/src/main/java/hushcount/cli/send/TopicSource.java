@@ -30,6 +30,7 @@ final class TopicSource implements Source {
     private static final byte[] NO_VALUE = {};
 
     private final Kafka kafka;
+    private final String group;
     private final TopicOptions options;
     private final Refusals refusals;
     private final boolean dryRun;
@@ -43,12 +44,14 @@ final class TopicSource implements Source {
 
     TopicSource(
             Kafka kafka,
+            String group,
             TopicOptions options,
             LayoutOptions layout,
             List<String> fields,
             Refusals refusals,
             boolean dryRun) {
         this.kafka = kafka;
+        this.group = group;
         this.options = options;
         this.refusals = refusals;
         this.dryRun = dryRun;
@@ -59,7 +62,6 @@ final class TopicSource implements Source {
 
     @Override
     public void sendTo(Destination destination) throws IOException {
-        String group = requireNonNullElse(options.group, kafka.property("group.id", "hushcount"));
         try (Consumer<byte[], byte[]> consumer = kafka.consumer(group)) {
             List<TopicPartition> partitions = kafka.partitions(consumer, options.topic());
             Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -45,14 +46,21 @@ public final class DirectoryLock implements AutoCloseable {
 
     /** The other process that holds this directory now. */
     public static Optional<ProcessHandle> holder(Path directory) {
-        Path file = file(directory);
-        if (!Files.exists(file)) {
-            return Optional.empty();
-        }
-        try (FileChannel probe = FileChannel.open(file, READ, WRITE)) {
+        try {
             // A pid in a file that nobody has locked is stale, and may belong to any process by now.
-            String pid = tryLock(probe) ? "" : Files.readString(file).strip();
+            String pid = isHeld(directory) ? Files.readString(file(directory)).strip() : "";
             return pid.isEmpty() ? Optional.empty() : ProcessHandle.of(Long.parseLong(pid));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Whether another process holds it, even one that this one cannot see, as in another container. */
+    public static boolean isHeld(Path directory) {
+        try (FileChannel probe = FileChannel.open(file(directory), READ, WRITE)) {
+            return !tryLock(probe);
+        } catch (NoSuchFileException e) {
+            return false;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

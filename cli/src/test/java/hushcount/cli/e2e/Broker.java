@@ -12,6 +12,9 @@ import java.util.Map;
 
 /** A real Kafka broker on loopback, as a process of its own. Its clients must log in by SASL. */
 final class Broker implements AutoCloseable {
+    /** The broker takes unsigned tokens. */
+    static final String OAUTH_LOGIN = "org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required";
+
     private static final String LOGIN = "org.apache.kafka.common.security.plain.PlainLoginModule required";
 
     final String address;
@@ -29,7 +32,8 @@ final class Broker implements AutoCloseable {
                 inter.broker.listener.name=INNER
                 controller.listener.names=CONTROLLER
                 controller.quorum.voters=1@%2$s
-                sasl.enabled.mechanisms=PLAIN
+                sasl.enabled.mechanisms=PLAIN,OAUTHBEARER
+                listener.name.client.oauthbearer.sasl.jaas.config=%6$s unsecuredLoginStringClaim_sub="broker";
                 listener.name.client.plain.sasl.jaas.config=%4$s user_test="secret";
                 log.dirs=%5$s
                 group.initial.rebalance.delay.ms=0
@@ -40,7 +44,7 @@ final class Broker implements AutoCloseable {
                 transaction.state.log.min.isr=1
                 log.cleaner.dedupe.buffer.size=2097152
                 """.formatted(
-                        address, "127.0.0.1:" + (port + 1), "127.0.0.1:" + (port + 2), LOGIN, home.resolve("kafka")));
+                        address, "127.0.0.1:" + (port + 1), "127.0.0.1:" + (port + 2), LOGIN, home.resolve("kafka"), OAUTH_LOGIN));
         process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx512m",

@@ -1,5 +1,6 @@
 package hushcount.cli.e2e;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +11,15 @@ import hushcount.fixtures.Eventually;
 import hushcount.server.config.Json;
 import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
+import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Random;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,7 +83,7 @@ class KafkaIT {
                 .javaOptions(LocalCluster.QUICK_START)
                 .start();
         admin = Admin.create(broker.client(Map.of()));
-        join(admin.createTopics(Stream.of("plays", "refused", "releases", "held")
+        join(admin.createTopics(Stream.of("plays", "refused", "releases", "held", "odd", "odd-refused")
                         .map(name -> new NewTopic(name, PARTITIONS, (short) 1))
                         .toList())
                 .all());
@@ -244,6 +253,84 @@ class KafkaIT {
         assertThat(run.err()).contains("is out of range");
     }
 
+    @Test
+    @Order(5)
+    void anExportWhoseMarkersHaveExpiredFailsUntilItIsToldWhereToGoOn() {
+        Instant next = START.plus(ofMinutes(RELEASES));
+        cluster.setClock(next.plus(ofMinutes(2)));
+        cluster.awaitPublished(next.plus(ofMinutes(1)));
+        String export = "export --topic releases --from " + START;
+        expireReleases(1);
+        assertThat(start(export + " --to " + next).finish().ok()).isEqualTo(next + "\n");
+
+        expireReleases(PARTITIONS);
+        start(export).finish().failsWith("last marker", "--resume-at");
+        String resumed = export + " --resume-at " + next.plus(ofMinutes(1));
+        assertThat(start(resumed).finish().ok()).isEqualTo(next.plus(ofMinutes(1)) + "\n");
+        start(resumed).finish().failsWith("leave out --resume-at");
+    }
+
+    private void expireReleases(int partitions) {
+        join(admin.deleteRecords(IntStream.range(0, partitions)
+                        .mapToObj(partition -> new TopicPartition("releases", partition))
+                        .collect(Collectors.toMap(partition -> partition, _ -> RecordsToDelete.beforeOffset(-1))))
+                .all());
+    }
+
+    @Test
+    @Order(6)
+    void aRefusedRecordKeepsItsBytes() {
+        byte[] latin = "{\"track\": \"café\"}".getBytes(ISO_8859_1);
+        byte[] large = new byte[250_000];
+        new Random(1).nextBytes(large);
+        try (KafkaProducer<byte[], byte[]> producer =
+                new KafkaProducer<>(broker.client(Map.of()), new ByteArraySerializer(), new ByteArraySerializer())) {
+            var _ = producer.send(new ProducerRecord<>("odd", 0, null, latin));
+            var _ = producer.send(new ProducerRecord<>("odd", 0, null, large));
+        }
+
+        start("send --topic odd --group odd --until-end --refused-topic odd-refused").finish().exits(3);
+
+        Map<String, ByteArrayOutputStream> kept = new HashMap<>();
+        for (var record : read("odd-refused", "read_committed", records -> records.size() == 4)) {
+            kept.computeIfAbsent(record.key(), _ -> new ByteArrayOutputStream())
+                    .writeBytes(Json.MAPPER.readTree(record.value()).required("record_base64").binaryValue());
+        }
+        assertThat(kept.get("odd/0/0").toByteArray()).isEqualTo(latin);
+        assertThat(kept.get("odd/0/1").toByteArray()).isEqualTo(large);
+    }
+
+    @Test
+    @Order(7)
+    void aClientLogsInWithATokenFromAnOAuthServer() throws IOException {
+        long now = Instant.now().getEpochSecond();
+        String token = Stream.of("{\"alg\":\"none\"}", "{\"sub\":\"test\",\"iat\":%d,\"exp\":%d}".formatted(now, now + 3600), "")
+                .map(part -> Base64.getUrlEncoder().withoutPadding().encodeToString(part.getBytes(ISO_8859_1)))
+                .collect(Collectors.joining("."));
+        byte[] answer = Json.write(Map.of("access_token", token));
+        HttpServer issuer = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/token", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, answer.length);
+                exchange.getResponseBody().write(answer);
+            }
+        });
+        issuer.start();
+        try {
+            Files.writeString(work.resolve("oauth"), """
+                    security.protocol=SASL_PLAINTEXT
+                    sasl.mechanism=OAUTHBEARER
+                    sasl.jaas.config=%s clientId="test" clientSecret="secret";
+                    sasl.login.callback.handler.class=%s
+                    sasl.oauthbearer.token.endpoint.url=http://127.0.0.1:%d/token
+                    """.formatted(Broker.OAUTH_LOGIN, OAuthBearerLoginCallbackHandler.class.getName(), issuer.getAddress().getPort()));
+            Cli.Run run = start("send --topic odd --dry-run", "oauth").finish();
+            run.exits(3);
+            assertThat(run.err()).contains("0 valid and 2 invalid");
+        } finally {
+            issuer.stop(0);
+        }
+    }
+
     private Cli.Run start(String command) {
         return start(command, "usual");
     }
@@ -295,7 +382,8 @@ class KafkaIT {
     }
 
     private long committed() {
-        return join(admin.listConsumerGroupOffsets("hushcount").partitionsToOffsetAndMetadata()).values().stream()
+        String group = "hushcount-" + cluster.api(Role.OPERATOR).status().cluster();
+        return join(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()).values().stream()
                 .mapToLong(OffsetAndMetadata::offset)
                 .sum();
     }

@@ -4,6 +4,8 @@ import static java.time.Duration.ofDays;
 import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.cli.setup.DirectoryLock;
+import hushcount.fixtures.Eventually;
 import hushcount.server.config.Json;
 import hushcount.server.config.Settings;
 import hushcount.server.config.SettingsToml;
@@ -45,7 +47,6 @@ class OfflineIT {
                 """);
         Cli cli = Cli.in(work);
         cli.run("replay", "plays", "--out", "out", "--config", "exact.toml").failsWith("--test");
-        cli.run("replay", "plays", "--out", "out").failsWith("2025-01-29T22:59:00Z (plays:", "--from");
 
         String totals = cli.run((Object[]) ("replay plays --out out --config exact.toml --test --every 1h"
                                 + " --from 2026-03-05 --refused refused --json")
@@ -75,14 +76,15 @@ class OfflineIT {
         // The 5th lists a key, and the 7th only a rollup's: each of its regions is too small.
         List<Play> plays = new ArrayList<>(Play.crowd(8000, "a", "US", EVENING));
         IntStream.range(0, 8000).forEach(i -> plays.add(new Play("e", "u" + i, "b", "r" + i, EVENING.plus(ofDays(2)))));
-        plays.add(new Play("before", "stray", "a", "US", EVENING.minus(ofDays(1))));
+        plays.add(new Play("before", "stray", "a", "US", EVENING.minus(ofDays(400))));
+        plays.add(new Play("never", "stray", "a", "US", Instant.parse("2999-06-01T00:00:00Z")));
         plays.add(new Play("after", "stray", "a", "US", EVENING.plus(ofDays(3))));
         Files.writeString(work.resolve("plays"), Play.ndjson(plays));
         Files.writeString(work.resolve("rollup.toml"), "rollups = [{key = ['track'], share = 0.5}]");
 
         Cli.Run run = replayDays("out", "--config", "rollup.toml");
 
-        assertThat(run.err()).contains("2026-03-04 to 2026-03-08", "--from");
+        assertThat(run.err()).contains("2025-01-29 to 2999-06-01", "--from");
         assertWritten("out", "2026-03-05", "2026-03-06", "2026-03-07");
         assertThat(work.resolve("out/by-track").toFile().list()).hasSize(3);
         assertThat(counts("2026-03-07T2359Z")).isEmpty();
@@ -103,6 +105,63 @@ class OfflineIT {
         assertWritten("to", "2026-03-06");
         replayDays("exact", "--test", "--config", "exact.toml");
         assertWritten("exact", "2026-03-05");
+    }
+
+    @Test
+    void anInputWithoutEventsGivesTheOutputOfASmallOne() throws IOException {
+        Files.writeString(work.resolve("plays"), "");
+
+        assertThat(replayDays("unnamed").err()).contains("no valid event");
+        assertWritten("unnamed");
+        replayDays("named", "--from", "2026-03-05", "--to", "2026-03-05");
+        assertWritten("named", "2026-03-05");
+    }
+
+    @Test
+    void oneListenerDoesNotDecideWhenOthersIdsAreForgotten() throws IOException {
+        // The crowd uses its ids again just after the day of their first use is past the lateness.
+        Instant again = Instant.parse("2026-03-06T01:05:00Z");
+        List<Play> plays = new ArrayList<>();
+        for (Instant time : List.of(EVENING, again)) {
+            IntStream.range(0, 200).forEach(i -> plays.add(new Play("1", "u" + i, "a", "US", time)));
+        }
+        plays.add(new Play("x", "other", "b", "US", again.minusSeconds(15 * 60)));
+        Files.writeString(work.resolve("plays"), Play.ndjson(plays));
+        Files.writeString(work.resolve("exact.toml"), "privacy.epsilon = 1e7");
+
+        replayDays("out", "--test", "--config", "exact.toml");
+
+        assertThat(counts("2026-03-06T2359Z")).contains(200L);
+    }
+
+    @Test
+    void aKilledReplayLeavesNoNodeAndNoSecrets() throws IOException {
+        Files.writeString(work.resolve("plays"), "");
+        Path temporary = Files.createDirectory(work.resolve("tmp"));
+        Path afterPowerCut = Files.createDirectory(temporary.resolve("hushcount-1"));
+        Files.createFile(afterPowerCut.resolve("temporary-cluster"));
+        Files.createDirectory(temporary.resolve("hushcount-other"));
+        Cli.Run run = Cli.in(work)
+                .with("HUSHCOUNT_JAVA_OPTS", "-Djava.io.tmpdir=" + temporary)
+                .start((Object[]) "replay plays --out out --from 2026-03-05 --to 2027-03-05".split(" "));
+        run.await(() -> Files.exists(work.resolve("out/2026-03-05T0000Z.ndjson")));
+        List<ProcessHandle> children = run.process().children().toList();
+        try {
+            Path node = Path.of(temporary.toFile().listFiles((_, name) -> name.matches(".*\\d{3}"))[0].getPath(), "nodes/n1");
+            ProcessHandle running = DirectoryLock.holder(node).orElseThrow();
+
+            run.process().destroyForcibly();
+
+            // An orphan that nobody has reaped yet counts as alive, but has no command.
+            Eventually.holdsWithin(
+                    Cli.PATIENCE,
+                    () -> temporary.toFile().list().length == 1 && running.info().command().isEmpty());
+            assertThat(running.info().command()).isEmpty();
+            assertThat(temporary.toFile().list()).containsExactly("hushcount-other");
+        } finally {
+            run.process().destroyForcibly();
+            children.forEach(ProcessHandle::destroyForcibly);
+        }
     }
 
     private Cli.Run replayDays(String out, String... options) {

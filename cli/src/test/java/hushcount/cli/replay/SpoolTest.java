@@ -43,7 +43,8 @@ class SpoolTest {
                         .add(describe(row));
                 spool.add(row);
             }
-            for (Spool.Minute minute : spool.finish()) {
+            assertThat(spool.finish()).containsExactly(0);
+            for (Spool.Minute minute : spool.minutesOf(new Days(0, 0))) {
                 spool.sendTo(collector, minute);
             }
         }

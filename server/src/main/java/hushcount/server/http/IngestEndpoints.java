@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.MimeTypes;
@@ -35,6 +36,10 @@ final class IngestEndpoints {
     List<Route> routes() {
         return List.of(
                 Route.post("/v1/events", Lane.INGEST, this::events),
+                Route.get(
+                        "/v1/ingest/cluster",
+                        Lane.INGEST,
+                        exchange -> exchange.reply().json(Map.of("cluster", ingest.clusterId()))),
                 Route.get(
                         RouteTable.HTTP_PATH,
                         Lane.INGEST,

@@ -100,6 +100,10 @@ public final class IngestService implements AutoCloseable {
         return view().topology().authenticate(secret).filter(token -> token.role() == Role.INGEST);
     }
 
+    public String clusterId() {
+        return genesis.clusterId();
+    }
+
     public synchronized RouteTable route() {
         View view = view();
         if (route == null || route.version() != view.version()) {

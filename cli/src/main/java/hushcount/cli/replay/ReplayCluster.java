@@ -1,0 +1,125 @@
+package hushcount.cli.replay;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Failure;
+import hushcount.cli.local.LocalCluster;
+import hushcount.cli.local.LocalNode;
+import hushcount.cli.read.Download;
+import hushcount.cli.read.ReleaseWalk;
+import hushcount.cli.send.Destination;
+import hushcount.privacy.KeySpec;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.Role;
+import hushcount.server.config.Settings;
+import hushcount.server.read.format.RowFormat;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+
+/** A throw-away node on a test clock, which takes sorted events. */
+final class ReplayCluster implements AutoCloseable {
+    /** The clock stands at the start of the events' minute. */
+    private static final Duration EARLINESS = Duration.ofMinutes(1);
+
+    private static final long EVENTS_WORTH_OPTIMIZING = 2_000_000;
+
+    private final LocalCluster cluster;
+    private final List<KeySpec> keys;
+    private final CompletableFuture<Void> failure;
+    private int clock;
+
+    interface Task {
+        void run() throws IOException;
+    }
+
+    ReplayCluster(Settings settings, int firstDay, long events) throws IOException {
+        keys = settings.privacy().keys();
+        clock = Minutes.firstOf(firstDay);
+        LocalCluster.Builder builder = LocalCluster.temporary()
+                .nodes(1)
+                .settings(new Settings(settings.privacy(), settings.lateness(), EARLINESS, 0))
+                .testClock(start(clock));
+        cluster = (events < EVENTS_WORTH_OPTIMIZING ? builder.javaOptions(LocalCluster.QUICK_START) : builder).start();
+        LocalNode node = cluster.nodes().getFirst();
+        failure = node.onExit().thenApply(_ -> {
+            throw new Failure("the throw-away node exited. The end of its log:\n" + node.logTail());
+        });
+    }
+
+    LocalCluster local() {
+        return cluster;
+    }
+
+    /** Runs the tasks side by side. They would wait out an outage, but this node never comes back. */
+    void complete(List<Task> tasks) {
+        CompletableFuture<?>[] running = tasks.stream().map(this::inBackground).toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.anyOf(failure, CompletableFuture.allOf(running)).join();
+    }
+
+    private CompletableFuture<?> inBackground(Task task) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                task.run();
+                done.complete(null);
+            } catch (Throwable e) {
+                failure.completeExceptionally(e);
+            }
+        });
+        return done;
+    }
+
+    /**
+     * Sends the events of these days, and ends the last. Each is judged with the clock at its own minute: a verdict
+     * depends on the clock, which forgets ids, so the clock must not depend on other listeners' events.
+     */
+    void feed(Spool spool, Days days, Destination uploader) throws IOException {
+        for (Spool.Minute minute : spool.minutesOf(days)) {
+            moveClock(minute.number);
+            spool.sendTo(uploader, minute);
+            uploader.flush().join();
+        }
+        moveClock(days.lastMinute() + 1);
+    }
+
+    private void moveClock(int minute) {
+        if (minute > clock) {
+            clock = minute;
+            cluster.setClock(start(minute));
+        }
+    }
+
+    /** Hands over each release of the minutes, as soon as it is published. */
+    void follow(int firstMinute, int lastMinute, ReleaseWalk.Sink sink) throws IOException {
+        new ReleaseWalk(api(), start(firstMinute), sink).follow(start(lastMinute));
+    }
+
+    /** A key stays listed until midnight, so the day's last release tells. It must be published. */
+    boolean listsAKey(int day) {
+        Instant release = start(Minutes.lastOf(day));
+        return keys.stream()
+                .anyMatch(key ->
+                        Download.ofKey(api(), key.fields(), RowFormat.JSON).hasRows(release));
+    }
+
+    /** The day's budget, caps and noise. */
+    JsonNode privacyOf(int day) {
+        return api().read("/v1/privacy?day=" + Minutes.formatDay(day)).require();
+    }
+
+    Api api() {
+        return cluster.api(Role.ANALYST);
+    }
+
+    private static Instant start(int minute) {
+        return Instant.ofEpochMilli(Minutes.startMillis(minute));
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+    }
+}
