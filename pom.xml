@@ -150,14 +150,29 @@
                 <goal>copy-dependencies</goal>
               </goals>
               <configuration>
-                <includeScope>runtime</includeScope>
-                <outputDirectory>${project.build.directory}/lib</outputDirectory>
-                <overWriteIfNewer>true</overWriteIfNewer>
-                <stripVersion>true</stripVersion>
-                <silent>true</silent>
+                <excludeGroupIds>com.fasterxml.jackson.core</excludeGroupIds>
+              </configuration>
+            </execution>
+            <!-- Without their versions, the jars of Jackson 2 and 3 have the same names. -->
+            <execution>
+              <id>copy-jackson-2</id>
+              <phase>package</phase>
+              <goals>
+                <goal>copy-dependencies</goal>
+              </goals>
+              <configuration>
+                <includeGroupIds>com.fasterxml.jackson.core</includeGroupIds>
+                <prependGroupId>true</prependGroupId>
               </configuration>
             </execution>
           </executions>
+          <configuration>
+            <includeScope>runtime</includeScope>
+            <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            <overWriteIfNewer>true</overWriteIfNewer>
+            <stripVersion>true</stripVersion>
+            <silent>true</silent>
+          </configuration>
         </plugin>
         <plugin>
           <groupId>com.diffplug.spotless</groupId>

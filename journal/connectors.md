@@ -6,9 +6,24 @@ Moving the test clock along with the file would need no disk. But one event from
 late, and a table exported by user would be nearly all refused. So `replay` sorts by minute through a spool with no name,
 in 32 MB of memory, and the counts no longer depend on the order of the minutes in the file.
 
-The clock stops only every 30 minutes, since an early event counts in its own minute. A ledger holds 16 MiB of rows for
-future minutes and then answers `retry`, which with a clock that waits for verdicts would be a deadlock. So the clock also
-stops when a bound on those rows reaches 8 MiB.
+The clock first stopped only every 30 minutes, or when the rows for future minutes neared what a ledger holds. That was
+a leak: the clock forgets ids, and everyone's events decided where it stopped, so one event turned 5,000 other listeners' plays into
+duplicates.
+
+| Clock | A day with 50 events in each minute, shared machine | |
+|---|---|---|
+| Stops where the data need it | 16 s | One listener changes others' verdicts. |
+| A fixed grid of 30 minutes | Not built | A ledger holds 16 MiB of future rows, so a busy half hour would wait for ever. |
+| As before, with the day in each id and a lateness of 24 h | Not built | Holds only while nothing else reads the clock, and makes large caps keep ids all day. |
+| At each event's own minute (chosen) | 60 s | Two round trips for each minute that has events. A minute of over 8 MiB stopped the clock before, too. |
+
+A week without events used to be refused, which let one stray event decide whether there was output. And once caps are
+learned from earlier days, a stray event before the first real day would change that day's caps. `DayChoice` defines the result over the
+whole calendar, from listings alone. Running several small days on one cluster, and again from the first that lists a key,
+would save starting nodes, but draws that day's noise twice.
+
+The node could watch for its parent's death itself, but it would delete files that its own threads are writing, and it dies
+with the parent when a scheduler kills the group. So a small process in a session of its own does that.
 
 It publishes whole days, as a range from the first event to the last would give away one listener's time without noise.
 Its cluster is a test cluster, which would accept any epsilon, so `replay` enforces the limit itself.
@@ -27,7 +42,7 @@ and nothing else, and saves pausing and resuming partitions.
 - Two connectors in one group shared 400,000 records, were stopped by SIGTERM, and left nothing to read again.
 - Ids from offsets include the record's timestamp. A topic that is made again reuses offsets, and new plays would pass
   for duplicates.
-- A refusal that is too large for its topic would fail for ever at one offset, so its text is left out.
+- A refusal that is too large for its topic would fail for ever at one offset, so it goes in parts.
 
 ## `export --kafka` keeps its place in the topic
 
@@ -40,3 +55,6 @@ and nothing else, and saves pausing and resuming partitions.
 A release is one transaction, which also fences a second exporter. Markers go to every partition, since Kafka orders
 nothing across them. Kafka's consumers read uncommitted records by default, so the markers are sent only after every row is
 stored.
+
+A topic whose markers have expired looks new but for its first offset, which is no longer 0. `--from` cannot say where to go on, since it
+stays in a supervisor's command line and would repeat everything. Hence an option that is refused whenever it is not needed.

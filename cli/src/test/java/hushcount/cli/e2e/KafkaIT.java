@@ -71,6 +71,7 @@ class KafkaIT {
     private LocalCluster cluster;
     private Admin admin;
     private Path work;
+    private String group;
 
     @BeforeAll
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
@@ -82,6 +83,7 @@ class KafkaIT {
                 .testClock(START)
                 .javaOptions(LocalCluster.QUICK_START)
                 .start();
+        group = "hushcount-" + cluster.api(Role.OPERATOR).status().cluster();
         admin = Admin.create(broker.client(Map.of()));
         join(admin.createTopics(Stream.of("plays", "refused", "releases", "held", "odd", "odd-refused")
                         .map(name -> new NewTopic(name, PARTITIONS, (short) 1))
@@ -382,7 +384,6 @@ class KafkaIT {
     }
 
     private long committed() {
-        String group = "hushcount-" + cluster.api(Role.OPERATOR).status().cluster();
         return join(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()).values().stream()
                 .mapToLong(OffsetAndMetadata::offset)
                 .sum();
