@@ -249,6 +249,7 @@ public final class AdminCommand {
                 rows.isEmpty() ? "No events on " + answer.required("day").asString() + "." : Table.of(rows));
         answer.required("missing_nodes")
                 .forEach(node -> System.out.println("Incomplete: " + node.asString() + " did not answer."));
+        answer.required("losses").forEach(loss -> System.out.println("Incomplete: " + loss.asString()));
     }
 
     @Command(name = "clock", header = "Move a test cluster's clock forward.")

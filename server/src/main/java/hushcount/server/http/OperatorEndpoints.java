@@ -122,6 +122,7 @@ final class OperatorEndpoints {
         answer.put("day", Minutes.formatDay(day));
         answer.put("rows", rows);
         answer.put("missing_nodes", totals.missingNodes());
+        answer.put("losses", totals.losses());
         exchange.reply().json(answer);
     }
 

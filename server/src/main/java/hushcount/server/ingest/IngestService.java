@@ -13,6 +13,7 @@ import hushcount.server.config.Genesis;
 import hushcount.server.config.Json;
 import hushcount.server.config.Minutes;
 import hushcount.server.config.NodeAddress;
+import hushcount.server.config.NodeDirectory;
 import hushcount.server.config.Role;
 import hushcount.server.config.Token;
 import hushcount.server.peer.PeerMethod;
@@ -30,7 +31,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +52,8 @@ public final class IngestService implements AutoCloseable {
 
     private static final Duration FOR_TOTALS = Duration.ofSeconds(3);
 
-    /** A day's verdicts on all nodes but the missing ones, which did not answer. */
-    public record Totals(Tally tally, List<String> missingNodes) {}
+    /** A day's verdicts on all nodes but the missing ones, which did not answer, and but for the losses. */
+    public record Totals(Tally tally, List<String> missingNodes, List<String> losses) {}
 
     private final Environment env;
     private final Genesis genesis;
@@ -66,7 +69,7 @@ public final class IngestService implements AutoCloseable {
     public IngestService(
             Environment env,
             Genesis genesis,
-            Path directory,
+            NodeDirectory directory,
             ClusterView views,
             Peers peers,
             RpcHandler ledger,
@@ -77,7 +80,7 @@ public final class IngestService implements AutoCloseable {
         this.views = views;
         this.peers = peers;
         this.ledger = ledger;
-        totals = new VerdictTotals(env, directory);
+        totals = new VerdictTotals(env, genesis, peers.self(), directory.data().resolve("ingest"), directory.startMark(), views);
         events = Counter.builder()
                 .name("hushcount_ingest_events_total")
                 .help("Verdicts that this node gave to producers")
@@ -165,31 +168,32 @@ public final class IngestService implements AutoCloseable {
 
     /** The day that verdicts are filed under now. */
     public int today() {
-        return Minutes.day(
-                Minutes.of(genesis.onTestClock() ? view().progress().testClockMillis() : env.currentTimeMillis()));
+        return totals.today(view());
     }
 
     /** Asks every node, and waits a few seconds at most. */
     public Totals totals(int day) {
-        Map<String, CompletableFuture<@Nullable Tally>> answers = new TreeMap<>();
+        Map<String, CompletableFuture<VerdictTotals.@Nullable Day>> answers = new TreeMap<>();
         for (NodeAddress node : view().topology().roster().nodes()) {
             answers.put(
                     node.id(),
                     peers.call(Peers.Lane.REQUESTS, node.id(), PeerMethod.VERDICT_TOTALS, Json.write(day), FOR_TOTALS)
-                            .<@Nullable Tally>handle(
-                                    (answer, failure) -> failure == null ? Json.read(answer, Tally.class) : null));
+                            .<VerdictTotals.@Nullable Day>handle(
+                                    (answer, failure) -> failure == null ? Json.read(answer, VerdictTotals.Day.class) : null));
         }
         Tally sum = Tally.EMPTY;
+        Set<String> losses = new TreeSet<>();
         List<String> missing = new ArrayList<>();
         for (var answer : answers.entrySet()) {
-            Tally tally = answer.getValue().join();
-            if (tally == null) {
+            VerdictTotals.Day share = answer.getValue().join();
+            if (share == null) {
                 missing.add(answer.getKey());
             } else {
-                sum = sum.plus(tally);
+                sum = sum.plus(share.tally());
+                losses.addAll(share.losses());
             }
         }
-        return new Totals(sum, missing);
+        return new Totals(sum, missing, List.copyOf(losses));
     }
 
     @Override

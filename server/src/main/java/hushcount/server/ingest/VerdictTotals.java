@@ -2,7 +2,12 @@ package hushcount.server.ingest;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.Publication;
+import hushcount.server.cluster.View;
+import hushcount.server.config.Genesis;
 import hushcount.server.config.Json;
+import hushcount.server.config.NodeAddress;
 import hushcount.server.config.Minutes;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.DamagedFileException;
@@ -19,12 +24,14 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The verdicts that this node gave to producers, in a file for each day. They are exact counts, for operators only. A
- * crash loses those of the last few seconds.
+ * crash loses those of the last few seconds, which {@link VerdictLosses} then says.
  */
 final class VerdictTotals implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(VerdictTotals.class);
@@ -32,15 +39,39 @@ final class VerdictTotals implements AutoCloseable {
     private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
 
     private final Environment env;
+    private final Genesis genesis;
+    private final String self;
     private final Path directory;
+    private final Path startMark;
+    private final ClusterView views;
+    private final AtomicReference<@Nullable View> firstView = new AtomicReference<>();
     private final Map<Integer, Tally> unsaved = new ConcurrentHashMap<>();
     // One thread reads and writes the files, so a tally is never seen in both places or in neither.
     private final ExecutorService files;
+    private final VerdictLosses losses;
+    private boolean newDisk;
+    private boolean closed;
 
-    VerdictTotals(Environment env, Path directory) throws IOException {
+    /** @param losses a sentence for each share of the day's verdicts that may be lost */
+    record Day(Tally tally, List<String> losses) {}
+
+    /** @param startMark a file off the data's disk, which tells an emptied disk from a new node's */
+    VerdictTotals(Environment env, Genesis genesis, String self, Path directory, Path startMark, ClusterView views)
+            throws IOException {
         this.env = env;
+        this.genesis = genesis;
+        this.self = self;
+        this.startMark = startMark;
+        this.views = views;
         files = env.pool("verdict-totals", Urgency.BULK, 1);
+        newDisk = !Files.exists(directory);
         this.directory = Directories.create(directory);
+        losses = new VerdictLosses(directory.resolve("losses"), self);
+        if (newDisk && Files.exists(startMark)) {
+            losses.noteNewDisk();
+        }
+        views.onChange(() -> firstView.compareAndSet(null, views.current()));
+        save(false);
         saveSoon();
     }
 
@@ -49,7 +80,7 @@ final class VerdictTotals implements AutoCloseable {
                 SAVE_EVERY,
                 () -> files.execute(() -> {
                     saveSoon();
-                    save();
+                    save(false);
                 }));
     }
 
@@ -57,20 +88,64 @@ final class VerdictTotals implements AutoCloseable {
         unsaved.merge(day, tally, Tally::plus);
     }
 
-    CompletableFuture<Tally> of(int day) {
-        return CompletableFuture.supplyAsync(() -> saved(day).plus(unsaved.getOrDefault(day, Tally.EMPTY)), files);
+    /** The day that verdicts are filed under now. */
+    int today(View view) {
+        return Minutes.day(
+                Minutes.of(genesis.onTestClock() ? view.progress().testClockMillis() : env.currentTimeMillis()));
     }
 
-    private void save() {
-        for (int day : List.copyOf(unsaved.keySet())) {
-            Tally fresh = Objects.requireNonNull(unsaved.remove(day));
-            try {
-                AtomicFile.write(file(day), FORMAT, Json.write(saved(day).plus(fresh)));
-            } catch (IOException | UncheckedIOException e) {
-                add(day, fresh);
-                LOG.warn("Cannot save the verdict totals: {}", e.toString());
-                return;
+    CompletableFuture<Day> of(int day) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    observe();
+                    return new Day(saved(day).plus(unsaved.getOrDefault(day, Tally.EMPTY)), losses.of(day));
+                },
+                files);
+    }
+
+    private void observe() {
+        View view = views.current();
+        if (view == null) {
+            return;
+        }
+        if (newDisk && replacesAFounder(Objects.requireNonNullElse(firstView.get(), view))) {
+            losses.noteNewDisk();
+        }
+        newDisk = false;
+        losses.observe(today(view), view.topology().roster().nodes().stream().map(NodeAddress::id).toList());
+    }
+
+    /** A machine that got a fresh folder has no start mark, but finds its cluster long under way. */
+    private boolean replacesAFounder(View first) {
+        Publication published = first.progress().published();
+        return published != null
+                && published.minute() > first.topology().origin().firstMinute()
+                && genesis.nodes().stream().anyMatch(node -> node.id().equals(self));
+    }
+
+    private void save(boolean closing) {
+        closed |= closing;
+        observe();
+        try {
+            for (int day : List.copyOf(unsaved.keySet())) {
+                save(day);
             }
+            losses.save(closed);
+            if (!Files.exists(startMark)) {
+                Files.createFile(startMark);
+            }
+        } catch (IOException | UncheckedIOException e) {
+            LOG.warn("Cannot save the verdict totals: {}", e.toString());
+        }
+    }
+
+    private void save(int day) throws IOException {
+        Tally fresh = Objects.requireNonNull(unsaved.remove(day));
+        try {
+            AtomicFile.write(file(day), FORMAT, Json.write(saved(day).plus(fresh)));
+        } catch (IOException | UncheckedIOException e) {
+            add(day, fresh);
+            throw e;
         }
     }
 
@@ -79,6 +154,7 @@ final class VerdictTotals implements AutoCloseable {
             return Files.exists(file(day)) ? Json.read(AtomicFile.read(file(day), FORMAT), Tally.class) : Tally.EMPTY;
         } catch (DamagedFileException e) {
             LOG.warn("This node's verdict totals of {} start again from 0: {}", Minutes.formatDay(day), e.getMessage());
+            losses.noteDamage(day);
             return Tally.EMPTY;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -91,7 +167,7 @@ final class VerdictTotals implements AutoCloseable {
 
     @Override
     public void close() {
-        files.execute(this::save);
+        files.execute(() -> save(true));
         files.close();
     }
 }

@@ -9,6 +9,7 @@ import hushcount.server.config.Json;
 import hushcount.server.config.Minutes;
 import hushcount.server.config.NodeAddress;
 import hushcount.server.config.NodeConfig;
+import hushcount.server.config.NodeDirectory;
 import hushcount.server.config.Role;
 import hushcount.server.config.Settings;
 import hushcount.server.config.Token;
@@ -122,7 +123,7 @@ final class StagedNode implements AutoCloseable {
         ingest = new IngestService(
                 Environment.SYSTEM,
                 config.genesis(),
-                directory.resolve("ingest"),
+                new NodeDirectory(directory),
                 controller,
                 new FalliblePeers(),
                 this::judge,

@@ -1,0 +1,105 @@
+package hushcount.server.ingest;
+
+import hushcount.server.config.Json;
+import hushcount.server.store.AtomicFile;
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.FileFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The days for which this node knows verdict totals to be lacking: its own, or a former member's. For one thread. */
+final class VerdictLosses {
+    private static final FileFormat FORMAT = new FileFormat("VLOS", 1);
+    private static final int EVER = Integer.MIN_VALUE;
+    private static final String CRASHED = "stopped abruptly, and may have lost its last two seconds";
+    private static final String NEW_DISK = "started with an empty disk, and has lost what it had counted before";
+    private static final String DAMAGED = "found its totals damaged";
+    private static final String LEFT = "has left the cluster with its share";
+
+    private record Loss(String node, String cause, int firstDay, int lastDay) {}
+
+    /**
+     * @param lastDay the latest day that this node has seen
+     * @param unlessClosed what a start that finds this file has lost from that day on; null after a clean stop
+     * @param members the day on which each was first seen
+     */
+    private record Saved(int lastDay, @Nullable String unlessClosed, Map<String, Integer> members, List<Loss> losses) {}
+
+    private final Path file;
+    private final String self;
+    private final Map<String, Integer> members = new TreeMap<>();
+    private final List<Loss> losses = new ArrayList<>();
+    private int lastDay = EVER;
+    /** A loss that ends today, while it is not yet known which day that is. */
+    private @Nullable String pending;
+
+    private @Nullable Saved saved;
+
+    VerdictLosses(Path file, String self) throws IOException {
+        this.file = file;
+        this.self = self;
+        try {
+            if (Files.exists(file)) {
+                Saved found = Json.read(AtomicFile.read(file, FORMAT), Saved.class);
+                lastDay = found.lastDay;
+                pending = found.unlessClosed;
+                members.putAll(found.members);
+                losses.addAll(found.losses);
+            }
+        } catch (DamagedFileException e) {
+            pending = DAMAGED;
+        }
+    }
+
+    void noteNewDisk() {
+        pending = NEW_DISK;
+        lastDay = EVER;
+    }
+
+    void noteDamage(int day) {
+        Loss loss = new Loss(self, DAMAGED, day, day);
+        if (!losses.contains(loss)) {
+            losses.add(loss);
+        }
+    }
+
+    void observe(int today, List<String> nodes) {
+        if (pending != null) {
+            losses.add(new Loss(self, pending, lastDay, today));
+            pending = null;
+        }
+        lastDay = today;
+        int firstSeen = members.isEmpty() ? EVER : today;
+        nodes.forEach(node -> members.putIfAbsent(node, firstSeen));
+        if (members.size() > nodes.size()) {
+            Map<String, Integer> gone = new TreeMap<>(members);
+            nodes.forEach(gone::remove);
+            gone.forEach((node, since) -> losses.add(new Loss(node, LEFT, since, today)));
+            members.keySet().removeAll(gone.keySet());
+        }
+    }
+
+    /** A sentence for each loss on that day. */
+    List<String> of(int day) {
+        return losses.stream()
+                .filter(loss -> day >= loss.firstDay && day <= loss.lastDay)
+                .map(loss -> loss.node + " " + loss.cause + ".")
+                .toList();
+    }
+
+    /** @param closing whether every verdict is saved, and no more will come */
+    void save(boolean closing) throws IOException {
+        String unlessClosed = pending != null || closing ? pending : CRASHED;
+        Saved now = new Saved(lastDay, unlessClosed, new TreeMap<>(members), List.copyOf(losses));
+        if (!now.equals(saved)) {
+            AtomicFile.write(file, FORMAT, Json.write(now));
+            saved = now;
+        }
+    }
+}
