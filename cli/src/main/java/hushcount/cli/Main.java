@@ -1,5 +1,7 @@
 package hushcount.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hushcount.cli.admin.AdminCommand;
 import hushcount.cli.admin.StatusCommand;
 import hushcount.cli.api.Connection;
@@ -17,6 +19,8 @@ import hushcount.cli.send.SendCommand;
 import hushcount.cli.setup.InitCommand;
 import hushcount.cli.setup.NodeCommand;
 import hushcount.wire.Program;
+import hushcount.cli.api.StandardOutput;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,6 +45,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         footer = {"", "New here? Run 'hushcount demo'. 'hushcount COMMAND --help' explains a command."},
         versionProvider = Main.Version.class)
 public final class Main {
+    private static final int AS_IF_BY_SIGPIPE = 128 + 13;
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             UpCommand.class,
@@ -74,6 +79,7 @@ public final class Main {
     }
 
     public static void main(String[] args) {
+        System.setOut(new PrintStream(StandardOutput.STREAM, true, UTF_8));
         CommandLine root = commandLine(args);
         int code = root.execute(args);
         for (CommandLine command : root.getSubcommands().values()) {
@@ -83,8 +89,10 @@ public final class Main {
                 }
             }
         }
-        // System.out keeps a full disk to itself, and a script would take a cut-off answer for the whole.
-        if (System.out.checkError()) {
+        if (StandardOutput.STREAM.hasReaderLeft()) {
+            code = AS_IF_BY_SIGPIPE;
+        } else if (System.out.checkError()) {
+            // System.out keeps a full disk to itself, and a script would take a cut-off answer for the whole.
             System.err.println("hushcount: standard output could not be written in full");
             code = ExitCode.SOFTWARE;
         }
@@ -127,7 +135,9 @@ public final class Main {
 
     private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed) {
         LoggerFactory.getLogger(Main.class).debug("The command failed", failure);
-        command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + Failure.describe(failure));
+        if (!StandardOutput.STREAM.hasReaderLeft() || !Failure.describe(failure).contains(StandardOutput.BROKEN_PIPE)) {
+            command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + Failure.describe(failure));
+        }
         return ExitCode.SOFTWARE;
     }
 }

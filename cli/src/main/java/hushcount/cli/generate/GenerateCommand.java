@@ -12,8 +12,7 @@ import hushcount.generator.load.LoadDriver;
 import hushcount.generator.load.Share;
 import hushcount.generator.load.Tally;
 import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
+import hushcount.cli.api.StandardOutput;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -126,7 +125,7 @@ public final class GenerateCommand implements Callable<Integer> {
     private static OutputStream open(Path file, double bytes) throws IOException {
         if (file.toString().equals("-")) {
             // Unlike System.out, this reports a closed pipe.
-            return new FileOutputStream(FileDescriptor.out);
+            return StandardOutput.STREAM;
         }
         boolean compress = new OutputName(file).isCompressed();
         Path place = Files.exists(file)

@@ -8,8 +8,7 @@ import hushcount.cli.api.OutputName;
 import hushcount.cli.kafka.Kafka;
 import hushcount.server.config.Role;
 import hushcount.server.read.format.RowFormat;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
+import hushcount.cli.api.StandardOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,8 +93,7 @@ public final class ExportCommand implements Callable<Integer> {
         } else if (to != null) {
             throw new Failure("--to needs --from");
         } else if (out == null) {
-            // Unlike System.out, this reports a full disk.
-            download.copy(minute, new FileOutputStream(FileDescriptor.out));
+            download.copy(minute, StandardOutput.STREAM);
         } else {
             download.save(minute, out);
         }

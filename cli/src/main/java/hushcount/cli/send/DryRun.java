@@ -2,8 +2,7 @@ package hushcount.cli.send;
 
 import hushcount.server.config.Json;
 import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
+import hushcount.cli.api.StandardOutput;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -13,7 +12,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Prints each event as it was understood, and sends nothing. */
 final class DryRun implements Destination {
-    private final OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out));
+    private final OutputStream out = new BufferedOutputStream(StandardOutput.STREAM);
     private final List<String> fields;
     private final Refusals refusals;
     private long valid;

@@ -223,6 +223,31 @@ class CommandsIT {
 
     @Test
     @Order(5)
+    void aReaderThatLeavesEarlyIsNoError() {
+        Cli.Run run = new Cli(Path.of("sh"), work, Map.of())
+                .run("-c", "for c in status export; do \"$0\" $c --dir cluster | true; done", operator.launcher());
+        run.ok();
+        assertThat(run.err()).isEmpty();
+    }
+
+    @Test
+    @Order(6)
+    void aHistoryWithoutIdsCanBeSentAgainInAnotherFormat() throws IOException {
+        Files.writeString(work.resolve("history.csv"), "user,track,region,time\nh,a,IS,@\nh,b,IS,@\n".replace("@", START.toString()));
+        Files.writeString(work.resolve("later.json"), """
+                [{"time": "2026-03-06T06:00:00+01:00", "user": "h", "track": "b", "region": "IS", "skipped": false},
+                 {"time": "2026-03-06T06:00:01+01:00", "user": "h", "track": "b", "region": "IS"}]""");
+        producer.run("send", "history.csv").failsWith("--ids-from-content");
+        producer.run("send", "history.csv", "--field", "user=a", "--field", "user=b").failsWith("user twice");
+
+        JsonNode totals = producer.run("send", "history.csv", "later.json", "--ids-from-content", "--json").json();
+
+        assertThat(totals.required("counted").asInt()).isEqualTo(3);
+        assertThat(totals.required("duplicate").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    @Order(5)
     void aReplacementThatCannotFinishAddsNoNode() {
         Cli.in(work)
                 .run("admin", "replace", "n1", "127.0.0.1:" + FreePorts.find(1), "--dir", "cluster")
@@ -264,7 +289,7 @@ class CommandsIT {
         assertThat(operator.run("admin", "audit").ok())
                 .containsSubsequence("create-token grafana", "revoke-token grafana", "apply-config")
                 .doesNotContain(secret);
-        assertThat(operator.run("admin", "verdicts").ok()).containsPattern("ingest .* 5,302");
+        assertThat(operator.run("admin", "verdicts").ok()).containsPattern("ingest .* 5,302").doesNotContain("Incomplete");
         assertThat(operator.run("status").ok()).contains("2026-03-06T05:01:00Z").containsPattern("n1 .* up");
     }
 
@@ -306,6 +331,7 @@ class CommandsIT {
         assertThat(Eventually.holdsWithin(
                         Cli.PATIENCE, () -> cluster.api(Role.OPERATOR).status().withheld() != null))
                 .isTrue();
+        assertThat(operator.run("admin", "verdicts").ok()).contains("Incomplete: n1 stopped abruptly");
         assertThat(operator.run("status").ok()).contains("WITHHELD", "rolled back", "admin abandon-day");
         assertThat(operator.run("admin", "abandon-day").ok()).contains("resumes at 2026-03-07T00:00:00Z");
 

@@ -145,6 +145,8 @@ class NoisyClusterIT {
         for (LocalNode node : cluster.nodes()) {
             assertThat(everything(cluster.api(node, Role.ANALYST))).isEqualTo(published);
         }
+        assertThat(cluster.api(Role.OPERATOR).get("/v1/verdicts").text())
+                .contains("n1 stopped abruptly", "n2 started with an empty disk");
     }
 
     @Test
