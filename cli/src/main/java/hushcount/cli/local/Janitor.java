@@ -73,11 +73,16 @@ final class Janitor {
                 if (Files.isDirectory(other, LinkOption.NOFOLLOW_LINKS)
                         && Files.exists(other.resolve(MARK))
                         && Files.getOwner(other).equals(Files.getOwner(own))
-                        && !DirectoryLock.isHeld(other)) {
-                    remove(other);
+                        && !isInUse(other)) {
+                    Directories.deleteTree(other);
                 }
             }
         }
+    }
+
+    private static boolean isInUse(Path cluster) throws IOException {
+        return DirectoryLock.isHeld(cluster)
+                || new ClusterDirectory(cluster).nodes().stream().anyMatch(node -> DirectoryLock.isHeld(node.root()));
     }
 
     private static void remove(Path cluster) throws IOException {
