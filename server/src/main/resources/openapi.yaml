@@ -26,6 +26,14 @@ paths:
           description: Some events are refused.
           content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/ingest/cluster:
+    get:
+      summary: The cluster's id (role ingest)
+      responses:
+        "200":
+          description: For producers that keep a position for each cluster, as the Kafka connector does.
+          content: {application/json: {schema: {type: object, required: [cluster], properties: {cluster: {type: string}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/ingest/route:
     get:
       summary: The route table of the binary protocol (role ingest)
@@ -491,10 +499,11 @@ components:
         problems: {type: array, items: {type: string}}
     Verdicts:
       type: object
-      required: [day, rows, missing_nodes]
+      required: [day, rows, missing_nodes, losses]
       additionalProperties: false
       properties:
         day: {type: string, format: date}
+        losses: {description: "A sentence for each crash, emptied disk or former node that may have taken verdicts of the day with it.", type: array, items: {type: string}}
         missing_nodes: {description: "Nodes that did not answer, whose verdicts are left out.", type: array, items: {type: string}}
         rows:
           type: array

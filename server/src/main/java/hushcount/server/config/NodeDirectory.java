@@ -20,6 +20,11 @@ public record NodeDirectory(Path root) {
         return root.resolve("roster");
     }
 
+    /** Empty, and there once the node has run. */
+    public Path startMark() {
+        return root.resolve("started");
+    }
+
     public Path data() {
         return root.resolve("data");
     }

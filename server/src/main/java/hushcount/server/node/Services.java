@@ -84,7 +84,7 @@ public final class Services implements AutoCloseable {
             controller = running.keep(new ControllerService(
                     env, genesis, peers, raft, rosters, wallClock, new Inquest(env, peers, link, ledger, counter)));
             ingest = running.keep(
-                    new IngestService(env, genesis, data.resolve("ingest"), link, peers, ledger::ingest, metrics));
+                    new IngestService(env, genesis, directory, link, peers, ledger::ingest, metrics));
             ready = new Readiness(env, self, link, controller::ready, ledger::report);
             backups = new SealedBackups(genesis, authority, link, counter.backups());
         } catch (IOException | RuntimeException e) {
