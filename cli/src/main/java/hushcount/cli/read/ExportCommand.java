@@ -5,10 +5,10 @@ import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.OutputName;
+import hushcount.cli.api.StandardOutput;
 import hushcount.cli.kafka.Kafka;
 import hushcount.server.config.Role;
 import hushcount.server.read.format.RowFormat;
-import hushcount.cli.api.StandardOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,8 +118,8 @@ public final class ExportCommand implements Callable<Integer> {
             throw new Failure("--kafka takes no --minute, --out or --format");
         }
         try (TopicSink sink = new TopicSink(api, keys.question(), options.load(), options.topic())) {
-            Optional<Instant> next = sink.nextRelease(options.resumeAt)
-                    .filter(minute -> from == null || minute.isAfter(from));
+            Optional<Instant> next =
+                    sink.nextRelease(options.resumeAt).filter(minute -> from == null || minute.isAfter(from));
             next.ifPresent(
                     minute -> System.err.println("Going on from " + minute + ", after the topic's last release."));
             run(api, new ReleaseWalk(api, next.orElseGet(() -> first(api)), sink));

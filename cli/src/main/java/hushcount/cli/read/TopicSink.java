@@ -65,8 +65,9 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
      */
     Optional<Instant> nextRelease(@Nullable Instant resumeAt) {
         if (lostItsPlace && resumeAt == null) {
-            throw new Failure("Kafka has deleted the last marker in " + topic + ", so going on could skip or repeat"
-                    + " releases. Run this once with --resume-at, and the minute after the last one that was published.");
+            throw new Failure(
+                    "Kafka has deleted the last marker in " + topic + ", so going on could skip or repeat"
+                            + " releases. Run this once with --resume-at, and the minute after the last one that was published.");
         }
         if (!lostItsPlace && resumeAt != null) {
             throw new Failure("leave out --resume-at: " + topic + " has not lost its last marker");

@@ -3,7 +3,6 @@ package hushcount.cli.replay;
 import static hushcount.cli.replay.Replay.isPrivate;
 
 import hushcount.cli.api.Failure;
-import hushcount.cli.local.LocalCluster;
 import hushcount.cli.send.FileSource;
 import hushcount.cli.send.LayoutOptions;
 import hushcount.cli.send.Progress;
@@ -11,17 +10,13 @@ import hushcount.cli.send.RefusalOptions;
 import hushcount.cli.send.Refusals;
 import hushcount.cli.send.SendCommand;
 import hushcount.cli.send.Totals;
-import hushcount.cli.send.Uploader;
 import hushcount.cli.setup.CreationOptions;
-import hushcount.client.HushcountClient;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Parameters;
 import hushcount.server.config.Json;
 import hushcount.server.config.Minutes;
-import hushcount.server.config.Role;
 import hushcount.server.config.Settings;
 import hushcount.server.read.format.RowFormat;
-import hushcount.wire.EventRules;
 import hushcount.wire.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +25,6 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -191,7 +185,10 @@ public final class ReplayCommand implements Callable<Integer> {
                         ? "Wrote no releases to " + out + ", only replay.json."
                         : "Wrote %s releases of %s to %s."
                                 .formatted(
-                                        Totals.grouped(written.stream().mapToLong(Days::minutes).sum() / every.toMinutes()),
+                                        Totals.grouped(written.stream()
+                                                        .mapToLong(Days::minutes)
+                                                        .sum()
+                                                / every.toMinutes()),
                                         written.stream().map(Days::toString).collect(Collectors.joining(", ")),
                                         out));
         if (events == 0) {
@@ -204,9 +201,11 @@ public final class ReplayCommand implements Callable<Integer> {
         }
         List<Days> run = result.stretches().stream().map(DayChoice.Stretch::run).toList();
         if (!written.equals(run) || run.size() > 1) {
-            Progress.note("The replay ran " + new Days(run.getFirst().first(), run.getLast().last())
-                    + ". Days at its ends and gaps of over a week that list no key were left out, since they would give"
-                    + " away that someone had an event. To get their empty releases, name the days with --from and --to.");
+            Progress.note(
+                    "The replay ran "
+                            + new Days(run.getFirst().first(), run.getLast().last())
+                            + ". Days at its ends and gaps of over a week that list no key were left out, since they would give"
+                            + " away that someone had an event. To get their empty releases, name the days with --from and --to.");
         }
         Progress.note(
                 isPrivate(privacy)

@@ -1,8 +1,8 @@
 package hushcount.cli.send;
 
+import hushcount.cli.api.StandardOutput;
 import hushcount.server.config.Json;
 import java.io.BufferedOutputStream;
-import hushcount.cli.api.StandardOutput;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;

@@ -124,7 +124,12 @@ public final class SendCommand implements Callable<Integer> {
     /** Two clusters in one group would each get a part of the topic. */
     private String defaultGroup() throws IOException {
         return "hushcount-"
-                + connection.api(Role.INGEST).read("/v1/ingest/cluster").require().required("cluster").asString();
+                + connection
+                        .api(Role.INGEST)
+                        .read("/v1/ingest/cluster")
+                        .require()
+                        .required("cluster")
+                        .asString();
     }
 
     private int send(Source source, HushcountClient client, List<String> fields, Refusals refusals) throws IOException {

@@ -5,23 +5,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerValidatorCallbackHandler;
+import org.jose4j.jwk.EcJwkGenerator;
+import org.jose4j.jwk.EllipticCurveJsonWebKey;
+import org.jose4j.jwk.JsonWebKeySet;
+import org.jose4j.jws.JsonWebSignature;
+import org.jose4j.jwt.JwtClaims;
+import org.jose4j.keys.EllipticCurves;
+import org.jose4j.lang.JoseException;
 
 /** A real Kafka broker on loopback, as a process of its own. Its clients must log in by SASL. */
 final class Broker implements AutoCloseable {
-    /** The broker takes unsigned tokens. */
     static final String OAUTH_LOGIN = "org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required";
 
     private static final String LOGIN = "org.apache.kafka.common.security.plain.PlainLoginModule required";
 
     final String address;
     private final Process process;
+    private final EllipticCurveJsonWebKey issuerKey;
 
     /** Returns at once. Kafka's clients wait for it. */
-    Broker(Path home) throws IOException {
+    Broker(Path home) throws IOException, JoseException {
+        issuerKey = EcJwkGenerator.generateJwk(EllipticCurves.P256);
+        issuerKey.setKeyId("only");
+        URI publicKeys = Files.writeString(home.resolve("jwks.json"), new JsonWebKeySet(issuerKey).toJson())
+                .toUri();
         int port = FreePorts.find(1);
         address = "127.0.0.1:" + port;
         Path settings = Files.writeString(home.resolve("server.properties"), """
@@ -33,7 +46,11 @@ final class Broker implements AutoCloseable {
                 controller.listener.names=CONTROLLER
                 controller.quorum.voters=1@%2$s
                 sasl.enabled.mechanisms=PLAIN,OAUTHBEARER
-                listener.name.client.oauthbearer.sasl.jaas.config=%6$s unsecuredLoginStringClaim_sub="broker";
+                listener.name.client.oauthbearer.sasl.jaas.config=%6$s;
+                listener.name.client.oauthbearer.sasl.server.callback.handler.class=%7$s
+                sasl.oauthbearer.jwks.endpoint.url=%8$s
+                sasl.oauthbearer.expected.audience=kafka
+                sasl.oauthbearer.expected.issuer=test
                 listener.name.client.plain.sasl.jaas.config=%4$s user_test="secret";
                 log.dirs=%5$s
                 group.initial.rebalance.delay.ms=0
@@ -44,12 +61,20 @@ final class Broker implements AutoCloseable {
                 transaction.state.log.min.isr=1
                 log.cleaner.dedupe.buffer.size=2097152
                 """.formatted(
-                        address, "127.0.0.1:" + (port + 1), "127.0.0.1:" + (port + 2), LOGIN, home.resolve("kafka"), OAUTH_LOGIN));
+                        address,
+                        "127.0.0.1:" + (port + 1),
+                        "127.0.0.1:" + (port + 2),
+                        LOGIN,
+                        home.resolve("kafka"),
+                        OAUTH_LOGIN,
+                        OAuthBearerValidatorCallbackHandler.class.getName(),
+                        publicKeys));
         process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx512m",
                         "-XX:+UseSerialGC",
                         LocalCluster.QUICK_START,
+                        "-Dorg.apache.kafka.sasl.oauthbearer.allowed.urls=" + publicKeys,
                         "-cp",
                         System.getProperty("java.class.path"),
                         Broker.class.getName(),
@@ -77,6 +102,22 @@ final class Broker implements AutoCloseable {
                 "security.protocol", "SASL_PLAINTEXT",
                 "sasl.mechanism", "PLAIN",
                 "sasl.jaas.config", LOGIN + " username=\"test\" password=\"" + password + "\";");
+    }
+
+    /** What an OAuth server that the broker trusts would issue. */
+    String accessToken() throws JoseException {
+        JwtClaims claims = new JwtClaims();
+        claims.setIssuer("test");
+        claims.setSubject("test");
+        claims.setAudience("kafka");
+        claims.setIssuedAtToNow();
+        claims.setExpirationTimeMinutesInTheFuture(60);
+        JsonWebSignature token = new JsonWebSignature();
+        token.setPayload(claims.toJson());
+        token.setKey(issuerKey.getPrivateKey());
+        token.setKeyIdHeaderValue(issuerKey.getKeyId());
+        token.setAlgorithmHeaderValue("ES256");
+        return token.getCompactSerialization();
     }
 
     Map<String, Object> client(Map<String, ?> more) {

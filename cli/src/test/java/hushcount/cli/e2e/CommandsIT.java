@@ -231,22 +231,6 @@ class CommandsIT {
     }
 
     @Test
-    @Order(6)
-    void aHistoryWithoutIdsCanBeSentAgainInAnotherFormat() throws IOException {
-        Files.writeString(work.resolve("history.csv"), "user,track,region,time\nh,a,IS,@\nh,b,IS,@\n".replace("@", START.toString()));
-        Files.writeString(work.resolve("later.json"), """
-                [{"time": "2026-03-06T06:00:00+01:00", "user": "h", "track": "b", "region": "IS", "skipped": false},
-                 {"time": "2026-03-06T06:00:01+01:00", "user": "h", "track": "b", "region": "IS"}]""");
-        producer.run("send", "history.csv").failsWith("--ids-from-content");
-        producer.run("send", "history.csv", "--field", "user=a", "--field", "user=b").failsWith("user twice");
-
-        JsonNode totals = producer.run("send", "history.csv", "later.json", "--ids-from-content", "--json").json();
-
-        assertThat(totals.required("counted").asInt()).isEqualTo(3);
-        assertThat(totals.required("duplicate").asInt()).isEqualTo(1);
-    }
-
-    @Test
     @Order(5)
     void aReplacementThatCannotFinishAddsNoNode() {
         Cli.in(work)
@@ -289,7 +273,9 @@ class CommandsIT {
         assertThat(operator.run("admin", "audit").ok())
                 .containsSubsequence("create-token grafana", "revoke-token grafana", "apply-config")
                 .doesNotContain(secret);
-        assertThat(operator.run("admin", "verdicts").ok()).containsPattern("ingest .* 5,302").doesNotContain("Incomplete");
+        assertThat(operator.run("admin", "verdicts").ok())
+                .containsPattern("ingest .* 5,302")
+                .doesNotContain("Incomplete");
         assertThat(operator.run("status").ok()).contains("2026-03-06T05:01:00Z").containsPattern("n1 .* up");
     }
 
@@ -342,5 +328,25 @@ class CommandsIT {
                         .ok()
                         .lines())
                 .containsExactly("rest/2026-03-06T0501Z.ndjson", "rest/2026-03-07T0000Z.ndjson");
+    }
+
+    @Test
+    @Order(8)
+    void aHistoryWithoutIdsCanBeSentAgainInAnotherFormat() throws IOException {
+        Files.writeString(
+                work.resolve("history.csv"),
+                "user,track,region,time\nh,a,IS,@\nh,b,IS,@\n".replace("@", "2026-03-07T00:01:00Z"));
+        Files.writeString(work.resolve("later.json"), """
+                [{"time": "2026-03-07T01:01:00+01:00", "user": "h", "track": "b", "region": "IS", "skipped": false},
+                 {"time": "2026-03-07T01:01:01+01:00", "user": "h", "track": "b", "region": "IS"}]""");
+        producer.run("send", "history.csv").failsWith("--ids-from-content");
+        producer.run("send", "history.csv", "--field", "user=a", "--field", "user=b")
+                .failsWith("user twice");
+
+        JsonNode totals = producer.run("send", "history.csv", "later.json", "--ids-from-content", "--json")
+                .json();
+
+        assertThat(totals.required("counted").asInt()).isEqualTo(3);
+        assertThat(totals.required("duplicate").asInt()).isEqualTo(1);
     }
 }

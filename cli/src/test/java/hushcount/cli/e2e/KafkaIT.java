@@ -5,28 +5,26 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Eventually;
 import hushcount.server.config.Json;
 import hushcount.server.config.Role;
 import hushcount.server.config.SettingsToml;
-import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Base64;
-import java.util.HashMap;
-import java.util.Random;
-import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -42,6 +40,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -74,7 +74,7 @@ class KafkaIT {
     private String group;
 
     @BeforeAll
-    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
+    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
         work = dir;
         broker = new Broker(dir);
         cluster = LocalCluster.builder(dir.resolve("cluster"))
@@ -291,12 +291,17 @@ class KafkaIT {
             var _ = producer.send(new ProducerRecord<>("odd", 0, null, large));
         }
 
-        start("send --topic odd --group odd --until-end --refused-topic odd-refused").finish().exits(3);
+        start("send --topic odd --group odd --until-end --refused-topic odd-refused")
+                .finish()
+                .exits(3);
 
         Map<String, ByteArrayOutputStream> kept = new HashMap<>();
         for (var record : read("odd-refused", "read_committed", records -> records.size() == 4)) {
             kept.computeIfAbsent(record.key(), _ -> new ByteArrayOutputStream())
-                    .writeBytes(Json.MAPPER.readTree(record.value()).required("record_base64").binaryValue());
+                    .writeBytes(Json.MAPPER
+                            .readTree(record.value())
+                            .required("record_base64")
+                            .binaryValue());
         }
         assertThat(kept.get("odd/0/0").toByteArray()).isEqualTo(latin);
         assertThat(kept.get("odd/0/1").toByteArray()).isEqualTo(large);
@@ -304,18 +309,15 @@ class KafkaIT {
 
     @Test
     @Order(7)
-    void aClientLogsInWithATokenFromAnOAuthServer() throws IOException {
-        long now = Instant.now().getEpochSecond();
-        String token = Stream.of("{\"alg\":\"none\"}", "{\"sub\":\"test\",\"iat\":%d,\"exp\":%d}".formatted(now, now + 3600), "")
-                .map(part -> Base64.getUrlEncoder().withoutPadding().encodeToString(part.getBytes(ISO_8859_1)))
-                .collect(Collectors.joining("."));
-        byte[] answer = Json.write(Map.of("access_token", token));
-        HttpServer issuer = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/token", exchange -> {
-            try (exchange) {
-                exchange.sendResponseHeaders(200, answer.length);
-                exchange.getResponseBody().write(answer);
-            }
-        });
+    void aClientLogsInWithATokenFromAnOAuthServer() throws Exception {
+        byte[] answer = Json.write(Map.of("access_token", broker.accessToken()));
+        HttpServer issuer = HttpServer.create(
+                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/token", exchange -> {
+                    try (exchange) {
+                        exchange.sendResponseHeaders(200, answer.length);
+                        exchange.getResponseBody().write(answer);
+                    }
+                });
         issuer.start();
         try {
             Files.writeString(work.resolve("oauth"), """
@@ -324,7 +326,10 @@ class KafkaIT {
                     sasl.jaas.config=%s clientId="test" clientSecret="secret";
                     sasl.login.callback.handler.class=%s
                     sasl.oauthbearer.token.endpoint.url=http://127.0.0.1:%d/token
-                    """.formatted(Broker.OAUTH_LOGIN, OAuthBearerLoginCallbackHandler.class.getName(), issuer.getAddress().getPort()));
+                    """.formatted(
+                            Broker.OAUTH_LOGIN,
+                            OAuthBearerLoginCallbackHandler.class.getName(),
+                            issuer.getAddress().getPort()));
             Cli.Run run = start("send --topic odd --dry-run", "oauth").finish();
             run.exits(3);
             assertThat(run.err()).contains("0 valid and 2 invalid");

@@ -147,7 +147,12 @@ class OfflineIT {
         run.await(() -> Files.exists(work.resolve("out/2026-03-05T0000Z.ndjson")));
         List<ProcessHandle> children = run.process().children().toList();
         try {
-            Path node = Path.of(temporary.toFile().listFiles((_, name) -> name.matches(".*\\d{3}"))[0].getPath(), "nodes/n1");
+            Path node = Path.of(
+                    temporary
+                            .toFile()
+                            .listFiles((_, name) -> name.matches(".*\\d{3}"))[0]
+                            .getPath(),
+                    "nodes/n1");
             ProcessHandle running = DirectoryLock.holder(node).orElseThrow();
 
             run.process().destroyForcibly();
@@ -155,7 +160,8 @@ class OfflineIT {
             // An orphan that nobody has reaped yet counts as alive, but has no command.
             Eventually.holdsWithin(
                     Cli.PATIENCE,
-                    () -> temporary.toFile().list().length == 1 && running.info().command().isEmpty());
+                    () -> temporary.toFile().list().length == 1
+                            && running.info().command().isEmpty());
             assertThat(running.info().command()).isEmpty();
             assertThat(temporary.toFile().list()).containsExactly("hushcount-other");
         } finally {

@@ -11,7 +11,6 @@ import hushcount.server.cluster.Refusal;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.Json;
-import hushcount.server.config.Minutes;
 import hushcount.server.config.NodeAddress;
 import hushcount.server.config.NodeDirectory;
 import hushcount.server.config.Role;
@@ -25,7 +24,6 @@ import hushcount.wire.Verdicts;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,7 +78,8 @@ public final class IngestService implements AutoCloseable {
         this.views = views;
         this.peers = peers;
         this.ledger = ledger;
-        totals = new VerdictTotals(env, genesis, peers.self(), directory.data().resolve("ingest"), directory.startMark(), views);
+        totals = new VerdictTotals(
+                env, genesis, peers.self(), directory.data().resolve("ingest"), directory.startMark(), views);
         events = Counter.builder()
                 .name("hushcount_ingest_events_total")
                 .help("Verdicts that this node gave to producers")
@@ -178,8 +177,8 @@ public final class IngestService implements AutoCloseable {
             answers.put(
                     node.id(),
                     peers.call(Peers.Lane.REQUESTS, node.id(), PeerMethod.VERDICT_TOTALS, Json.write(day), FOR_TOTALS)
-                            .<VerdictTotals.@Nullable Day>handle(
-                                    (answer, failure) -> failure == null ? Json.read(answer, VerdictTotals.Day.class) : null));
+                            .<VerdictTotals.@Nullable Day>handle((answer, failure) ->
+                                    failure == null ? Json.read(answer, VerdictTotals.Day.class) : null));
         }
         Tally sum = Tally.EMPTY;
         Set<String> losses = new TreeSet<>();

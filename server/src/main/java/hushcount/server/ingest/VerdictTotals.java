@@ -7,8 +7,8 @@ import hushcount.server.cluster.Publication;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.Json;
-import hushcount.server.config.NodeAddress;
 import hushcount.server.config.Minutes;
+import hushcount.server.config.NodeAddress;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
@@ -112,7 +112,9 @@ final class VerdictTotals implements AutoCloseable {
             losses.noteNewDisk();
         }
         newDisk = false;
-        losses.observe(today(view), view.topology().roster().nodes().stream().map(NodeAddress::id).toList());
+        losses.observe(
+                today(view),
+                view.topology().roster().nodes().stream().map(NodeAddress::id).toList());
     }
 
     /** A machine that got a fresh folder has no start mark, but finds its cluster long under way. */

@@ -83,8 +83,7 @@ public final class Services implements AutoCloseable {
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
             controller = running.keep(new ControllerService(
                     env, genesis, peers, raft, rosters, wallClock, new Inquest(env, peers, link, ledger, counter)));
-            ingest = running.keep(
-                    new IngestService(env, genesis, directory, link, peers, ledger::ingest, metrics));
+            ingest = running.keep(new IngestService(env, genesis, directory, link, peers, ledger::ingest, metrics));
             ready = new Readiness(env, self, link, controller::ready, ledger::report);
             backups = new SealedBackups(genesis, authority, link, counter.backups());
         } catch (IOException | RuntimeException e) {

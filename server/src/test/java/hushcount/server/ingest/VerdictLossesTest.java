@@ -23,7 +23,10 @@ class VerdictLossesTest {
     }
 
     private static List<Integer> daysWithLosses(VerdictLosses losses) {
-        return IntStream.range(0, 10).filter(day -> !losses.of(day).isEmpty()).boxed().toList();
+        return IntStream.range(0, 10)
+                .filter(day -> !losses.of(day).isEmpty())
+                .boxed()
+                .toList();
     }
 
     @Test
