@@ -81,7 +81,7 @@ class GenerateCommandTest {
             --schedule 5                  | a rate and a length
             --schedule 5:1s --rate 5      | takes the place of
             --producer 4/4                | from 0 to N - 1
-            --shape round                 | one of casual, counted
+            --shape round                 | one of albums, casual
             --late 2                      | the late share
             --rate 900M --duration 8760h  | no room
             """)
