@@ -48,6 +48,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is turning producers away."
           remedy: See 'hushcount status' for a full disk or memory. Otherwise add nodes.
+      - alert: CapsDoNotFit
+        expr: >-
+          sum(increase(hushcount_ingest_events_total{status="capped"}[6h]))
+          > 0.6 * sum(increase(hushcount_ingest_events_total{status=~"counted|capped"}[6h]))
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: The caps refuse most events, so counts are far below the raw ones.
+          remedy: >-
+            Leave caps.points out of the settings, and the caps follow the traffic from day to day.
+            If they already do and this lasts, add nodes or see 'hushcount plan'.
       - alert: ClosedDayLacksCopy
         expr: hushcount_counter_missing_days > 0
         for: 1h

@@ -446,6 +446,7 @@ components:
             per_key: {type: integer}
             per_hour: {type: [integer, "null"]}
             repeats: {enum: [squared, spaced]}
+            self_set: {description: "Whether the caps followed from the day before, and pace heavy listeners.", type: boolean}
         floor: {type: integer}
         min_stddev: {description: Over the day's minutes., type: number}
         max_stddev: {type: number}

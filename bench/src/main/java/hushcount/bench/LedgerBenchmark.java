@@ -55,7 +55,7 @@ final class LedgerBenchmark implements Runnable {
     /** The caps are the default ones wherever those refuse next to nothing. */
     private static Parameters parametersFor(int each) {
         return each <= Caps.DEFAULT.points() / 4
-                ? Parameters.DEFAULT
+                ? Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed())
                 : Parameters.DEFAULT.withCaps(new Caps(Caps.MAX_POINTS, Caps.MAX_PER_KEY, 0));
     }
 

@@ -1,6 +1,7 @@
 package hushcount.privacy;
 
 import hushcount.privacy.CapRule.Fit;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -9,7 +10,8 @@ import java.util.stream.IntStream;
  * nothing.
  *
  * <p>The caller fills {@link #capStates} and {@link #keyStates} for an event that is no duplicate, and asks {@link #fit}.
- * Then it calls {@link #count} if the event fits, then {@link #tally}, and stores both arrays again. All states are 0 when a day starts.
+ * Then it calls {@link #ask}, {@link #count} if the event fits, and {@link #tally}, and stores both arrays again. All
+ * states are 0 when a day starts.
  */
 public final class Admission {
     /** Takes the events that are sampled for the {@link Tallies} of the main key or of a rollup. */
@@ -23,12 +25,14 @@ public final class Admission {
     /** The listener's 16 bits on each of the event's keys, by key index. */
     public final int[] keyStates;
 
+    private final boolean paces;
     private final CapRule[] rules;
     /** Empty on a day without estimates. */
     private final TallyRule[] tallyRules;
 
     public Admission(Calibration calibration) {
         Parameters parameters = calibration.parameters();
+        paces = parameters.caps().selfSet();
         rules = IntStream.range(0, parameters.capRules())
                 .mapToObj(keyIndex -> new CapRule(calibration, keyIndex))
                 .toArray(CapRule[]::new);
@@ -43,22 +47,43 @@ public final class Admission {
         return rules[0];
     }
 
-    /** The event's verdict. It changes nothing. */
-    public Fit fit(int minute) {
-        return rules[0].fit(capStates[0], keyStates, minute);
+    /**
+     * The event's verdict. It changes nothing.
+     *
+     * @param fingerprint evenly spread bits of the event's id
+     */
+    public Fit fit(int minute, long fingerprint) {
+        return rules[0].pacedFit(capStates[0], keyStates, minute, fingerprint);
+    }
+
+    /** Whether {@link #ask} does anything. */
+    public boolean paces() {
+        return paces;
+    }
+
+    /** Adds the event to the listener's demand, and gives each level of {@link Activity} that this reaches. */
+    public void ask(int minute, IntConsumer levelReached) {
+        int level = rules[0].activityLevels(capStates[0]);
+        capStates[0] = rules[0].ask(capStates[0], keyStates, minute);
+        for (int reached = rules[0].activityLevels(capStates[0]); level < reached; level++) {
+            levelReached.accept(level);
+        }
     }
 
     /** Charges an event that fits, and returns a bit for each key index on which it counts. */
-    public int count(int minute) {
-        int countedKeys = 0;
-        for (int index = 0; index < rules.length; index++) {
-            CapRule rule = rules[index];
-            if (index == 0 || rule.fit(capStates[index], keyStates, minute) == Fit.FITS) {
-                capStates[index] = rule.charge(capStates[index], keyStates, minute);
-                countedKeys |= rule.advanceKeys(keyStates, minute);
-            }
+    public int count(int minute, long fingerprint) {
+        int countedKeys = charge(0, minute);
+        for (int rollup = 1; rollup < rules.length; rollup++) {
+            Fit fit = rules[rollup].pacedFit(capStates[rollup], keyStates, minute, fingerprint);
+            capStates[rollup] = rules[rollup].ask(capStates[rollup], keyStates, minute);
+            countedKeys |= fit == Fit.FITS ? charge(rollup, minute) : 0;
         }
         return countedKeys;
+    }
+
+    private int charge(int index, int minute) {
+        capStates[index] = rules[index].charge(capStates[index], keyStates, minute);
+        return rules[index].advanceKeys(keyStates, minute);
     }
 
     /** Whether {@link #tally} would take a refused event. If so, the caller remembers its id, to tally it only once. */

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param multiplier the noise of the one Gaussian mechanism that the whole day is, at a sensitivity of 1
  * @param samplerError what computing that noise in doubles does
- * @param scales the noise of a single release: for each key, then for each key's tallies over everyone and by group, if any
+ * @param scales the noise of a single release: for each key, then for each key's tallies over everyone and by group, if any, and last for the {@link Activity} of a day with self-set caps
  */
 record Budget(double multiplier, SamplerError samplerError, List<Double> scales) {
     static final double GAUSSIAN_DELTA = 0.9;
@@ -16,6 +16,8 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
 
     /** Noise of this scale always rounds to zero. */
     private static final double EXACT_SCALE = 0.001;
+
+    private static final double MOST_RESERVE = 1.0 / 3;
 
     /** Taking up to a third of epsilon raises the noise, and so the sampler's cost, by at most this factor. */
     private static final double HEADROOM = 1.5;
@@ -50,9 +52,9 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
                             .map(part -> Math.min(ideal * part.sensitivity, EXACT_SCALE))
                             .toList());
         }
-        double reserve = HEADROOM * samplerError(parts, ideal).cost(epsilon, delta);
+        double reserve = reserve(parts, epsilon, delta);
         Require.that(
-                reserve <= epsilon / 3,
+                reserve <= epsilon * MOST_RESERVE,
                 "privacy.epsilon = " + epsilon + " is too small for caps.points = " + caps.points()
                         + (keys.size() > 1 ? " and these rollups" : "")
                         + ": noise that large cannot be computed precisely enough to keep the guarantee");
@@ -60,6 +62,19 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
         List<Double> scales =
                 parts.stream().map(part -> multiplier * part.sensitivity).toList();
         return new Budget(multiplier, samplerError(parts, multiplier), scales);
+    }
+
+    /** Whether {@link #of} accepts these. */
+    static boolean canBeKept(
+            double epsilon, double delta, Caps caps, List<KeySpec> keys, Estimation estimation, RuleVersions versions) {
+        return epsilon >= Parameters.EXACT_EPSILON
+                || reserve(parts(caps, keys, estimation, versions), epsilon, delta) <= epsilon * MOST_RESERVE;
+    }
+
+    private static double reserve(List<Part> parts, double epsilon, double delta) {
+        return HEADROOM
+                * samplerError(parts, Accountant.multiplier(epsilon, GAUSSIAN_DELTA * delta))
+                        .cost(epsilon, delta);
     }
 
     /** The sampler scales all probabilities a little, those that make up delta too. */
@@ -75,15 +90,19 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
 
     private static List<Part> parts(Caps caps, List<KeySpec> keys, Estimation estimation, RuleVersions versions) {
         List<Part> parts = new ArrayList<>();
+        double forKeys = 1 - estimation.share() - (caps.selfSet() ? Activity.SHARE : 0);
         for (KeySpec key : keys) {
             int points = key.caps().beside(caps).points();
-            parts.add(new Part(Math.sqrt(points / (key.share() * (1 - estimation.share()))), points));
+            parts.add(new Part(Math.sqrt(points / (key.share() * forKeys)), points));
         }
         if (estimation.enabled()) {
             boolean own = versions.rollupsHaveOwnCaps();
             for (KeySpec key : own ? keys : keys.subList(0, 1)) {
                 parts.addAll(tallies(estimation.share() * (own ? key.share() : 1), estimation.groups(key), versions));
             }
+        }
+        if (caps.selfSet()) {
+            parts.add(new Part(Math.sqrt(Activity.LEVELS / Activity.SHARE), Activity.LEVELS));
         }
         return parts;
     }

@@ -120,6 +120,9 @@ public record Calibration(
         if (!Tallies.isTally(keyIndex)) {
             return scales.get(Objects.checkIndex(keyIndex, floors.size()));
         }
+        if (keyIndex == Activity.KEY_INDEX) {
+            return scales.getLast();
+        }
         int position = floors.size() + (Tallies.isOfGroup(keyIndex) ? 1 : 0);
         for (int earlier = 0; earlier < Tallies.keyIndexOf(keyIndex); earlier++) {
             position += parameters.estimation().groups(parameters.keys().get(earlier)) ? 2 : 1;

@@ -21,7 +21,7 @@ public final class CapRule {
 
     // A listener's state, low bits first: thousandths of points spent, events in the latest hour, events in the hour
     // before it, the latest hour, and events tallied. Two hours are kept because an early event counts in a minute
-    // still to come.
+    // still to come. Self-set caps have none by the hour, and keep the state of their pacing in those bits.
     private static final long SPENT_MASK = (1L << 30) - 1;
     private static final int LATEST_SHIFT = 30;
     private static final int PREVIOUS_SHIFT = 41;
@@ -37,6 +37,7 @@ public final class CapRule {
     private final int perKey;
     private final int perHour;
     private final boolean spaced;
+    private final boolean paced;
     private final int firstKey;
     /** The weight of each key that the rule covers, from the first on. */
     private final int[] shares;
@@ -56,6 +57,7 @@ public final class CapRule {
         perKey = caps.perKey();
         perHour = caps.perHour();
         spaced = caps.repeats() == Repeats.SPACED;
+        paced = caps.selfSet();
         shares = parameters.versions().rollupsHaveOwnCaps()
                 ? new int[] {KeySpec.UNITS}
                 : parameters.keys().stream().mapToInt(KeySpec::shareUnits).toArray();
@@ -75,6 +77,34 @@ public final class CapRule {
             return Fit.POINTS;
         }
         return perHour > 0 && eventsInHour(listener, minute / 60) >= perHour ? Fit.PER_HOUR : Fit.FITS;
+    }
+
+    /** {@link #fit}, after which {@link Pacing} may still refuse the event for want of points. */
+    Fit pacedFit(long listener, int[] keyStates, int minute, long fingerprint) {
+        Fit fit = fit(listener, keyStates, minute);
+        return paced
+                        && fit == Fit.FITS
+                        && !Pacing.keeps(pacing(listener), spent(listener), budget, minute, fingerprint, firstKey)
+                ? Fit.POINTS
+                : fit;
+    }
+
+    /** The listener's state after an event has asked for its points, whether it gets them or not. */
+    long ask(long listener, int[] keyStates, int minute) {
+        if (!paced || plays(keyStates[firstKey]) >= perKey) {
+            return listener;
+        }
+        long asked = Pacing.ask(pacing(listener), cost(keyStates, minute), minute);
+        return (listener & ~HOURS_MASK) | asked << LATEST_SHIFT;
+    }
+
+    /** How many levels of {@link Activity} the listener has reached; none under fixed caps. */
+    int activityLevels(long listener) {
+        return paced ? Activity.levelsOf(Pacing.demand(pacing(listener))) : 0;
+    }
+
+    private static int pacing(long listener) {
+        return (int) ((listener & HOURS_MASK) >>> LATEST_SHIFT);
     }
 
     /** The listener's state after an event that fits, given the key states from before it. */

@@ -9,19 +9,32 @@ import org.jspecify.annotations.Nullable;
  * @param points the squared L2 norm of the listener's day
  * @param perKey the most events on one key
  * @param perHour the most events in one UTC hour, or 0 for no such cap
+ * @param selfSetting null for caps that the operator has fixed; otherwise these are one day's, and listeners are paced
  */
-public record Caps(int points, int perKey, int perHour, Repeats repeats) {
+public record Caps(
+        int points,
+        int perKey,
+        int perHour,
+        Repeats repeats,
+        @Nullable SelfSetting selfSetting) {
     public static final int MAX_POINTS = 1_000_000;
     public static final int MAX_PER_KEY = 65_535;
     public static final int MAX_PER_KEY_SPACED = 31;
     public static final int MAX_PER_HOUR = 2_047;
-    public static final Caps DEFAULT = new Caps(120, 4, 0, Repeats.SPACED);
+
+    /** Self-set caps, as they are on a first day. */
+    public static final Caps DEFAULT = new Caps(120, 4, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS);
 
     public Caps {
         Objects.requireNonNull(repeats, "caps.repeats");
         Require.range("caps.points", points, 1, MAX_POINTS);
         Require.range("caps.per_key", perKey, 1, repeats == Repeats.SPACED ? MAX_PER_KEY_SPACED : MAX_PER_KEY);
         Require.range("caps.per_hour", perHour, 0, MAX_PER_HOUR);
+        Require.that(selfSetting == null || perHour == 0, "caps that set themselves have no caps.per_hour");
+    }
+
+    public Caps(int points, int perKey, int perHour, Repeats repeats) {
+        this(points, perKey, perHour, repeats, null);
     }
 
     /** Caps under which n events on a key cost n² points. */
@@ -30,8 +43,9 @@ public record Caps(int points, int perKey, int perHour, Repeats repeats) {
     }
 
     /**
-     * The caps of a configuration file, with null for what it leaves out. One that gives both {@code points} and {@code
-     * per_key} states the whole n² rule, which is also the only rule for a large {@code per_key}.
+     * The caps of a configuration file, with null for what it leaves out. They set themselves unless it gives {@code
+     * points} or {@code per_hour}. One that gives both {@code points} and {@code per_key} states the whole n² rule, which
+     * is also the only rule for a large {@code per_key}.
      */
     public static Caps withDefaults(
             @Nullable Integer points, @Nullable Integer perKey, @Nullable Integer perHour, @Nullable Repeats repeats) {
@@ -40,6 +54,27 @@ public record Caps(int points, int perKey, int perHour, Repeats repeats) {
                 Objects.requireNonNullElse(points, DEFAULT.points),
                 Objects.requireNonNullElse(perKey, DEFAULT.perKey),
                 Objects.requireNonNullElse(perHour, DEFAULT.perHour),
-                Objects.requireNonNullElse(repeats, squared ? Repeats.SQUARED : DEFAULT.repeats));
+                Objects.requireNonNullElse(repeats, squared ? Repeats.SQUARED : DEFAULT.repeats),
+                points == null && perHour == null ? new SelfSetting(perKey, null, null) : null);
+    }
+
+    /** With the hints of a configuration file, either of which may be null. */
+    public Caps expecting(@Nullable Integer events, @Nullable Integer listeners) {
+        if (selfSetting == null) {
+            Require.that(
+                    events == null && listeners == null,
+                    "caps.expected_events and caps.expected_listeners are for caps that set themselves: leave out caps.points and caps.per_hour");
+            return this;
+        }
+        return new Caps(points, perKey, perHour, repeats, new SelfSetting(selfSetting.perKey(), events, listeners));
+    }
+
+    /** The same limits for every day, without pacing. */
+    public Caps fixed() {
+        return new Caps(points, perKey, perHour, repeats);
+    }
+
+    public boolean selfSet() {
+        return selfSetting != null;
     }
 }

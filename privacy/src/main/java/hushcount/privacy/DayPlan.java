@@ -36,10 +36,11 @@ public record DayPlan(int day, Calibration calibration, DaySecret secret) {
         if (!calibration.versions().equals(RuleVersions.FIRST)) {
             numbers.putInt(calibration.versions().capRule())
                     .putInt(calibration.versions().estimator());
+            names.append(caps.selfSet() ? " paced" : "");
             for (int rollup = 1; rollup < parameters.keys().size(); rollup++) {
                 Caps own = parameters.capsOf(rollup);
                 numbers.putInt(own.points()).putInt(own.perKey());
-                names.append(' ').append(own.repeats());
+                names.append(' ').append(own.repeats()).append(own.selfSet() ? " paced" : "");
             }
         }
         Mac mac = secret.mac();

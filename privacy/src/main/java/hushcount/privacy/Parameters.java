@@ -3,6 +3,7 @@ package hushcount.privacy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -54,6 +55,9 @@ public record Parameters(
                         .limit(versions.rollupsHaveOwnCaps() ? 1 : MAX_KEYS)
                         .allMatch(key -> key.caps().equals(RollupCaps.NONE)),
                 "only a rollup can have caps of its own, and not under the first cap rule");
+        Require.that(
+                !caps.selfSet() || versions.capsCanSetThemselves(),
+                "caps cannot set themselves under the first cap rule");
         var _ = Budget.of(epsilon, delta, caps, keys, estimation, versions); // Refuses what cannot be calibrated.
     }
 
@@ -85,8 +89,24 @@ public record Parameters(
         return new Parameters(epsilon, delta, lookups, caps, keys, newEstimation, versions);
     }
 
+    /** Under rules that have no self-set caps, the caps become fixed. */
     public Parameters withVersions(RuleVersions newVersions) {
-        return new Parameters(epsilon, delta, lookups, caps, keys, estimation, newVersions);
+        Caps kept = newVersions.capsCanSetThemselves() ? caps : caps.fixed();
+        return new Parameters(epsilon, delta, lookups, kept, keys, estimation, newVersions);
+    }
+
+    /** Empty if the budget is too small for these caps. */
+    Optional<Parameters> tryCaps(Caps newCaps) {
+        return Budget.canBeKept(epsilon, delta, newCaps, keys, estimation, versions)
+                ? Optional.of(withCaps(newCaps))
+                : Optional.empty();
+    }
+
+    /** Stored settings under the newest rules, unless their budget is too small for those rules' further tallies. */
+    public Parameters upgraded() {
+        return Budget.canBeKept(epsilon, delta, caps, keys, estimation, RuleVersions.NEWEST)
+                ? withVersions(RuleVersions.NEWEST)
+                : this;
     }
 
     /** The caps of the main key or of a rollup. */

@@ -48,6 +48,11 @@ public record RollupCaps(
         Require.that(
                 rule == Repeats.SQUARED || mostOnKey <= Caps.MAX_PER_KEY_SPACED,
                 "a rollup with spaced repeats needs a rollups.per_key of at most " + Caps.MAX_PER_KEY_SPACED);
-        return new Caps(requireNonNullElse(points, main.points()), mostOnKey, 0, rule);
+        return new Caps(
+                requireNonNullElse(points, main.points()),
+                mostOnKey,
+                0,
+                rule,
+                points == null ? main.selfSetting() : null);
     }
 }

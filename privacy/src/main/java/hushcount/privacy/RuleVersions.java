@@ -22,6 +22,10 @@ public record RuleVersions(int capRule, int estimator) {
         requireKnown("estimator", estimator, NEWEST_ESTIMATOR);
     }
 
+    boolean capsCanSetThemselves() {
+        return capRule >= 2;
+    }
+
     /** Under the first cap rule, rollups share the main key's points and tallies, and can refuse an event for it. */
     public boolean rollupsHaveOwnCaps() {
         return capRule >= 2;

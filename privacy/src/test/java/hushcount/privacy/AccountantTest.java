@@ -66,6 +66,16 @@ class AccountantTest {
     }
 
     @Test
+    void theActivityIsPaidForFromTheSameBudget() {
+        Parameters parameters = Fixtures.plain(Caps.DEFAULT);
+        Calibration calibration = Calibration.of(parameters);
+        double spent = 120 / Math.pow(calibration.scale(0), 2)
+                + Activity.LEVELS / Math.pow(calibration.scale(Activity.KEY_INDEX), 2);
+        assertThat(1 / Math.sqrt(spent)).isCloseTo(Budget.of(parameters).multiplier(), within(1e-12));
+        assertThat(calibration.floor(Activity.KEY_INDEX)).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
     void daysComposeIntoOneGaussianMechanism() {
         assertThat(Guarantee.ofDays(List.of())).isEqualTo(new Guarantee(0, 0));
         assertThat(Guarantee.ofDays(List.of(Parameters.DEFAULT)).epsilon()).isBetween(1.999, 2.0);

@@ -4,6 +4,7 @@ import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.CapRule.Fit;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,8 @@ class CapRuleTest {
     private static final class Listener {
         final Calibration calibration;
         final Admission admission;
+        final SplittableRandom ids = new SplittableRandom(1);
+        final List<Integer> levels = new ArrayList<>();
         final Map<List<Integer>, Integer> states = new HashMap<>();
         final Map<List<Integer>, int[]> counts = new HashMap<>();
 
@@ -31,8 +34,10 @@ class CapRuleTest {
 
         Fit play(int minute, int... keys) {
             Arrays.setAll(admission.keyStates, index -> states.getOrDefault(List.of(index, keys[index]), 0));
-            Fit fit = admission.fit(minute);
-            int countedKeys = fit == Fit.FITS ? admission.count(minute) : 0;
+            long fingerprint = ids.nextLong();
+            Fit fit = admission.fit(minute, fingerprint);
+            admission.ask(minute, levels::add);
+            int countedKeys = fit == Fit.FITS ? admission.count(minute, fingerprint) : 0;
             for (int index = 0; index < keys.length; index++) {
                 states.put(List.of(index, keys[index]), admission.keyStates[index]);
                 counts.computeIfAbsent(List.of(index, keys[index]), _ -> new int[MINUTES])[minute] +=
@@ -55,7 +60,7 @@ class CapRuleTest {
             Parameters parameters = calibration.parameters();
             return squares
                     * Math.pow(Budget.of(parameters).multiplier(), 2)
-                    / (1 - parameters.estimation().share());
+                    / (1 - parameters.estimation().share() - (parameters.caps().selfSet() ? Activity.SHARE : 0));
         }
     }
 
@@ -143,6 +148,22 @@ class CapRuleTest {
                 .hasSize(1000);
     }
 
+    @Test
+    void aListenerReachesEachLevelOfActivityOnceAndOnlyUnderSelfSetCaps() {
+        Listener paced = new Listener(Fixtures.plain(Caps.DEFAULT));
+        Listener fixed = new Listener(Fixtures.plain(Caps.DEFAULT.fixed()));
+        IntStream.range(0, 100).forEach(key -> List.of(paced, fixed).forEach(listener -> listener.play(0, key)));
+        assertThat(paced.levels).containsExactly(0, 1, 2, 3, 4);
+        assertThat(fixed.levels).isEmpty();
+        for (int event = 0; event < 1_200_000; event++) {
+            paced.admission.keyStates[0] = 0;
+            paced.admission.ask(event % MINUTES, paced.levels::add);
+        }
+        assertThat(paced.levels)
+                .containsExactlyElementsOf(
+                        IntStream.range(0, Activity.LEVELS).boxed().toList());
+    }
+
     /** The sensitivity that the proof rests on, for bursts, gaps and minutes out of order. */
     @ParameterizedTest
     @EnumSource
@@ -151,6 +172,9 @@ class CapRuleTest {
         double fullest = 0;
         for (int round = 0; round < 600; round++) {
             Caps caps = new Caps(random.nextInt(1, 300), random.nextInt(1, 32), random.nextInt(3) * 20, repeats);
+            if (caps.perHour() == 0 && round % 5 < 3) {
+                caps = new Caps(caps.points(), caps.perKey(), 0, repeats, SelfSetting.WITHOUT_HINTS);
+            }
             boolean first = round % 3 == 0;
             RollupCaps own = round % 3 == 2
                     ? new RollupCaps(

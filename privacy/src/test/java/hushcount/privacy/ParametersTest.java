@@ -47,7 +47,9 @@ class ParametersTest {
         List<String> key = List.of("track", "region");
         assertThat(Caps.withDefaults(null, null, null, null)).isEqualTo(Caps.DEFAULT);
         assertThat(Caps.withDefaults(256, null, null, null)).isEqualTo(new Caps(256, 4, 0, Repeats.SPACED));
-        assertThat(Caps.withDefaults(null, 31, null, null)).isEqualTo(new Caps(120, 31, 0, Repeats.SPACED));
+        assertThat(Caps.withDefaults(null, 31, null, null))
+                .isEqualTo(new Caps(120, 31, 0, Repeats.SPACED, new SelfSetting(31, null, null)));
+        assertThat(Caps.withDefaults(null, null, 9, null)).isEqualTo(new Caps(120, 4, 9, Repeats.SPACED));
         assertThat(Caps.withDefaults(null, 32, null, null).repeats()).isEqualTo(Repeats.SQUARED);
         assertThat(Caps.withDefaults(256, 4, null, null).repeats()).isEqualTo(Repeats.SQUARED);
         assertThat(Caps.withDefaults(256, 4, null, Repeats.SPACED).repeats()).isEqualTo(Repeats.SPACED);

@@ -34,10 +34,13 @@ final class SimulatedDay {
             for (double time = random.nextDouble(gap); time < MINUTES; time += gap) {
                 int minute = (int) time;
                 admission.keyStates[0] = 0;
-                int countedKeys = admission.fit(minute) == CapRule.Fit.FITS ? admission.count(minute) : 0;
+                long id = random.nextLong();
+                boolean fits = admission.fit(minute, id) == CapRule.Fit.FITS;
+                admission.ask(minute, _ -> {});
+                int countedKeys = fits ? admission.count(minute, id) : 0;
                 all[minute]++;
                 counted[minute] += countedKeys;
-                admission.tally(countedKeys, random.nextLong(), hash, (_, tier) -> tallies[tier][minute]++);
+                admission.tally(countedKeys, id, hash, (_, tier) -> tallies[tier][minute]++);
             }
         }
         Publisher publisher = Fixtures.publisher(calibration);

@@ -21,7 +21,7 @@ class TallyRuleTest {
         Arrays.fill(admission.capStates, 0);
         for (int event = 0; event < events; event++) {
             admission.keyStates[0] = event > 0 && random.nextDouble() < repeats ? admission.keyStates[0] : 0;
-            int countedKeys = admission.fit(0) == CapRule.Fit.FITS ? admission.count(0) : 0;
+            int countedKeys = admission.fit(0, 0) == CapRule.Fit.FITS ? admission.count(0, 0) : 0;
             admission.tally(countedKeys, fingerprints.getAsLong(), hash, (_, tier) -> tallies[tier]++);
         }
         return tallies;

@@ -69,7 +69,8 @@ final class StandInNode implements AutoCloseable {
     private NodeReport report() {
         View view = link.current();
         if (view == null) {
-            return new NodeReport(self, Program.VERSION, List.of(), false, ROOM_BYTES, List.of(), List.of());
+            return new NodeReport(
+                    self, Program.VERSION, List.of(), false, ROOM_BYTES, ROOM_BYTES, List.of(), List.of());
         }
         Topology topology = view.topology();
         int over = Minutes.of(System.currentTimeMillis()) - 1;
@@ -78,6 +79,7 @@ final class StandInNode implements AutoCloseable {
                 Program.VERSION,
                 List.of(),
                 false,
+                ROOM_BYTES,
                 ROOM_BYTES,
                 topology.ledgers().stream()
                         .filter(shard -> shard.placement().heldBy(self))

@@ -57,7 +57,7 @@ public record Workload(double eventsPerSecond, int minutes, double hotShare, boo
         // A whole session may fall on the hot key.
         return hotShare > 0
                 ? Parameters.DEFAULT.withCaps(Caps.withDefaults(32 * 32, 32, null, null))
-                : Parameters.DEFAULT;
+                : Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed());
     }
 
     Workload capped() {

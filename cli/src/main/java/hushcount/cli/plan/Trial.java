@@ -2,16 +2,22 @@ package hushcount.cli.plan;
 
 import static hushcount.privacy.Tree.MINUTES;
 
+import hushcount.privacy.Activity;
 import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.CapChooser;
 import hushcount.privacy.CapRule;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Publisher;
 import hushcount.privacy.TallyRule;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * The product's own caps under one setting, as a bounding for one {@link Simulation}. Only the main key is followed: a
@@ -26,6 +32,8 @@ public final class Trial implements Bounding {
     private final Population population;
     /** By group, then tier, then minute. */
     private final AtomicLongArray tallies;
+
+    private final AtomicLongArray activity = new AtomicLongArray(Activity.LEVELS);
 
     /** The seed decides the noise. */
     public Trial(Parameters parameters, Population population, long seed) {
@@ -53,9 +61,11 @@ public final class Trial implements Bounding {
         for (int event = 0; event < diary.size(); event++) {
             int minute = diary.minute(event);
             int key = diary.firstOnKey(event);
+            IntConsumer reached = level -> activity.addAndGet(level, minute <= Activity.MINUTE ? 1 : 0);
             Arrays.fill(admission.keyStates, keyStates[key]);
-            counted[event] = admission.fit(minute) == CapRule.Fit.FITS;
-            int countedKeys = counted[event] ? admission.count(minute) : 0;
+            counted[event] = admission.fit(minute, diary.fingerprint(event)) == CapRule.Fit.FITS;
+            admission.ask(minute, reached);
+            int countedKeys = counted[event] ? admission.count(minute, diary.fingerprint(event)) : 0;
             keyStates[key] = admission.keyStates[0];
             int group = population.groupOf(diary.key(event));
             admission.tally(countedKeys, diary.fingerprint(event), diary.listenerHash(), (keyIndex, tier) -> {
@@ -64,6 +74,22 @@ public final class Trial implements Bounding {
                 }
             });
         }
+    }
+
+    /** The day as the choice of the next day's caps sees it, if each listener stands for {@code scale}. */
+    public CapChooser.Yesterday asYesterday(double scale) {
+        Publisher publisher = new Publisher(plan);
+        List<byte[]> keys = Activity.keys();
+        List<Long> published = IntStream.range(0, keys.size())
+                .mapToObj(level -> publisher.publish(
+                        keys.get(level),
+                        0,
+                        keys.get(level).length,
+                        Activity.MINUTE,
+                        Math.round(scale * activity.get(level))))
+                .toList();
+        return new CapChooser.Yesterday(
+                plan.calibration().parameters().caps(), Activity.published(plan.calibration(), published), true);
     }
 
     /** A tier's exact running tally over the groups from {@code first} up to {@code end}. */

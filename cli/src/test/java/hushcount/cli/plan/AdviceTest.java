@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import hushcount.generator.Shape;
+import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,12 +33,12 @@ class AdviceTest {
     void heavyListenersGetCapsThatLastIntoTheEvening() {
         Shape shape = new Shape(4_000_000, 1000, 0.5, 2, 2000, 20, 1.5, 0, 0, Shape.Turns.NATURAL);
 
-        Advice advice = Advice.search(Audience.generated(shape, 60_000), Parameters.DEFAULT, _ -> {});
+        Advice advice = Advice.search(
+                Audience.generated(shape, 60_000), Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed()), _ -> {});
 
         assertThat(advice.given().keepsMoving()).isFalse();
         assertThat(advice.given().forecast().cappedByHour().get(22)).isGreaterThan(0.95);
         assertThat(advice.recommended().keepsMoving()).isTrue();
-        assertThat(advice.recommended().score())
-                .isGreaterThan(2 * advice.given().score());
+        assertThat(advice.recommended().forecast().cappedByHour().get(22)).isLessThan(0.9);
     }
 }

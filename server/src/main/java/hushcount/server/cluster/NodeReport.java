@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A node's account of its copies, for the controller.
  *
  * @param incompatibleCallers the nodes and producers that it has lately refused for their release
+ * @param memoryBytes what it is configured to count on
  * @param roomBytes how much more its ledger copies may take, as far as both its memory and its disk allow
  */
 public record NodeReport(
@@ -14,6 +15,7 @@ public record NodeReport(
         String version,
         List<String> incompatibleCallers,
         boolean diskNearlyFull,
+        long memoryBytes,
         long roomBytes,
         List<LedgerCopy> ledgers,
         List<CounterCopy> counters) {
@@ -68,6 +70,7 @@ public record NodeReport(
     }
 
     public NodeReport withoutCounters() {
-        return new NodeReport(node, version, incompatibleCallers, diskNearlyFull, roomBytes, ledgers, List.of());
+        return new NodeReport(
+                node, version, incompatibleCallers, diskNearlyFull, memoryBytes, roomBytes, ledgers, List.of());
     }
 }

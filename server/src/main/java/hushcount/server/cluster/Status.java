@@ -2,6 +2,7 @@ package hushcount.server.cluster;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.annotation.JsonNaming;
@@ -34,6 +35,22 @@ public record Status(
                 && movingShards == 0
                 && leaderlessShards == 0
                 && nodes.stream().allMatch(node -> node.state().equals("up"));
+    }
+
+    public Status withProblem(String problem) {
+        List<String> all = Stream.concat(problems.stream(), Stream.of(problem)).toList();
+        return new Status(
+                cluster,
+                controller,
+                clock,
+                publishedMinute,
+                lagSeconds,
+                lastReleaseLagSeconds,
+                withheld,
+                nodes,
+                movingShards,
+                leaderlessShards,
+                all);
     }
 
     /** Shards are named like "ledger 4" and "counter 17". */

@@ -9,6 +9,7 @@ import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.RollupCaps;
+import hushcount.privacy.SelfSetting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +30,8 @@ public final class SettingsToml {
             "caps.per_key",
             "caps.per_hour",
             "caps.repeats",
+            "caps.expected_events",
+            "caps.expected_listeners",
             "estimate.share",
             "estimate.by",
             "time.lateness",
@@ -91,10 +94,16 @@ public final class SettingsToml {
         lines.add("delta = " + privacy.delta());
         lines.add("lookups = " + quoted(privacy.lookups()));
         lines.add("\n[caps]");
-        lines.add("points = " + caps.points());
-        lines.add("per_key = " + caps.perKey());
-        if (caps.perHour() > 0) {
-            lines.add("per_hour = " + caps.perHour());
+        SelfSetting selfSetting = caps.selfSetting();
+        if (selfSetting == null) {
+            lines.add("points = " + caps.points());
+            lines.add("per_key = " + caps.perKey());
+            addIfGiven(lines, "per_hour", caps.perHour() == 0 ? null : caps.perHour());
+        } else {
+            lines.add("# Without points, each day's caps follow from the day before.");
+            addIfGiven(lines, "per_key", selfSetting.perKey());
+            addIfGiven(lines, "expected_events", selfSetting.expectedEvents());
+            addIfGiven(lines, "expected_listeners", selfSetting.expectedListeners());
         }
         lines.add("repeats = " + quoted(caps.repeats()));
         lines.add("\n[estimate]");
@@ -108,12 +117,8 @@ public final class SettingsToml {
         for (KeySpec rollup : privacy.keys().subList(1, privacy.keys().size())) {
             lines.addAll(List.of("\n[[rollups]]", fieldsLine("key", rollup.fields()), "share = " + rollup.share()));
             RollupCaps own = rollup.caps();
-            if (own.points() != null) {
-                lines.add("points = " + own.points());
-            }
-            if (own.perKey() != null) {
-                lines.add("per_key = " + own.perKey());
-            }
+            addIfGiven(lines, "points", own.points());
+            addIfGiven(lines, "per_key", own.perKey());
             if (own.repeats() != null) {
                 lines.add("repeats = " + quoted(own.repeats()));
             }
@@ -122,6 +127,12 @@ public final class SettingsToml {
             lines.addAll(List.of("\n[retention]", "days = " + settings.retentionDays()));
         }
         return String.join("\n", lines) + "\n";
+    }
+
+    private static void addIfGiven(List<String> lines, String name, @Nullable Integer value) {
+        if (value != null) {
+            lines.add(name + " = " + value);
+        }
     }
 
     private static JsonNode tree(String toml) {
@@ -151,10 +162,13 @@ public final class SettingsToml {
                         requireNonNullElse(privacy.number("delta"), defaults.delta()),
                         requireNonNullElse(privacy.choice("lookups", Lookups.class), defaults.lookups()),
                         Caps.withDefaults(
-                                caps.positiveInteger("points", Caps.MAX_POINTS),
-                                caps.positiveInteger("per_key", Caps.MAX_PER_KEY),
-                                caps.positiveInteger("per_hour", Caps.MAX_PER_HOUR),
-                                caps.choice("repeats", Repeats.class)),
+                                        caps.positiveInteger("points", Caps.MAX_POINTS),
+                                        caps.positiveInteger("per_key", Caps.MAX_PER_KEY),
+                                        caps.positiveInteger("per_hour", Caps.MAX_PER_HOUR),
+                                        caps.choice("repeats", Repeats.class))
+                                .expecting(
+                                        caps.positiveInteger("expected_events", Caps.MAX_POINTS),
+                                        caps.positiveInteger("expected_listeners", Integer.MAX_VALUE)),
                         key,
                         root.tables("rollups").stream()
                                 .map(rollup -> rollup(rollup, caps.choice("repeats", Repeats.class)))

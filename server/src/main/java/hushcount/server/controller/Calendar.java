@@ -3,7 +3,7 @@ package hushcount.server.controller;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
-import hushcount.privacy.RuleVersions;
+import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Day;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.Origin;
@@ -54,21 +54,30 @@ final class Calendar {
                 days.isEmpty() ? 0 : days.getLast().number() + 1);
     }
 
-    /** Freezes the next day's plan once that day is at most an hour away. */
-    static Optional<ControllerState> freeze(ControllerState state, long nowMillis, Supplier<DaySecret> secrets) {
+    /**
+     * Freezes the next day's plan once that day is at most an hour away.
+     *
+     * @param chosen the day's parameters; empty if they are not known yet
+     */
+    static Optional<ControllerState> freeze(
+            ControllerState state, long nowMillis, Supplier<Optional<Parameters>> chosen, Supplier<DaySecret> secrets) {
         int number = firstUnfrozenDay(state);
         // A hold ends every day that has a plan, and tomorrow can still be spared.
         long ahead = state.progress().holds().isEmpty() ? FREEZE_AHEAD_MILLIS : 0;
         if (nowMillis < Minutes.startMillis(Minutes.firstOf(number)) - ahead) {
             return Optional.empty();
         }
+        return chosen.get()
+                .map(parameters -> add(state, new DayPlan(number, Calibration.of(parameters), secrets.get())));
+    }
+
+    private static ControllerState add(ControllerState state, DayPlan plan) {
         Settings settings = state.policy().settings();
-        DayPlan plan = new DayPlan(number, Calibration.of(settings.privacy(), RuleVersions.NEWEST), secrets.get());
         Day day = new Day(plan, settings.lateness(), settings.earliness(), false, null);
         Schedule old = state.schedule();
         List<Day> days = Stream.concat(old.days().stream(), Stream.of(day)).toList();
-        return Optional.of(state.with(
-                new Schedule(old.version() + 1, old.firstMinute(), old.firstRetainedDay(), days, old.expired())));
+        return state.with(
+                new Schedule(old.version() + 1, old.firstMinute(), old.firstRetainedDay(), days, old.expired()));
     }
 
     static Optional<ControllerState> publish(ControllerState state, Census census) {

@@ -9,6 +9,7 @@ import hushcount.server.config.Genesis;
 import hushcount.server.config.Json;
 import hushcount.server.controller.Protocol.Heartbeat;
 import hushcount.server.controller.Protocol.Order;
+import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
@@ -58,6 +59,7 @@ public final class ControllerService implements AutoCloseable {
     private final RosterKeeper rosters;
     private final ClusterClock clock;
     private final Inquest inquest;
+    private final CounterReader counters;
     private final ControllerMachine machine = new ControllerMachine(this::eraseExpiredSecrets);
     private final ViewBoard board = new ViewBoard();
     private final Map<String, Heartbeat> heartbeats = new ConcurrentHashMap<>();
@@ -76,10 +78,12 @@ public final class ControllerService implements AutoCloseable {
             RaftHost raft,
             RosterKeeper rosters,
             ClusterClock clock,
-            Inquest inquest) {
+            Inquest inquest,
+            CounterReader counters) {
         this.env = env;
         warnAtNanos = env.nanoTime() + FIRST_WARNING.toNanos();
         this.inquest = inquest;
+        this.counters = counters;
         this.genesis = genesis;
         this.peers = peers;
         this.raft = raft;
@@ -257,7 +261,9 @@ public final class ControllerService implements AutoCloseable {
         tenure = null;
         if (current == null || term != tenureTerm) {
             current = new Tenure(
-                    env, new Tenure.Office(genesis, peers, local, machine, board, clock, inquest), rosters.current());
+                    env,
+                    new Tenure.Office(genesis, peers, local, machine, board, clock, inquest, counters),
+                    rosters.current());
             tenureTerm = term;
             LOG.info("Leading the controller in term {}", term);
         }

@@ -15,6 +15,7 @@ import hushcount.server.config.Minutes;
 import hushcount.server.controller.ControllerState.AuditEntry;
 import hushcount.server.controller.Protocol.Heartbeat;
 import hushcount.server.controller.Protocol.Outcome;
+import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
@@ -60,11 +61,13 @@ final class Tenure {
             ControllerMachine machine,
             ViewBoard board,
             ClusterClock clock,
-            Inquest inquest) {}
+            Inquest inquest,
+            CounterReader counters) {}
 
     private final Environment env;
     private final Office office;
     private final Census census = new Census();
+    private final CapPlanner caps;
     private ControllerState state;
     private int witnessedMinute = -1;
     private long planAtMillis;
@@ -80,6 +83,7 @@ final class Tenure {
             throws ExecutionException, InterruptedException, TimeoutException {
         this.env = env;
         this.office = office;
+        caps = new CapPlanner(env, office.counters(), census);
         listedMillis = steadyMillis();
         lastOnTimeMillis = steadyMillis();
         await(office.replica().readBarrier());
@@ -122,7 +126,11 @@ final class Tenure {
             lastOnTimeMillis = steadyMillis();
         }
         if (now.isPresent()) {
-            commit(Calendar.freeze(state, now.getAsLong(), () -> DaySecret.generate(env.secureRandom())));
+            commit(Calendar.freeze(
+                    state,
+                    now.getAsLong(),
+                    () -> caps.next(state, now.getAsLong()),
+                    () -> DaySecret.generate(env.secureRandom())));
         }
         boolean releasing =
                 !office.genesis().onTestClock() && lagMillis(now) >= 0 && lagMillis(now) < RELEASE_FIRST_MILLIS;

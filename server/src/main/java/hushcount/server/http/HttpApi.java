@@ -8,6 +8,7 @@ import hushcount.server.cluster.DayBackups;
 import hushcount.server.config.NodeConfig;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.ingest.IngestService;
+import hushcount.server.read.CapFit;
 import hushcount.server.read.Releases;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -69,7 +70,15 @@ public final class HttpApi implements AutoCloseable {
                         new IngestEndpoints(ingest).routes(),
                         new ReadEndpoints(releases, counters).routes(),
                         new ReleaseStream(releases, counters).routes(),
-                        new OperatorEndpoints(releases, controller, ingest, awaitTime, ready, registry).routes(),
+                        new OperatorEndpoints(
+                                        releases,
+                                        controller,
+                                        new CapFit(Environment.SYSTEM, counters),
+                                        ingest,
+                                        awaitTime,
+                                        ready,
+                                        registry)
+                                .routes(),
                         new BackupEndpoints(backups).routes(),
                         new FileEndpoints().routes())
                 .flatMap(List::stream)

@@ -5,9 +5,11 @@ import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.ControllerClient;
 import hushcount.server.cluster.Publication;
 import hushcount.server.cluster.Refusal;
+import hushcount.server.cluster.Status;
 import hushcount.server.config.Json;
 import hushcount.server.config.Minutes;
 import hushcount.server.ingest.IngestService;
+import hushcount.server.read.CapFit;
 import hushcount.server.read.Releases;
 import hushcount.server.read.Waiting;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -55,6 +57,7 @@ final class OperatorEndpoints {
 
     private final Releases releases;
     private final ControllerClient controller;
+    private final CapFit capFit;
     private final IngestService ingest;
     private final LongFunction<CompletableFuture<Void>> awaitTime;
     private final BooleanSupplier ready;
@@ -63,12 +66,14 @@ final class OperatorEndpoints {
     OperatorEndpoints(
             Releases releases,
             ControllerClient controller,
+            CapFit capFit,
             IngestService ingest,
             LongFunction<CompletableFuture<Void>> awaitTime,
             BooleanSupplier ready,
             PrometheusRegistry registry) {
         this.releases = releases;
         this.controller = controller;
+        this.capFit = capFit;
         this.ingest = ingest;
         this.awaitTime = awaitTime;
         this.ready = ready;
@@ -100,7 +105,9 @@ final class OperatorEndpoints {
                 + String.join(
                         ", ", releases.view().topology().roster().controller().members())
                 + (seen == null ? "." : ". The last release seen here is " + Minutes.format(seen.minute()) + ".");
-        exchange.reply().json(Waiting.await(Environment.SYSTEM, controller.status(), FOR_CONTROLLER, silence));
+        Status status = Waiting.await(Environment.SYSTEM, controller.status(), FOR_CONTROLLER, silence);
+        exchange.reply()
+                .json(capFit.problem(releases.view()).map(status::withProblem).orElse(status));
     }
 
     private void metrics(Exchange exchange) throws IOException {

@@ -40,6 +40,7 @@ public final class Services implements AutoCloseable {
 
     private final Running running = new Running();
     private final String self;
+    private final long memoryBytes;
     private final RaftHost raft;
 
     public final DiskGuard disk;
@@ -65,6 +66,7 @@ public final class Services implements AutoCloseable {
         Genesis genesis = config.genesis();
         Path data = directory.data();
         self = config.self().id();
+        memoryBytes = env.memoryBytes();
         DataFolder.claim(data, genesis.clusterId(), self);
         disk = DiskGuard.of(data);
         try {
@@ -82,7 +84,14 @@ public final class Services implements AutoCloseable {
                     env, genesis, data.resolve("counter"), link, peers, ledger.feed(), copier, metrics));
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
             controller = running.keep(new ControllerService(
-                    env, genesis, peers, raft, rosters, wallClock, new Inquest(env, peers, link, ledger, counter)));
+                    env,
+                    genesis,
+                    peers,
+                    raft,
+                    rosters,
+                    wallClock,
+                    new Inquest(env, peers, link, ledger, counter),
+                    counter.reader()));
             ingest = running.keep(new IngestService(env, genesis, directory, link, peers, ledger::ingest, metrics));
             ready = new Readiness(env, self, link, controller::ready, ledger::report);
             backups = new SealedBackups(genesis, authority, link, counter.backups());
@@ -99,6 +108,7 @@ public final class Services implements AutoCloseable {
                 Program.VERSION,
                 incompatibleCallers.get(),
                 !disk.hasRoom(),
+                memoryBytes,
                 ledger.roomBytes(),
                 ledger.report(),
                 counter.report()));

@@ -1,8 +1,10 @@
 package hushcount.server.read;
 
+import hushcount.env.Environment;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +44,10 @@ final class Fetch {
 
     void await() {
         found = Waiting.awaitCounters(asked);
+    }
+
+    void await(Environment env, Duration most) {
+        found = Waiting.awaitCounters(env.within(most, asked.copy()));
     }
 
     boolean listed(int key, int minute) {

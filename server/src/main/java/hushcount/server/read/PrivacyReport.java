@@ -101,6 +101,7 @@ public final class PrivacyReport {
         report.put("per_key", caps.perKey());
         report.put("per_hour", caps.perHour() == 0 ? null : caps.perHour());
         report.put("repeats", caps.repeats().name().toLowerCase(Locale.ROOT));
+        report.put("self_set", caps.selfSet());
         return report;
     }
 

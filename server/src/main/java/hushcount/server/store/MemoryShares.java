@@ -17,6 +17,11 @@ public record MemoryShares(long machine) {
         return machine / 5 * 2;
     }
 
+    /** Self-set caps keep the listeners within this, which leaves room for the counters and for a busier day. */
+    public long plannedForListeners() {
+        return machine / 5 * 2;
+    }
+
     /** From here on the node refuses events, or it would soon be killed, and again after each restart. */
     public long listenersAndCounters() {
         return machine / 3 * 2;

@@ -47,7 +47,8 @@ class SettingsTomlTest {
     @Test
     void anEmptyFileGivesTheDefaults() {
         assertThat(SettingsToml.parse("")).isEqualTo(Settings.DEFAULT);
-        assertThat(SettingsToml.parse("caps.points = 120")).isEqualTo(Settings.DEFAULT);
+        assertThat(SettingsToml.parse("caps.points = 120").privacy())
+                .isEqualTo(Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed()));
     }
 
     @ParameterizedTest
@@ -92,7 +93,10 @@ class SettingsTomlTest {
 
     @Test
     void readsBackWhatItWrites() {
-        for (Settings settings : List.of(Settings.DEFAULT, SettingsToml.parse(EVERYTHING))) {
+        for (Settings settings : List.of(
+                Settings.DEFAULT,
+                SettingsToml.parse(EVERYTHING),
+                SettingsToml.parse("caps = {per_key = 2, expected_events = 900, expected_listeners = 5_000_000}"))) {
             assertThat(SettingsToml.parse(SettingsToml.format(settings))).isEqualTo(settings);
         }
     }
@@ -130,6 +134,8 @@ class SettingsTomlTest {
             key = ["'track';'region'"]               => did you mean ["track", "region"]?
             estimate.by = ["region "]                => did you mean ["region"]?
             [[rollups]]|key = ["track,type"]         => rollups.key must list
+            caps = {points = 9, expected_events = 9} => leave out caps.points
+            caps.expected_listeners = 9              => needs caps.expected_events
             key = []                                 => key
             [rollups]|share = 0.2                    => each headed [[rollups]]
             [[rollups]]|key = ["track"]              => rollups.share is missing

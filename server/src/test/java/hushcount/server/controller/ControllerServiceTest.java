@@ -61,6 +61,7 @@ class ControllerServiceTest {
                 new Host(replica),
                 rosters,
                 _ -> OptionalLong.empty(),
+                null,
                 null)) {
             Eventually.await("a second step", () -> replica.polls.get() > 1);
         }

@@ -33,6 +33,7 @@ final class PaperCluster {
     static final Instant START = Instant.parse("2026-03-05T23:00:00Z");
     static final int FIRST_MINUTE = Minutes.of(START.toEpochMilli());
     private static final long SHARD_BYTES = 1 << 20;
+    static final long MEMORY_BYTES = 4L << 30;
 
     final Census census = new Census();
     final Set<String> down = new HashSet<>();
@@ -66,7 +67,11 @@ final class PaperCluster {
     }
 
     void freeze(long nowMillis) {
-        Calendar.freeze(state, nowMillis, () -> DaySecret.generate(new SecureRandom()))
+        Calendar.freeze(
+                        state,
+                        nowMillis,
+                        () -> Optional.of(state.policy().settings().privacy()),
+                        () -> DaySecret.generate(new SecureRandom()))
                 .ifPresent(next -> {
                     commit(next);
                     freeze(nowMillis);
@@ -96,6 +101,7 @@ final class PaperCluster {
                         Program.VERSION,
                         List.of(),
                         false,
+                        MEMORY_BYTES,
                         crowded.contains(node) ? 0 : 100 * SHARD_BYTES,
                         topology.ledgers().stream()
                                 .filter(shard -> shard.placement().heldBy(node))

@@ -44,7 +44,11 @@ public final class SimulatedController {
     public Optional<Runnable> decide(long nowMillis, long steadyMillis) {
         census.advance(steadyMillis, state.topology().roster());
         return Calendar.publish(state, census)
-                .or(() -> Calendar.freeze(state, nowMillis, this::secret))
+                .or(() -> Calendar.freeze(
+                        state,
+                        nowMillis,
+                        () -> Optional.of(state.policy().settings().privacy()),
+                        this::secret))
                 .or(() -> Planner.listChildren(state, census).filter(_ -> random.nextBoolean()))
                 .or(() -> Planner.next(
                         state, census, state.topology().roster().controller().target()))

@@ -155,7 +155,8 @@ class TenureTest implements Peers {
                 Genesis.create(roster.nodes(), Settings.DEFAULT, List.of(), PaperCluster.START.toEpochMilli());
         tenure = new Tenure(
                 Environment.SYSTEM,
-                new Tenure.Office(genesis, this, replica, replica.machine, board, _ -> OptionalLong.empty(), null),
+                new Tenure.Office(
+                        genesis, this, replica, replica.machine, board, _ -> OptionalLong.empty(), null, null),
                 roster);
     }
 

@@ -160,7 +160,7 @@ final class SimulatedNode implements Peers, AutoCloseable {
                 .toList();
         List<CounterCopy> counterCopies =
                 counters.values().stream().map(copy -> copy.report(view)).toList();
-        return new NodeReport(id, Program.VERSION, List.of(), false, 0, ledgerCopies, counterCopies);
+        return new NodeReport(id, Program.VERSION, List.of(), false, 0, 0, ledgerCopies, counterCopies);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.state;
 
+import hushcount.privacy.Activity;
 import hushcount.privacy.Admission;
 import hushcount.privacy.CapRule;
 import hushcount.privacy.Parameters;
@@ -17,6 +18,7 @@ import hushcount.wire.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,10 @@ final class Judge {
     private int openMinute;
     private final ByteWriter tallyKey = new ByteWriter();
     private final Admission.TallySink tallies = this::tally;
-    /** The event that {@link #tallies} is told about. */
+    private final IntConsumer activity = this::addActivity;
+    private final List<byte[]> activityKeys = Activity.keys();
+    private final long[] activityHashes;
+    /** The event that {@link #tallies} or {@link #activity} is told about. */
     private int charging;
 
     private boolean lackedRoom;
@@ -57,6 +62,9 @@ final class Judge {
         this.days = days;
         this.outflow = outflow;
         this.keys = new BlockKeys(countKey);
+        this.activityHashes = activityKeys.stream()
+                .mapToLong(key -> SipHash.hash64(countKey.k0(), countKey.k1(), key, 0, key.length))
+                .toArray();
     }
 
     /** Events that this shard cannot judge now are left at {@link Verdict#RETRY}. */
@@ -163,21 +171,23 @@ final class Judge {
         Admission admission = book.admission;
         charging = event;
         table.readStates(block, event, book.nextMainState, admission.capStates, admission.keyStates);
-        CapRule.Fit fit = admission.fit(minuteOfDay);
-        if (fit != CapRule.Fit.FITS) {
-            if (admission.talliesRefusal(block.id(event)) && !table.wasTallied(block, event)) {
-                if (!hasRoom(table, event)) {
-                    return Verdict.RETRY;
-                }
+        CapRule.Fit fit = admission.fit(minuteOfDay, block.id(event));
+        boolean fits = fit == CapRule.Fit.FITS;
+        boolean talliedRefusal = !fits && admission.talliesRefusal(block.id(event)) && !table.wasTallied(block, event);
+        if ((fits || talliedRefusal || admission.paces()) && !hasRoom(table, event)) {
+            return Verdict.RETRY;
+        }
+        admission.ask(minuteOfDay, activity);
+        if (!fits) {
+            if (talliedRefusal) {
                 admission.tally(0, block.id(event), block.listenerHash(event), tallies);
                 table.noteTallied(block, event, book.nextMainState, admission.capStates);
+            } else if (admission.paces()) {
+                table.setCapState(block, event, admission.capStates[0]);
             }
             return verdictFor(fit);
         }
-        if (!hasRoom(table, event)) {
-            return Verdict.RETRY;
-        }
-        int countedKeys = admission.count(minuteOfDay);
+        int countedKeys = admission.count(minuteOfDay, block.id(event));
         if (minutes[event] == openMinute) {
             rowlessKeys[rowlessCount] = countedKeys;
             rowless[rowlessCount++] = event;
@@ -235,6 +245,11 @@ final class Judge {
         Tallies.fieldsOfTier(tier).forEach(tallyKey::writeString);
         long hash = SipHash.hash64(countKey.k0(), countKey.k1(), tallyKey.array(), 0, tallyKey.size());
         outflow.add(minute, hash, tallyKey.array(), 0, tallyKey.size());
+    }
+
+    private void addActivity(int level) {
+        byte[] key = activityKeys.get(level);
+        outflow.add(minutes[charging], activityHashes[level], key, 0, key.length);
     }
 
     private static Verdict verdictFor(CapRule.Fit fit) {

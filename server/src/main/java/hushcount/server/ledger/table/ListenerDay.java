@@ -111,6 +111,14 @@ public final class ListenerDay implements AutoCloseable {
         setRollupCapStates(block, event, capStates);
     }
 
+    /** Changes the main key's cap state of a listener who has one, and nothing else. */
+    public void setCapState(EventBlock block, int event, long capState) {
+        for (int dump = 0; dump < dumps.size(); dump++) {
+            dumps.get(dump).beforeCapStateChange(block.hashes[event], block.tags[event], listener.capState());
+        }
+        listener.setCapState(capState);
+    }
+
     public boolean wasTallied(EventBlock block, int event) {
         return listener.search(~block.id(event), 0) >= 0;
     }

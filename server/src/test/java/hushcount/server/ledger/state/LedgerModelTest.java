@@ -13,6 +13,7 @@ import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.RollupCaps;
 import hushcount.privacy.RuleVersions;
+import hushcount.privacy.SelfSetting;
 import hushcount.server.cluster.Origin;
 import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures;
@@ -53,7 +54,7 @@ class LedgerModelTest {
                                     2,
                                     1e-9,
                                     Lookups.ANY,
-                                    new Caps(200, 3, 0),
+                                    new Caps(60, 3, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS),
                                     FIELDS,
                                     List.of(
                                             new KeySpec(List.of("track"), 0.3),

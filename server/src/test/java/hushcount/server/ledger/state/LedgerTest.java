@@ -143,7 +143,12 @@ class LedgerTest {
     @Test
     void aRollupNeverRefusesAnEventForTheMainKey() {
         Parameters parameters = Parameters.of(
-                2, 1e-9, Lookups.ANY, Caps.DEFAULT, Fixtures.FIELDS, List.of(new KeySpec(List.of("region"), 0.2)));
+                2,
+                1e-9,
+                Lookups.ANY,
+                Caps.DEFAULT.fixed(),
+                Fixtures.FIELDS,
+                List.of(new KeySpec(List.of("region"), 0.2)));
         ledger.apply(new Entry(List.of(new DayRules(DAY, Calibration.of(parameters), HOUR, 0)), T0, 0, List.of()));
         Event[] album = IntStream.range(0, 10)
                 .mapToObj(track -> new Event(1, track, T0, "t" + track, "US"))

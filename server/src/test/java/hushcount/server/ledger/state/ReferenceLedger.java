@@ -1,5 +1,6 @@
 package hushcount.server.ledger.state;
 
+import hushcount.privacy.Activity;
 import hushcount.privacy.Admission;
 import hushcount.privacy.CapRule;
 import hushcount.privacy.KeyCodec;
@@ -83,9 +84,10 @@ final class ReferenceLedger {
                 new Holder(day.day(), event.user(), ""), _ -> new long[admission.capStates.length]);
         Arrays.setAll(admission.capStates, index -> states[index]);
         Arrays.setAll(admission.keyStates, index -> keyStates.getOrDefault(keys.get(index), 0));
-        CapRule.Fit fit = admission.fit(Minutes.ofDay(minute));
+        CapRule.Fit fit = admission.fit(Minutes.ofDay(minute), event.id());
+        admission.ask(Minutes.ofDay(minute), level -> count(minute, Activity.KEY_INDEX + ":" + level));
         boolean fits = fit == CapRule.Fit.FITS;
-        int countedKeys = fits ? admission.count(Minutes.ofDay(minute)) : 0;
+        int countedKeys = fits ? admission.count(Minutes.ofDay(minute), event.id()) : 0;
         if (fits
                 || (admission.talliesRefusal(event.id())
                         && talliedAsCapped.add(new Holder(day.day(), event.user(), "" + event.id())))) {

@@ -1,0 +1,99 @@
+package hushcount.cli.e2e;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofHours;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.local.LocalCluster;
+import hushcount.server.config.Json;
+import hushcount.server.config.Role;
+import hushcount.server.config.SettingsToml;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Listeners with 600 events a day, at the default caps and without noise. */
+class SelfSetCapsIT {
+    private static final Instant FIRST_DAY = Instant.parse("2026-03-05T00:00:00Z");
+    private static final String EXACT = "privacy.epsilon = 1e7";
+    private static final int LISTENERS = 120;
+    private static final int EVENTS_IN_HOUR = 25;
+
+    @TempDir
+    Path work;
+
+    /** Everyone plays the same tracks, which no other time has. */
+    private static List<Play> plays(Instant time, int tracks) {
+        return IntStream.range(0, LISTENERS * tracks)
+                .mapToObj(i -> new Play(time + "/" + i, "u" + i % LISTENERS, time + "/" + i / LISTENERS, "US", time))
+                .toList();
+    }
+
+    @Test
+    void aReplayPacesItsFirstDayAndLearnsItsSecondDaysCaps() throws IOException {
+        Files.writeString(
+                work.resolve("plays"),
+                Play.ndjson(IntStream.range(0, 48)
+                        .boxed()
+                        .flatMap(hour -> plays(FIRST_DAY.plus(ofHours(hour)), EVENTS_IN_HOUR).stream())
+                        .toList()));
+        Files.writeString(work.resolve("exact.toml"), EXACT);
+
+        Cli.in(work)
+                .run("replay", "plays", "--out", "out", "--config", "exact.toml", "--test", "--every", "1d")
+                .ok();
+
+        JsonNode days = Json.MAPPER.readTree(work.resolve("out/replay.json")).required("days");
+        assertThat(days.at("/0/caps/points").asInt()).isEqualTo(120);
+        assertThat(days.at("/1/caps/points").asInt()).isBetween(450, 800);
+        assertThat(countedShareAt22("2026-03-05")).isGreaterThan(0.04);
+        assertThat(countedShareAt22("2026-03-06")).isGreaterThan(0.3);
+    }
+
+    private double countedShareAt22(String day) throws IOException {
+        return Files.readAllLines(work.resolve("out/" + day + "T2359Z.ndjson")).stream()
+                        .map(Json.MAPPER::readTree)
+                        .filter(row -> row.required("track").asString().startsWith(day + "T22"))
+                        .mapToDouble(row -> row.required("count").asDouble())
+                        .sum()
+                / (LISTENERS * EVENTS_IN_HOUR);
+    }
+
+    @Test
+    void aClusterSaysThatItsCapsDoNotFitAndKeepsTheNextOnesAcrossEmptyDays() throws IOException {
+        try (LocalCluster cluster = LocalCluster.builder(work.resolve("cluster"))
+                .nodes(1)
+                .settings(SettingsToml.parse(EXACT))
+                .testClock(FIRST_DAY.plus(ofHours(20)))
+                .javaOptions(LocalCluster.QUICK_START)
+                .start()) {
+            Cli cli =
+                    Cli.in(work).with("HUSHCOUNT_URL", cluster.urls().getFirst().toString());
+            Cli operator = cli.with("HUSHCOUNT_TOKEN", cluster.token(Role.OPERATOR));
+            Instant evening = FIRST_DAY.plus(ofHours(20));
+            Files.writeString(work.resolve("plays"), Play.ndjson(plays(evening, 600)));
+            cli.with("HUSHCOUNT_TOKEN", cluster.token(Role.INGEST))
+                    .run("send", "plays")
+                    .ok();
+            cluster.setClock(evening.plusSeconds(60));
+            cluster.awaitPublished(evening);
+            assertThat(operator.run("status").out()).contains("The caps do not fit: 120 points");
+
+            Instant later = FIRST_DAY.plus(ofDays(3));
+            cluster.setClock(later.plusSeconds(60));
+            cluster.awaitPublished(later);
+
+            JsonNode caps =
+                    cluster.api(Role.ANALYST).read("/v1/privacy").require().required("caps");
+            assertThat(caps.required("points").asInt()).isBetween(450, 800);
+            assertThat(caps.required("self_set").asBoolean()).isTrue();
+            assertThat(operator.run("status").ok()).doesNotContain("caps");
+        }
+    }
+}

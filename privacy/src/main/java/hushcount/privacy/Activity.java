@@ -1,0 +1,90 @@
+package hushcount.privacy;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * How many of a day's listeners asked for at least 1, 8, 16, 32 and so on points. Each level is a reserved key, to which
+ * a listener adds 1 on reaching it. The keys are noised like any other and never listed, and the next day's caps follow
+ * from their published values.
+ *
+ * @param listeners by level
+ * @param stddev of the noise in each
+ */
+public record Activity(List<Long> listeners, double stddev) {
+    /** The key index of the levels, after all the tallies'. */
+    public static final int KEY_INDEX = Tallies.indexOf(Tallies.ALL_COUNTED, Parameters.MAX_KEYS);
+
+    public static final int LEVELS = 16;
+
+    /** The minute of the day that is read: the last with little noise before the next day's plan is frozen. */
+    public static final int MINUTE = 43 * Tree.ANCHOR_SPAN - 1;
+
+    /** The share of the budget that the levels take. It raises the counts' noise by half as much. */
+    static final double SHARE = 0.004;
+
+    private static final int SECOND_LEVEL_BITS = 3;
+
+    /** Of a day that only a hint describes: what an event asks for, and the deviation of the logarithm of a demand. */
+    private static final double POINTS_PER_EVENT = 1.8;
+
+    private static final double SPREAD = 0.9;
+
+    public Activity {
+        listeners = List.copyOf(listeners);
+        Require.that(listeners.size() == LEVELS, "activity needs a number for each level");
+    }
+
+    /** From the published values of {@link #keys} at {@link #MINUTE}. */
+    public static Activity published(Calibration calibration, List<Long> values) {
+        return new Activity(values, calibration.stddev(KEY_INDEX, MINUTE));
+    }
+
+    /** Listeners who are as uneven as real ones, with this mean of events. */
+    static Activity expected(int events, long listeners) {
+        double median = StrictMath.log(POINTS_PER_EVENT * events) - SPREAD * SPREAD / 2;
+        return new Activity(
+                IntStream.range(0, LEVELS)
+                        .mapToDouble(level ->
+                                level == 0 ? 1 : Normal.tail((StrictMath.log(demandOf(level)) - median) / SPREAD))
+                        .mapToObj(share -> Math.round(share * listeners))
+                        .toList(),
+                0);
+    }
+
+    /** By level. */
+    public static List<byte[]> keys() {
+        return IntStream.range(0, LEVELS)
+                .mapToObj(level -> KeyCodec.encode(KEY_INDEX, List.of(Integer.toString(level))))
+                .toList();
+    }
+
+    /** How many levels a listener with this demand has reached. */
+    static int levelsOf(int demand) {
+        int bits = Integer.SIZE - Integer.numberOfLeadingZeros(demand >>> SECOND_LEVEL_BITS);
+        return demand == 0 ? 0 : Math.min(LEVELS, 1 + bits);
+    }
+
+    static int demandOf(int level) {
+        return level == 0 ? 1 : 1 << (level - 1 + SECOND_LEVEL_BITS);
+    }
+
+    long everyone() {
+        return listeners.getFirst();
+    }
+
+    /** About how many asked for at least this much. It never rises with the demand, whatever the noise. */
+    double askingFor(double demand) {
+        double atLevel = Math.max(0, everyone());
+        for (int level = 1; level < LEVELS; level++) {
+            double atNext = Math.clamp((double) listeners.get(level), 0, atLevel);
+            if (demand < demandOf(level)) {
+                double from = demandOf(level - 1);
+                double way = StrictMath.log(Math.max(1, demand / from)) / StrictMath.log(demandOf(level) / from);
+                return atLevel + way * (atNext - atLevel);
+            }
+            atLevel = atNext;
+        }
+        return atLevel;
+    }
+}

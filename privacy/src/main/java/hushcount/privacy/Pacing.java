@@ -1,0 +1,66 @@
+package hushcount.privacy;
+
+/**
+ * Thins a listener who is heading far past self-set caps, so that the points last until midnight. It only ever refuses,
+ * and reads nothing but that listener's own state, so the caps' bound holds whatever it does.
+ *
+ * <p>The state is the listener's <i>demand</i>, the points that the day's events have asked for, whether they got them
+ * or not, and the time of the first. It takes 27 bits, and is 0 before that event.
+ */
+final class Pacing {
+    private static final int DEMAND_BITS = 20;
+    private static final int MOST_DEMAND = (1 << DEMAND_BITS) - 1;
+    private static final int START_STEP_MINUTES = 12;
+    private static final int CHANCE_BITS = 20;
+
+    /** Nobody is thinned before asking for this part of the points, a long session's worth at the first day's caps. */
+    private static final int FREE_PART = 3;
+
+    /** A listener is heading far past the caps if the rest of the day would ask for this many times the points left. */
+    private static final int FAR = 2;
+
+    /** Listening comes in sessions, so that is judged as if the listener had been silent this long before the first. */
+    private static final int PATIENT_MINUTES = 900;
+
+    /** The same for the pace by which a listener is thinned. It shrinks as the demand outgrows the points. */
+    private static final int SILENT_MINUTES = 240;
+
+    private Pacing() {}
+
+    static int demand(int state) {
+        return state & MOST_DEMAND;
+    }
+
+    /** The state after an event of this cost, in thousandths of a point. */
+    static int ask(int state, long cost, int minute) {
+        int start = state == 0 ? minute / START_STEP_MINUTES : state >>> DEMAND_BITS;
+        long demand = demand(state) + (cost + KeySpec.UNITS / 2) / KeySpec.UNITS;
+        return start << DEMAND_BITS | (int) Math.min(demand, MOST_DEMAND);
+    }
+
+    /**
+     * Whether an event is kept. A thinned listener's chance is the points left over those that the rest of the day would
+     * ask for at the pace so far. It only falls within a minute, so sending a thinned event again at once gains nothing.
+     *
+     * @param budget the day's points, in thousandths, as {@code spent} is
+     * @param fingerprint a keyed hash of the listener and the event's id
+     */
+    static boolean keeps(int state, long spent, long budget, int minute, long fingerprint, int keyIndex) {
+        long demand = (long) demand(state) * KeySpec.UNITS;
+        if (FREE_PART * demand < budget) {
+            return true;
+        }
+        int elapsed = Math.max(0, minute - (state >>> DEMAND_BITS) * START_STEP_MINUTES);
+        long left = budget - spent;
+        long wanted = demand * (Tree.MINUTES - minute);
+        return wanted <= FAR * left * (elapsed + PATIENT_MINUTES)
+                || lot(fingerprint, keyIndex) * wanted
+                        < (left * (elapsed + SILENT_MINUTES * budget / Math.max(budget, demand))) << CHANCE_BITS;
+    }
+
+    /** Mixed anew for each key index, so that neither a rollup's thinning nor a tally's sample follows the main key's. */
+    private static long lot(long fingerprint, int keyIndex) {
+        long bits = (fingerprint + keyIndex) * 0x9E37_79B9_7F4A_7C15L;
+        return ((bits ^ bits >>> Integer.SIZE) * 0xD6E8_FEB8_6659_FD93L) >>> (Long.SIZE - CHANCE_BITS);
+    }
+}
