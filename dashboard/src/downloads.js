@@ -40,7 +40,7 @@ export function showDownloads(scene, charted) {
     charted && ((format) => seriesUrl(minute, charted, { format })),
   );
   offer("release", fileName(["release", ...selection], time), (format) =>
-    urlOf(`releases/${time}/counts`, { key: idOfView(view), search, format }, filters),
+    urlOf(`releases/${time}/counts`, { key: idOfView(view), search, format, with_minute: "true" }, filters),
   );
 }
 

@@ -2,7 +2,7 @@
 import { el } from "./dom.js";
 
 const COLUMNS =
-  /^(key_)*(count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated)|change_since|missing_minutes|keys|minute|listed)$/;
+  /^(key_)*(count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated)|change_since|missing_minutes|movement(_low|_high)?|moved|(period|earlier)_events|earlier_minute|keys|minute|listed)$/;
 const PLACES = ["region", "country"];
 const countries = new Intl.DisplayNames("en", { type: "region" });
 

@@ -237,7 +237,7 @@ test("keeps a hostile key as text, on a dark phone and in a download", async () 
 
   const { lines } = await download(page, "release as CSV");
   assert.equal(lines.length, 2);
-  assert.ok(lines[1]?.startsWith(`"'${HOSTILE.replaceAll('"', '""')}",DE,`), lines[1]);
+  assert.ok(lines[1]?.startsWith(`2026-03-06T23:58:00Z,"'${HOSTILE.replaceAll('"', '""')}",DE,`), lines[1]);
 
   const background = () => page.evaluate(() => getComputedStyle(document.documentElement).backgroundColor);
   const dark = await background();

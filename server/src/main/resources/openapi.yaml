@@ -63,6 +63,7 @@ paths:
       summary: Every listed key's row, in a fixed order (role analyst)
       description: NDJSON unless another format is asked for.
       parameters:
+        - {name: with_minute, in: query, description: Puts the minute in each row., schema: {type: boolean, default: false}}
         - {name: minute, in: path, required: true, schema: {type: string}, example: latest}
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/search"
@@ -121,12 +122,8 @@ paths:
               properties:
                 minute: {type: string, default: latest}
                 since: {$ref: "#/components/schemas/Since"}
-                group_by:
-                  description: Key fields, or labels that each key carries. The rows are then the groups.
-                  type: array
-                  maxItems: 8
-                  items: {type: string}
-                keys: {type: array, maxItems: 250000, items: {type: object, additionalProperties: {$ref: "#/components/schemas/Text"}}}
+                group_by: {$ref: "#/components/schemas/GroupBy"}
+                keys: {$ref: "#/components/schemas/Keys"}
             example: {minute: latest, since: "2026-03-06T04:00:00Z", group_by: [album], keys: [{track: hit, region: US, album: First}]}
       responses:
         "200": {$ref: "#/components/responses/Rows"}
@@ -139,11 +136,70 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
         - {name: step, in: query, description: "Minutes, hours or days.", schema: {type: string, default: 1m}, example: 15m}
-        - {name: per, in: query, description: "In place of step: a row for each such period, with its change. It must divide a day, as 1h does.", schema: {type: string}}
+        - {name: per, in: query, description: "In place of step: a row for each such period, with its change. It divides a day, or is whole days, weeks or months: 1h, 7d, 1w, 1mo.", schema: {type: string}}
         - $ref: "#/components/parameters/fields"
         - $ref: "#/components/parameters/format"
       responses:
         "200": {$ref: "#/components/responses/Rows"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      summary: Many keys' or groups' rows through time, with the options of GET (role analyst)
+      parameters:
+        - $ref: "#/components/parameters/format"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [keys]
+              additionalProperties: false
+              properties:
+                day: {type: string}
+                from: {type: string}
+                to: {type: string}
+                step: {type: string}
+                per: {type: string}
+                group_by: {$ref: "#/components/schemas/GroupBy"}
+                keys: {$ref: "#/components/schemas/Keys"}
+            example: {from: "2026-03-05", per: 1d, keys: [{track: hit, region: US}]}
+      responses:
+        "200": {$ref: "#/components/responses/Rows"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/movers:
+    post:
+      summary: Keys or groups ranked by how far they moved from one period to another (role analyst)
+      parameters:
+        - $ref: "#/components/parameters/format"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [keys, since]
+              additionalProperties: false
+              properties:
+                minute: {type: string, default: latest}
+                since: {$ref: "#/components/schemas/Since"}
+                against: {description: "How much earlier the other period ends, or its last minute. By default it ends where this one starts.", type: string}
+                group_by: {$ref: "#/components/schemas/GroupBy"}
+                keys: {$ref: "#/components/schemas/Keys"}
+            example: {since: 1h, keys: [{track: hit, region: US}]}
+      responses:
+        "200":
+          description: Those that moved first, and larger movements first. Other formats have the rows alone.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [minute, rows]
+                properties:
+                  minute: {$ref: "#/components/schemas/Time"}
+                  rows: {type: array, items: {$ref: "#/components/schemas/Mover"}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Mover"}}
+            text/csv: {}
+            application/vnd.apache.parquet: {}
         default: {$ref: "#/components/responses/Problem"}
   /v1/top:
     get:
@@ -368,7 +424,7 @@ components:
         text/csv: {}
         application/vnd.apache.parquet: {}
   schemas:
-    Since: {description: "A minute's start, or a length of time before the release, such as 1h.", type: string}
+    Since: {description: "A minute's start, a date, or a length of time before the release, such as 1h.", type: string}
     Time: {type: string, format: date-time}
     Text: {description: "Up to 1,024 bytes. An integer means its digits.", type: [string, integer], minLength: 1}
     Event:
@@ -423,6 +479,22 @@ components:
         missing_minutes: {description: "How many minutes of the period asked for have no release, and so are not in the change.", type: integer}
         listed: {type: boolean}
         keys: {description: How many counts a sum or group adds up., type: integer}
+    GroupBy: {description: "Key fields, or labels that each key carries. The rows are then the groups.", type: array, maxItems: 8, items: {type: string}}
+    Keys: {type: array, maxItems: 250000, items: {type: object, additionalProperties: {$ref: "#/components/schemas/Text"}}}
+    Mover:
+      description: A key's fields or a group's labels, and its events in two periods. They are estimates if both periods have them.
+      type: object
+      additionalProperties: {type: string}
+      properties:
+        movement: {description: period_events less earlier_events., type: [integer, "null"]}
+        movement_low: {description: "With movement_high, a 95% interval. Null if an estimate is saturated.", type: [integer, "null"]}
+        movement_high: {type: [integer, "null"]}
+        moved: {description: True for those chosen at a false discovery rate of 5%., type: [boolean, "null"]}
+        period_events: {type: [integer, "null"]}
+        earlier_events: {type: [integer, "null"]}
+        change_since: {$ref: "#/components/schemas/Time"}
+        minute: {$ref: "#/components/schemas/Time"}
+        earlier_minute: {$ref: "#/components/schemas/Time"}
     Marker:
       description: Ends a minute of the stream.
       type: object

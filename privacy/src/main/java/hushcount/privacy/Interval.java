@@ -2,7 +2,7 @@ package hushcount.privacy;
 
 /** A published number with its noise's standard deviation and a 95% interval for the capped count behind it. */
 public record Interval(long count, double stddev, long low, long high) {
-    static final double Z_95 = 1.959963984540054;
+    public static final double Z_95 = 1.959963984540054;
 
     /** One row, whose {@code stddev} is {@link Calibration#stddev}. */
     public static Interval ofRow(long count, double stddev) {

@@ -6,7 +6,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
+import hushcount.server.config.Minutes;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import picocli.CommandLine.ITypeConverter;
 import java.time.format.DateTimeParseException;
 import picocli.CommandLine.TypeConversionException;
 
@@ -20,6 +23,35 @@ public final class Times {
         } catch (DateTimeParseException e) {
             throw new TypeConversionException("'" + text + "' is not a time with a zone, such as 2026-03-05T23:00:00Z");
         }
+    }
+
+    /** A time, or the first minute of a UTC date. */
+    public static final class From implements ITypeConverter<Instant> {
+        @Override
+        public Instant convert(String text) {
+            return isDate(text) ? day(text).atStartOfDay(ZoneOffset.UTC).toInstant() : instant(text);
+        }
+    }
+
+    /** A time, or the last minute of a UTC date. */
+    public static final class Through implements ITypeConverter<Instant> {
+        @Override
+        public Instant convert(String text) {
+            return isDate(text) ? day(text).atTime(23, 59).toInstant(ZoneOffset.UTC) : instant(text);
+        }
+    }
+
+    private static boolean isDate(String text) {
+        return text.matches("\\d{4}-\\d\\d-\\d\\d");
+    }
+
+    /** The minutes of an {@code --every}. */
+    public static int spanMinutes(Duration every) {
+        long span = every.toMinutes();
+        if (span < 1 || !every.equals(Duration.ofMinutes(span)) || Minutes.PER_DAY % span != 0) {
+            throw new Failure("--every must be whole minutes that divide a day, such as 5m, 1h or 1d");
+        }
+        return (int) span;
     }
 
     public static Duration duration(String text) {

@@ -67,18 +67,16 @@ final class Catalogue {
     @Option(names = "--sum", description = "Only the sum over all of the keys.")
     boolean sumOnly;
 
-    /** The body of the look-up. The shared fields are added to each of the file's keys. */
-    JsonNode request(Api api, Map<String, String> shared, @Nullable String minute, @Nullable String since)
-            throws IOException {
+    /**
+     * The members of a request that name the keys and their groups. The shared fields are added to each of the file's keys.
+     *
+     * @param release one whose day has these keys
+     */
+    ObjectNode request(Api api, Map<String, String> shared, Instant release) throws IOException {
         if (sumOnly && !groupBy.isEmpty()) {
             throw new Failure("choose --sum or --group-by");
         }
         ObjectNode request = Json.MAPPER.createObjectNode();
-        Instant release = minute == null || minute.equals("latest") ? ReleaseWalk.latest(api) : Times.instant(minute);
-        request.put("minute", release.toString());
-        if (since != null) {
-            request.put("since", since);
-        }
         if (sumOnly || !groupBy.isEmpty()) {
             groupBy.forEach(request.putArray("group_by")::add);
         }

@@ -41,7 +41,7 @@ public final class Download {
 
     void copy(@Nullable String minute, OutputStream out) throws IOException {
         String name = Api.encode(Objects.requireNonNullElse(minute, "latest"));
-        api.copy(question.at("/v1/releases/" + name + "/counts"), out);
+        api.copy(question.with("with_minute", true).at("/v1/releases/" + name + "/counts"), out);
     }
 
     public boolean hasRows(Instant minute) {

@@ -6,6 +6,7 @@ import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.OutputName;
 import hushcount.cli.api.StandardOutput;
+import hushcount.cli.api.Times;
 import hushcount.cli.kafka.Kafka;
 import hushcount.server.config.Role;
 import hushcount.server.read.format.RowFormat;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Option;
             "Examples:",
             "  hushcount export region=US --out latest.csv",
             "  hushcount export --from 2026-03-06T00:00:00Z --follow --format parquet --out releases",
+            "  hushcount export --key track --from 2026-03-01 --every 1d --format csv --out days",
             "  hushcount export --kafka kafka1:9092 --topic releases --follow"
         },
         sortOptions = false)
@@ -46,13 +48,18 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--from",
             paramLabel = "TIME",
-            description = "Write every release from this time, each to a file in the folder --out.")
+converter = Times.From.class,
+            description = "Write every release from this time or date, each to a file in the folder --out.")
     @Nullable
     Instant from;
 
-    @Option(names = "--to", paramLabel = "TIME", description = "The last release of the range (default: the latest).")
+    @Option(names = "--to", paramLabel = "TIME", converter = Times.Through.class, description = "The last release of the range, or its last date (default: the latest).")
     @Nullable
     Instant to;
+
+    @Option(names = "--every", paramLabel = "TIME", description = "Of a range, only the release that ends each such span: 1d gives daily totals.")
+    @Nullable
+    Duration every;
 
     @Option(names = "--follow", description = "Wait for new releases and write them too, until --to or Ctrl-C.")
     boolean follow;
@@ -90,8 +97,8 @@ public final class ExportCommand implements Callable<Integer> {
             publish(api, kafka);
         } else if (from != null || follow) {
             exportRange(api, download);
-        } else if (to != null) {
-            throw new Failure("--to needs --from");
+        } else if (to != null || every != null) {
+            throw new Failure((to != null ? "--to" : "--every") + " needs --from");
         } else if (out == null) {
             download.copy(minute, StandardOutput.STREAM);
         } else {
@@ -104,18 +111,18 @@ public final class ExportCommand implements Callable<Integer> {
         if (minute != null || out == null) {
             throw new Failure("a range needs the folder --out, and takes no --minute");
         }
+        int span = every == null ? 1 : Times.spanMinutes(every);
         Path folder = Files.createDirectories(out);
-        ReleaseWalk walk =
-                new ReleaseWalk(api, first(api), release -> System.out.println(download.saveIn(folder, release)));
-        run(api, walk);
-        if (walk.written() == 0) {
-            throw new Failure("no minute of that range is published");
+        SpanEnds ends = new SpanEnds(span, release -> System.out.println(download.saveIn(folder, release)));
+        run(api, new ReleaseWalk(api, first(api), ends));
+        if (ends.written() == 0) {
+            throw new Failure(span == 1 ? "no minute of that range is published" : "no span of --every has ended in that range");
         }
     }
 
     private void publish(Api api, PublishOptions options) throws IOException {
-        if (minute != null || out != null || format != null) {
-            throw new Failure("--kafka takes no --minute, --out or --format");
+        if (minute != null || every != null || out != null || format != null) {
+            throw new Failure("--kafka takes no --minute, --every, --out or --format");
         }
         try (TopicSink sink = new TopicSink(api, keys.question(), options.load(), options.topic())) {
             Optional<Instant> next =

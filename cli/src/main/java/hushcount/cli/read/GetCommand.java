@@ -7,7 +7,13 @@ import hushcount.server.config.Role;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
+import hushcount.cli.api.Times;
+import hushcount.server.config.Json;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import tools.jackson.databind.node.ObjectNode;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -27,11 +33,12 @@ import picocli.CommandLine.Parameters;
             "Examples:",
             "  hushcount get track=trk:77 region=US",
             "  hushcount get track=trk:77 region=US --day 2026-03-06 --step 1h",
-            "  hushcount get --catalogue tracks.csv --key track --group-by album"
+            "  hushcount get --catalogue tracks.csv --key track --group-by album",
+"  hushcount get --catalogue tracks.csv --key track --since 7d --against 7d"
         },
         sortOptions = false)
 public final class GetCommand implements Callable<Integer> {
-    static final String MINUTE = "The release, such as 2026-03-06T05:00:00Z (default: latest).";
+    static final String MINUTE = "The release, such as 2026-03-06T05:00:00Z, or a date's last (default: latest).";
 
     @Parameters(
             paramLabel = "FIELD=VALUE",
@@ -46,19 +53,23 @@ public final class GetCommand implements Callable<Integer> {
     @Option(
             names = "--since",
             paramLabel = "MINUTE",
-            description = "Also show the change since this release, or over a time such as 1h, with its own interval.")
+            description = "Also show the change since this release or date, or over a time such as 1h, with its own interval.")
     @Nullable
     String since;
+
+    @Option(names = "--against", paramLabel = "TIME", description = "Compare --since's period with the one this much earlier, such as 7d, and rank what moved.")
+    @Nullable
+    String against;
 
     @Option(names = "--day", paramLabel = "DAY", description = "A row for each published minute of this UTC day.")
     @Nullable
     LocalDate day;
 
-    @Option(names = "--from", paramLabel = "TIME", description = "A row for each published minute from this time.")
+    @Option(names = "--from", paramLabel = "TIME", converter = Times.From.class, description = "A row for each published minute from this time or date.")
     @Nullable
     Instant from;
 
-    @Option(names = "--to", paramLabel = "TIME", description = "A row for each published minute up to this time.")
+    @Option(names = "--to", paramLabel = "TIME", description = "A row for each published minute up to this time or date.")
     @Nullable
     String to;
 
@@ -66,7 +77,7 @@ public final class GetCommand implements Callable<Integer> {
     @Nullable
     String step;
 
-    @Option(names = "--per", paramLabel = "PERIOD", description = "A row for each period, such as 1h, with its change.")
+    @Option(names = "--per", paramLabel = "PERIOD", description = "A row for each period, such as 1h, 7d, 1w or 1mo, with its change.")
     @Nullable
     String per;
 
@@ -87,29 +98,62 @@ public final class GetCommand implements Callable<Integer> {
             throw new Failure(
                     "--minute and --since ask for one row, and --day, --from, --to, --step and --per for many: choose one");
         }
-        if (catalogue != null ? series : key.isEmpty()) {
-            throw new Failure(
-                    series && catalogue != null
-                            ? "--catalogue reads one --minute, not a series"
-                            : "name a key, such as track=trk:77 region=US, or give --catalogue");
+        if (catalogue == null && key.isEmpty()) {
+            throw new Failure("name a key, such as track=trk:77 region=US, or give --catalogue");
+        }
+        if (against != null && since == null) {
+            throw new Failure("--against needs --since, such as --since 7d --against 7d");
         }
         Api api = connection.api(Role.ANALYST);
-        if (catalogue != null) {
-            display.print(
-                    api,
-                    "/v1/counts",
-                    catalogue.request(api, Question.about(key).parameters(), minute, since));
+        String path = series ? "/v1/series" : against != null ? "/v1/movers" : "/v1/counts";
+        if (catalogue != null || against != null) {
+            display.print(api, path, body(api, series));
             return 0;
         }
-        Question question = Question.about(key)
-                .with("minute", minute)
-                .with("since", since)
-                .with("day", day)
-                .with("from", from)
-                .with("to", to)
-                .with("step", step)
-                .with("per", per);
-        display.print(api, series ? "/v1/series" : "/v1/counts", question);
+        Question question = Question.about(key);
+        for (Map.Entry<String, String> option : options().entrySet()) {
+            question = question.with(option.getKey(), option.getValue());
+        }
+        display.print(api, path, question);
         return 0;
+    }
+
+    private ObjectNode body(Api api, boolean series) throws IOException {
+        Instant release = releaseOfKeys(api);
+        Map<String, String> fields = Question.about(key).parameters();
+        ObjectNode body = catalogue != null
+                ? catalogue.request(api, fields, release)
+                : Json.MAPPER.valueToTree(Map.of("keys", List.of(fields)));
+        options().forEach(body::put);
+        return series ? body : body.put("minute", release.toString());
+    }
+
+    /** The release whose keys a catalogue is read for. A series may end in the future. */
+    private Instant releaseOfKeys(Api api) {
+        if (minute != null && !minute.equals("latest")) {
+            return new Times.Through().convert(minute);
+        }
+        Instant latest = ReleaseWalk.latest(api);
+        String end = day != null ? day.toString() : to;
+        Instant last = end == null || end.equals("latest") ? latest : new Times.Through().convert(end);
+        return last.isBefore(latest) ? last : latest;
+    }
+
+    private Map<String, String> options() {
+        Map<String, String> options = new LinkedHashMap<>();
+        BiConsumer<String, @Nullable Object> add = (name, value) -> {
+            if (value != null) {
+                options.put(name, value.toString());
+            }
+        };
+        add.accept("minute", minute);
+        add.accept("since", since);
+        add.accept("against", against);
+        add.accept("day", day);
+        add.accept("from", from);
+        add.accept("to", to);
+        add.accept("step", step);
+        add.accept("per", per);
+        return options;
     }
 }

@@ -20,13 +20,12 @@ public final class ReleaseWalk {
         void write(Instant minute) throws IOException;
 
         /** The rest of an abandoned day has no releases. */
-        default void passUnpublished(Instant minute) {}
+        default void passUnpublished(Instant minute) throws IOException {}
     }
 
     private final Api api;
     private final Sink sink;
     private Instant next;
-    private long written;
 
     public ReleaseWalk(Api api, Instant from, Sink sink) {
         this.api = api;
@@ -44,10 +43,6 @@ public final class ReleaseWalk {
                 api.read("/v1/releases/latest").require().required("minute").asString());
     }
 
-    long written() {
-        return written;
-    }
-
     /** The last minute must be published already. */
     void through(Instant last) throws IOException {
         if (next.isAfter(last)) {
@@ -61,7 +56,6 @@ public final class ReleaseWalk {
             Instant minute = Instant.parse(marker.required("release").asString());
             if (marker.required("published").asBoolean()) {
                 sink.write(minute);
-                written++;
             } else {
                 sink.passUnpublished(minute);
             }

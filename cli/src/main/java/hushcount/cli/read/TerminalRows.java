@@ -47,6 +47,9 @@ record TerminalRows(List<JsonNode> rows) {
                     "The caps refused nearly all events, so estimates are saturated: they are guesses, and may be far too"
                             + " low. Ask the operator for larger caps.");
         }
+        if (rows.stream().anyMatch(row -> row.has("moved"))) {
+            notes.add("Of the rows with moved = true, at most 1 in 20 is expected to be chance. An empty one is saturated or unlisted.");
+        }
         if (hasGaps()) {
             notes.add(
                     "A change covers only part of its period: it starts after change_since, and missing_minutes have no release.");

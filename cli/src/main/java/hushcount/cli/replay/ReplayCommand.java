@@ -3,6 +3,7 @@ package hushcount.cli.replay;
 import static hushcount.cli.replay.Replay.isPrivate;
 
 import hushcount.cli.api.Failure;
+import hushcount.cli.api.Times;
 import hushcount.cli.send.FileSource;
 import hushcount.cli.send.LayoutOptions;
 import hushcount.cli.send.Progress;
@@ -122,10 +123,7 @@ public final class ReplayCommand implements Callable<Integer> {
         if (!test && !isPrivate(privacy)) {
             throw new Failure("privacy.epsilon above 20 protects nobody. If this is a test, add --test.");
         }
-        long span = every.toMinutes();
-        if (span < 1 || !every.equals(Duration.ofMinutes(span)) || Minutes.PER_DAY % span != 0) {
-            throw new Failure("--every must be whole minutes that divide a day, such as 5m, 1h or 1d");
-        }
+var _ = Times.spanMinutes(every);
         if (from != null && to != null && from.isAfter(to)) {
             throw new Failure("--from is after --to");
         }

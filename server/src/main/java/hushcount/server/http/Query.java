@@ -3,6 +3,7 @@ package hushcount.server.http;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Minutes;
 import hushcount.server.ingest.Rfc3339;
+import hushcount.server.read.Cadence;
 import hushcount.server.read.Period;
 import hushcount.server.read.Release;
 import hushcount.server.read.Releases;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Query {
     static final String LATEST = "latest";
-    private static final Pattern STEP = Pattern.compile("([1-9][0-9]{0,5})([mhd]?)");
+    private static final Pattern STEP = Pattern.compile("([1-9][0-9]{0,5})([mhdw]?)");
+    private static final Pattern WEEKS_OR_MONTHS = Pattern.compile("([1-9][0-9]{0,5})(w|mo)");
     private static final Pattern DAY = Pattern.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}");
     private static final Pattern LOST_PLUS = Pattern.compile("(?<=.{16}) (?=[0-9]{2}:[0-9]{2}$)");
     /** Keeps minutes, and their differences, within an int. It is in the year 3871. */
@@ -41,6 +43,12 @@ final class Query {
         } catch (IllegalArgumentException e) {
             throw new Refusal(400, "The query is not percent-encoded UTF-8.");
         }
+    }
+
+    /** Of the options in a request's body. */
+    Query(Map<String, String> options) {
+        keyFields = Set.of();
+        left.putAll(options);
     }
 
     private void put(String name, String value) {
@@ -104,42 +112,72 @@ final class Query {
     @Nullable
     Integer minutes(String name) {
         String text = option(name);
+        return text == null ? null : minutes(name, text);
+    }
+
+    @Nullable
+    Cadence cadence(String name) {
+        String text = option(name);
         if (text == null) {
             return null;
         }
+        Matcher calendar = WEEKS_OR_MONTHS.matcher(text);
+        return calendar.matches()
+                ? new Cadence(Integer.parseInt(calendar.group(1)), calendar.group(2).equals("w") ? Cadence.Unit.WEEKS : Cadence.Unit.MONTHS)
+                : new Cadence(minutes(name, text), Cadence.Unit.MINUTES);
+    }
+
+    private static int minutes(String name, String text) {
         Matcher step = STEP.matcher(text);
         if (!step.matches()) {
-            throw new Refusal(400, name + " must be whole minutes, hours or days, such as 15m, 1h or 1d.");
+            throw new Refusal(400, name + " must be whole minutes, hours, days or weeks, such as 15m, 1h or 1d.");
         }
         return lengthOf(step);
     }
 
     private static int lengthOf(Matcher step) {
-        return Integer.parseInt(step.group(1))
+        long minutes = Long.parseLong(step.group(1))
                 * switch (step.group(2)) {
+                    case "w" -> 7 * Minutes.PER_DAY;
                     case "d" -> Minutes.PER_DAY;
                     case "h" -> 60;
                     default -> 1;
                 };
+        return (int) Math.min(minutes, FARTHEST_MINUTE);
     }
 
-    /** The time after an earlier minute, which is named by its start or by how long before the release it is. */
+    /** Null unless it is a length of time with its unit, such as 1h. */
+    private static @Nullable Integer length(String text) {
+        Matcher length = STEP.matcher(text);
+        return length.matches() && !length.group(2).isEmpty() ? lengthOf(length) : null;
+    }
+
+    /** The time up to a release: of some length, from the start of a date, or after an earlier minute. */
     static @Nullable Period since(@Nullable String text, Release release) {
         if (text == null) {
             return null;
         }
-        Matcher length = STEP.matcher(text);
-        return length.matches() && !length.group(2).isEmpty()
-                ? Period.ofLength(lengthOf(length), release)
+        Integer length = DAY.matcher(text).matches()
+                ? Integer.valueOf(release.minute() + 1 - Minutes.firstOf(day("since", text)))
+                : length(text);
+        return length != null
+                ? Period.ofLength(length, release)
                 : Period.since(Objects.requireNonNull(minute("since", text)), release);
+    }
+
+    /** How long before a release an earlier period ends, which is given as that length or as its last minute. */
+    static int against(String text, Release release) {
+        Integer length = length(text);
+        return length != null ? length : release.minute() - Objects.requireNonNull(minute("against", text));
     }
 
     @Nullable
     Integer day(String name) {
         String text = option(name);
-        if (text == null) {
-            return null;
-        }
+        return text == null ? null : day(name, text);
+    }
+
+    private static int day(String name, String text) {
         long millis = DAY.matcher(text).matches() ? Rfc3339.parseMillis(text + "T00:00Z") : Rfc3339.MALFORMED;
         if (millis == Rfc3339.MALFORMED) {
             throw new Refusal(400, name + " must be a date, such as 2026-03-06.");
@@ -147,21 +185,37 @@ final class Query {
         return Minutes.day(minuteWithinReach("The day " + text, millis));
     }
 
-    /** The minute that a time falls in. */
+    /** The minute that a time falls in, or a date's first. */
     @Nullable
-    Integer time(String name, Releases releases) {
+    Integer from(Releases releases) {
+        return time("from", releases, 0);
+    }
+
+    /** The minute that a time falls in, or a date's last. */
+    @Nullable
+    Integer to(Releases releases) {
+        return time("to", releases, Minutes.PER_DAY - 1);
+    }
+
+    private @Nullable Integer time(String name, Releases releases, int minuteOfDate) {
         String text = option(name);
         if (text == null) {
             return null;
         }
+        if (DAY.matcher(text).matches()) {
+            return Minutes.firstOf(day(name, text)) + minuteOfDate;
+        }
         return text.equals(LATEST) ? releases.latest().minute() : minuteOf(millis(name, text));
     }
 
-    /** A minute, named by its start. */
+    /** A minute, named by its start, or a date's last. */
     static @Nullable Integer minute(String name, @Nullable String text) {
         if (text == null) {
             return null;
         }
+        if (DAY.matcher(text).matches()) {
+ return Minutes.lastOf(day(name, text));
+}
         long millis = millis(name, text);
         int minute = minuteWithinReach("The minute " + text, millis);
         if (millis % Minutes.MILLIS != 0) {

@@ -12,7 +12,8 @@ import hushcount.server.read.Period;
 import hushcount.server.read.PrivacyReport;
 import hushcount.server.read.Release;
 import hushcount.server.read.Releases;
-import hushcount.server.read.Series;
+import hushcount.server.read.Timeline;
+import hushcount.server.read.Cadence;
 import hushcount.server.read.Table;
 import hushcount.server.read.format.RowFormat;
 import java.io.IOException;
@@ -32,7 +33,7 @@ final class ReadEndpoints {
     private static final int MOST_CATALOGUE_MEBIBYTES = 32;
     private static final int HEAP_PER_CATALOGUE_BYTE = 3;
     private static final int HEAP_PER_KEY = 360;
-    private static final int HEAP_PER_POINT = 480;
+    private static final int HEAP_PER_POINT = 320;
     /** Smaller reads never queue behind large ones. */
     private static final int BULK_ROWS = 2000;
 
@@ -41,14 +42,12 @@ final class ReadEndpoints {
 
     private final Releases releases;
     private final LookUps lookUps;
-    private final Series series;
     private final Listings listings;
     private final PrivacyReport privacy;
 
     ReadEndpoints(Releases releases, CounterReader counters) {
         this.releases = releases;
         lookUps = new LookUps(Environment.SYSTEM, counters);
-        series = new Series(Environment.SYSTEM, counters);
         listings = new Listings(Environment.SYSTEM, counters);
         privacy = new PrivacyReport(releases);
     }
@@ -60,6 +59,8 @@ final class ReadEndpoints {
                 Route.get("/v1/counts", Lane.READ, this::lookUpOne),
                 Route.post("/v1/counts", Lane.READ, this::lookUpMany),
                 Route.get("/v1/series", Lane.READ, this::series),
+Route.post("/v1/series", Lane.READ, this::seriesOfMany),
+Route.post("/v1/movers", Lane.READ, this::movers),
                 Route.get("/v1/top", Lane.READ, this::top),
                 Route.get("/v1/risers", Lane.READ, this::risers),
                 Route.get("/v1/privacy", Lane.READ, this::privacy),
@@ -77,11 +78,12 @@ final class ReadEndpoints {
     private void download(Exchange exchange) throws IOException, InterruptedException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.NDJSON);
+boolean withMinute = query.flag("with_minute");
         Release release = release(exchange, exchange.segment());
         exchange.reply().requireChunks();
         exchange.reserve(DOWNLOAD_HEAP_BYTES);
         exchange.reply().takeTurn();
-        send(exchange, listings.all(release, query.selection(), false), format);
+        send(exchange, listings.all(release, query.selection(), withMinute), format);
     }
 
     private void lookUpOne(Exchange exchange) throws IOException {
@@ -98,32 +100,57 @@ final class ReadEndpoints {
     }
 
     private void lookUpMany(Exchange exchange) throws IOException, InterruptedException {
-        Query query = new Query(exchange, Set.of());
-        RowFormat format = query.format(RowFormat.JSON);
-        query.requireNoMore();
-        Catalogue catalogue = Catalogue.parse(
-                exchange.body(MOST_CATALOGUE_MEBIBYTES, HEAP_PER_CATALOGUE_BYTE).readAllBytes());
-        Release release = release(exchange, catalogue.minute());
-        Period period = Query.since(catalogue.since(), release);
-        if (catalogue.size() > BULK_ROWS) {
-            exchange.reserve((long) catalogue.size() * HEAP_PER_KEY);
-            exchange.reply().takeTurn();
-        }
+        RowFormat format = formatAlone(exchange);
+        Catalogue catalogue = catalogue(exchange, List.of("minute", "since"));
+        Release release = release(exchange, catalogue.options().get("minute"));
+        Period period = Query.since(catalogue.options().get("since"), release);
+        makeRoom(exchange, catalogue.size(), 0);
         send(exchange, lookUps.many(release, period, catalogue), format);
+    }
+
+    private void movers(Exchange exchange) throws IOException, InterruptedException {
+        RowFormat format = formatAlone(exchange);
+        Catalogue catalogue = catalogue(exchange, List.of("minute", "since", "against"));
+        Release release = release(exchange, catalogue.options().get("minute"));
+        Period period = Query.since(catalogue.options().get("since"), release);
+        if (period == null) {
+            throw new Refusal(400, "Movers need since: an earlier minute, a date, or a length of time such as 7d.");
+        }
+        String against = catalogue.options().get("against");
+        Period earlier = period.shiftedBack(against == null ? period.length() : Query.against(against, release));
+        makeRoom(exchange, catalogue.size(), catalogue.size());
+        send(exchange, lookUps.movers(earlier, period, catalogue), format);
     }
 
     private void series(Exchange exchange) throws IOException, InterruptedException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
-        Integer per = query.minutes("per");
-        Integer givenStep = query.minutes("step");
-        if (per != null && givenStep != null) {
+        Timeline timeline = timeline(query);
+        makeRoom(exchange, 1, timeline.values());
+        send(exchange, lookUps.series(timeline, query.fields()), format);
+    }
+
+    private void seriesOfMany(Exchange exchange) throws IOException, InterruptedException {
+        RowFormat format = formatAlone(exchange);
+        Catalogue catalogue = catalogue(exchange, List.of("day", "from", "to", "step", "per"));
+        Timeline timeline = timeline(new Query(catalogue.options()));
+        long values = (long) catalogue.size() * timeline.values();
+        if (values > Catalogue.MOST_KEYS) {
+            throw new Refusal(413, "A series has at most 250,000 points over all of its keys. Ask for fewer keys or longer periods.");
+        }
+        makeRoom(exchange, catalogue.size(), (int) values);
+        send(exchange, lookUps.series(timeline, catalogue), format);
+    }
+
+    private Timeline timeline(Query query) {
+        Cadence per = query.cadence("per");
+        Integer step = query.minutes("step");
+        if (per != null && step != null) {
             throw new Refusal(400, "Give step for running counts or per for each period's change, not both.");
         }
-        int step = per != null ? per : Objects.requireNonNullElse(givenStep, 1);
         Integer day = query.day("day");
-        Integer from = query.time("from", releases);
-        Integer to = query.time("to", releases);
+        Integer from = query.from(releases);
+        Integer to = query.to(releases);
         if (day != null) {
             from = from == null ? Minutes.firstOf(day) : Math.max(from, Minutes.firstOf(day));
             to = to == null ? Minutes.lastOf(day) : Math.min(to, Minutes.lastOf(day));
@@ -131,15 +158,28 @@ final class ReadEndpoints {
         int last = to != null ? to : Math.max(releases.latest().minute(), Objects.requireNonNullElse(from, 0));
         int first = from != null ? from : Minutes.firstOf(Minutes.day(last));
         View view = releases.viewFor(last);
-        int points = Math.clamp((last - first) / step, 0, Series.MOST_POINTS);
-        if (points > BULK_ROWS) {
-            exchange.reserve((long) points * HEAP_PER_POINT);
+        return per != null
+                ? Timeline.per(view, first, last, per)
+                : Timeline.stepping(view, first, last, Objects.requireNonNullElse(step, 1));
+    }
+
+    /** For a request whose other options are in its body. */
+    private static RowFormat formatAlone(Exchange exchange) {
+        Query query = new Query(exchange, Set.of());
+        RowFormat format = query.format(RowFormat.JSON);
+        query.requireNoMore();
+        return format;
+    }
+
+    private static Catalogue catalogue(Exchange exchange, List<String> options) throws IOException, InterruptedException {
+        return Catalogue.parse(exchange.body(MOST_CATALOGUE_MEBIBYTES, HEAP_PER_CATALOGUE_BYTE).readAllBytes(), options);
+    }
+
+    private static void makeRoom(Exchange exchange, int keys, int points) throws InterruptedException {
+        if (Math.max(keys, points) > BULK_ROWS) {
+            exchange.reserve((long) keys * HEAP_PER_KEY + (long) points * HEAP_PER_POINT);
             exchange.reply().takeTurn();
         }
-        Table rows = per != null
-                ? series.readPer(view, first, last, per, query.fields())
-                : series.read(view, first, last, step, query.fields());
-        send(exchange, rows, format);
     }
 
     private void top(Exchange exchange) throws IOException, InterruptedException {

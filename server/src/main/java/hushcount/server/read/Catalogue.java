@@ -21,7 +21,7 @@ import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * The body of {@code POST /v1/counts}. It is read twice, first for its options and then for its keys, because the
+ * The body of a request for many keys. It is read twice, first for its options and then for its keys, because the
  * minute decides how keys are encoded and may come after them.
  */
 public final class Catalogue {
@@ -41,30 +41,28 @@ public final class Catalogue {
 
     private final byte[] body;
     private final Set<String> members = new HashSet<>();
-    private @Nullable String minute;
-    private @Nullable String since;
+    private final List<String> optionNames;
+    private final Map<String, String> options = new HashMap<>();
     private @Nullable List<String> groupBy;
     private int size;
 
-    private Catalogue(byte[] body) {
+    private Catalogue(byte[] body, List<String> optionNames) {
+this.optionNames = optionNames;
         this.body = body;
     }
 
-    public static Catalogue parse(byte[] body) {
+    public static Catalogue parse(byte[] body, List<String> optionNames) {
         if (!EventRules.isWellFormed(body, 0, body.length)) {
             throw new Refusal(400, "The body is not valid UTF-8.");
         }
-        Catalogue catalogue = new Catalogue(body);
+        Catalogue catalogue = new Catalogue(body, optionNames);
         return catalogue.read(catalogue::readOptions);
     }
 
-    public @Nullable String minute() {
-        return minute;
-    }
-
-    public @Nullable String since() {
-        return since;
-    }
+    /** The members that are given, of those that {@link #parse} allowed. */
+    public Map<String, String> options() {
+ return options;
+}
 
     /** The number of keys. */
     public int size() {
@@ -92,13 +90,12 @@ public final class Catalogue {
             require(members.add(name), "The body gives \"" + name + "\" twice.");
             json.nextToken();
             switch (name) {
-                case "minute" -> minute = text(json, name);
-                case "since" -> since = text(json, name);
                 case "group_by" -> groupBy = readNames(json);
                 case KEYS -> countKeys(json);
-                default ->
-                    throw new Refusal(
-                            400, "The body has \"" + name + "\", but takes only keys, minute, since and group_by.");
+default -> {
+require(optionNames.contains(name), "The body has \"" + name + "\", but takes only keys, " + String.join(", ", optionNames) + " and group_by.");
+options.put(name, text(json, name));
+}
             }
         }
         require(json.nextToken() == null, "More follows the body's closing brace.");

@@ -60,21 +60,22 @@ public final class Listings {
     public Table risers(Release release, Period period, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys());
         Stream<Reading> readings = period.spans().size() > 1
-                ? risersOverDays(release, period, filter, n)
+                ? risersOverDays(period, filter, n)
                 : readings(release, period, () -> largest(period.spans().getFirst(), filter, n, n)).stream();
         return table(release, filter, Set.of(Extra.CHANGE), readings);
     }
 
     /** Keys are listed by the day, so each day names its own risers, and these are ranked by their whole change. */
-    private Stream<Reading> risersOverDays(Release release, Period period, KeyFilter filter, int n) {
+    private Stream<Reading> risersOverDays(Period period, KeyFilter filter, int n) {
         int each = Math.clamp(CANDIDATES_PER_ROW * (long) n, LEAST_CANDIDATES, CounterReader.MOST_TOP_ROWS);
+Stop stop = new Stop(period);
         SortedSet<byte[]> candidates = new TreeSet<>(Arrays::compareUnsigned);
         for (Span span : period.spans()) {
             largest(span, filter, n, each).forEach(row -> candidates.add(row.key()));
-            LookUps.requireRoom(candidates.size(), period.spans());
+            Readings.requireRoom(candidates.size(), stop.values());
         }
         return new LookUps(env, counters)
-                .readings(release, period, List.copyOf(candidates))
+                .read(List.of(stop), _ -> List.copyOf(candidates)).at(stop)
                 .filter(reading -> reading.change() != null)
                 .sorted(Comparator.comparingLong(reading ->
                         -Objects.requireNonNull(reading.change()).count().count()))

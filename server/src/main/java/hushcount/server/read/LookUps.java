@@ -1,27 +1,18 @@
 package hushcount.server.read;
 
 import hushcount.env.Environment;
-import hushcount.privacy.KeyCodec;
-import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Minutes;
 import hushcount.server.counter.query.CounterReader;
-import hushcount.server.read.RowLayout.Extra;
-import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Counts of keys that the analyst names, with their changes, sums and groups. */
+/** Counts of keys that the analyst names, at a release or through time, with their changes, sums and groups. */
 public final class LookUps {
-    /** Keys times the published counts that each needs. */
-    private static final int MOST_VALUES = 3 * Catalogue.MOST_KEYS;
-
     private final Environment env;
     private final CounterReader counters;
 
@@ -32,100 +23,73 @@ public final class LookUps {
 
     /** With a period, the row has the change over it too. */
     public Table one(Release release, @Nullable Period period, Map<String, String> key) {
-        Found found = new Found(release, period, List.of(release.keys().encode(key)));
-        return found.layout().table(Map.of(), found.readings());
+        return rowsOfKey(List.of(new Stop(release, period)), key);
     }
 
     /** A row for each key or, if the catalogue names groups, for each group in the order of its first key. */
     public Table many(Release release, @Nullable Period period, Catalogue catalogue) {
+        Stop stop = new Stop(release, period);
         Catalogue.Keys keys = catalogue.keysOf(release);
-        Found found = new Found(release, period, keys.encoded());
-        RowLayout layout = found.layout();
-        Supplier<Sum> newSum = () -> new Sum(layout.figures(), found.coverage, found.roundingsOfChange);
-        Sum sum = newSum.get();
-        found.readings().forEach(sum::add);
+        Readings readings = read(List.of(stop), _ -> keys.encoded());
+        RowLayout layout = readings.layout();
+        Sum sum = new Sum(layout.figures(), stop);
+        readings.at(stop).forEach(sum::add);
         Map<String, Object> summary = new LinkedHashMap<>();
         summary.put("minute", Minutes.format(release.minute()));
         summary.put("sum", sum.members());
         List<String> groupBy = catalogue.groupBy();
+        return groupBy == null
+                ? layout.table(summary, readings.at(stop))
+                : new Table(summary, Sum.columns(layout.figures(), groupBy), groups(readings, layout, stop, keys));
+    }
+
+    public Table series(Timeline timeline, Map<String, String> key) {
+        return rowsOfKey(timeline.stops(), key);
+    }
+
+    /** For each of the timeline's minutes in turn, the rows that {@link #many} gives. */
+    public Table series(Timeline timeline, Catalogue catalogue) {
+        List<Stop> stops = timeline.stops();
+        Readings readings = read(stops, day -> catalogue.keysOf(day).encoded());
+        RowLayout layout = readings.layout();
+        List<String> groupBy = catalogue.groupBy();
         if (groupBy == null) {
-            return layout.table(summary, found.readings());
+            return layout.table(Map.of(), stops.stream().flatMap(readings::at));
         }
-        Map<List<String>, Sum> groups = new LinkedHashMap<>();
-        for (int i = 0; i < keys.encoded().size(); i++) {
-            groups.computeIfAbsent(keys.groups().get(i), _ -> newSum.get()).add(found.reading(i));
-        }
+        Catalogue.Keys keys = catalogue.keysOf(stops.getFirst().release());
         return new Table(
-                summary,
-                sum.columns(groupBy),
-                groups.entrySet().stream().map(group -> group.getValue().cells(group.getKey())));
+                Map.of(),
+                Stream.concat(Stream.of(RowLayout.MINUTE), Sum.columns(layout.figures(), groupBy).stream()).toList(),
+                stops.stream().flatMap(stop -> groups(readings, layout, stop, keys).map(cells -> after(stop, cells))));
     }
 
-    Stream<Reading> readings(Release release, Period period, List<byte[]> keys) {
-        return new Found(release, period, keys).readings();
+    /** Which keys or groups had more or fewer events in a period than in an earlier one of the same length. */
+    public Table movers(Period earlier, Period period, Catalogue catalogue) {
+        Movers movers = new Movers(earlier, period);
+        Catalogue.Keys keys = catalogue.keysOf(period.end());
+        return movers.rank(read(movers.stops(), _ -> keys.encoded()), keys, catalogue.groupBy());
     }
 
-    static void requireRoom(int keys, List<Span> spans) {
-        if ((long) keys * valuesPerKey(spans) > MOST_VALUES) {
-            throw new Refusal(413, "The request needs more than 750,000 counts. Ask for fewer keys or days.");
-        }
+    Readings read(List<Stop> stops, Function<Release, List<byte[]>> keysOf) {
+        return new Readings(new SteadyLookUp(env, counters), stops, keysOf);
     }
 
-    private static int valuesPerKey(List<Span> spans) {
-        return spans.stream().mapToInt(span -> span.minutes().length).sum();
+    private Table rowsOfKey(List<Stop> stops, Map<String, String> key) {
+        Readings readings = read(stops, day -> List.of(day.keys().encode(key)));
+        return readings.layout().table(Map.of(), stops.stream().flatMap(readings::at));
     }
 
-    /** The counters' answers, made into readings one at a time so that a large catalogue stays small. */
-    private final class Found {
-        private final Release release;
-        private final List<byte[]> keys;
-        private final List<Span> spans;
-        private final @Nullable Coverage coverage;
-        private final int roundingsOfChange;
-        private final List<DayLookUp> bySpan;
+    private static Stream<@Nullable Object[]> groups(Readings readings, RowLayout layout, Stop stop, Catalogue.Keys keys) {
+        Map<List<String>, Sum> groups = new LinkedHashMap<>();
+        Iterator<List<String>> groupOfKey = keys.groups().iterator();
+        readings.at(stop).forEachOrdered(reading -> groups.computeIfAbsent(groupOfKey.next(), _ -> new Sum(layout.figures(), stop)).add(reading));
+        return groups.entrySet().stream().map(group -> group.getValue().cells(group.getKey()));
+    }
 
-        Found(Release release, @Nullable Period period, List<byte[]> keys) {
-            this.release = release;
-            this.keys = keys;
-            spans = period == null ? List.of(new Span(null, release)) : period.spans();
-            coverage = period == null ? null : period.coverage();
-            requireRoom(keys.size(), spans);
-            roundingsOfChange = period == null ? 0 : valuesPerKey(spans);
-            SteadyLookUp lookUp = new SteadyLookUp(env, counters);
-            bySpan = spans.stream()
-                    .map(span -> new DayLookUp(lookUp, span.end(), keys, span.minutes()))
-                    .toList();
-            lookUp.finish();
-        }
-
-        RowLayout layout() {
-            Set<Integer> keyIndexes =
-                    keys.stream().map(key -> KeyCodec.keyIndex(key, 0)).collect(Collectors.toSet());
-            Set<Extra> extras =
-                    roundingsOfChange > 0 ? EnumSet.allOf(Extra.class) : EnumSet.of(Extra.MINUTE, Extra.LISTED);
-            return new RowLayout(release.parameters(), keys.isEmpty() ? Set.of(0) : keyIndexes, extras);
-        }
-
-        Stream<Reading> readings() {
-            return IntStream.range(0, keys.size()).mapToObj(this::reading);
-        }
-
-        Reading reading(int i) {
-            return new Reading(
-                    keys.get(i),
-                    release.minute(),
-                    bySpan.getLast().listed(i, release.minute()),
-                    bySpan.getLast().total(i, release.minute()),
-                    coverage == null ? null : change(i),
-                    coverage);
-        }
-
-        private @Nullable Figure change(int i) {
-            FigureSum sum = new FigureSum();
-            for (int span = 0; span < spans.size(); span++) {
-                sum.add(bySpan.get(span).change(i, spans.get(span)));
-            }
-            return sum.figures() < spans.size() ? null : sum.total(roundingsOfChange);
-        }
+    private static @Nullable Object[] after(Stop stop, @Nullable Object[] cells) {
+        @Nullable Object[] row = new Object[1 + cells.length];
+        row[0] = stop.release().minute();
+        System.arraycopy(cells, 0, row, 1, cells.length);
+        return row;
     }
 }

@@ -1,70 +1,98 @@
 package hushcount.server.read;
 
-import hushcount.privacy.KeySpec;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.View.Unreadable;
 import hushcount.server.config.Minutes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The published part of the time up to a release. Counts start again at midnight with independent noise, so a change
  * over several days is the sum of its spans, and so is its variance.
  */
 public final class Period {
-    private final List<Span> spans = new ArrayList<>();
-    private final Coverage coverage;
+    private final List<Span> spans;
+    private final int length;
 
     /** A minute that is named must be within the cluster's history. */
     public static Period since(int minute, Release end) {
-        if (minute >= end.minute()) {
-            throw new Refusal(400, "since must be before the minute, " + Minutes.format(end.minute()) + ".");
-        }
-        if (end.view().standing(minute) instanceof Unreadable why && why != Unreadable.ABANDONED) {
+        if (end.view().standing(minute) instanceof Unreadable why && why != Unreadable.ABANDONED && minute < end.minute()) {
             throw Releases.refusal(why, "The minute " + Minutes.format(minute));
         }
-        return new Period(end.minute() - minute, end);
+        return ofLength(end.minute() - minute, end);
     }
 
     /** A length may reach back further, so that a panel of the last week also works in a cluster's first. */
     public static Period ofLength(int minutes, Release end) {
-        return new Period(minutes, end);
-    }
-
-    private Period(int length, Release end) {
-        View view = end.view();
-        int first = Math.max(end.minute() - length + 1, view.schedule().firstMinute());
-        for (int day = Math.max(Minutes.day(first), view.schedule().firstRetainedDay());
-                day <= Minutes.day(end.minute());
-                day++) {
-            Release.newestOf(view, day, end.minute())
-                    .filter(last -> last.minute() >= first)
-                    .ifPresent(last -> add(new Span(first > last.firstOfDay() ? first - 1 : null, last)));
+        if (minutes <= 0) {
+            throw new Refusal(400, "since must be before the minute, " + Minutes.format(end.minute()) + ".");
         }
-        coverage = Coverage.of(spans, length);
+        return published(end.view(), end.minute() - minutes + 1, end.minute(), minutes).orElseThrow();
     }
 
-    private void add(Span span) {
-        if (!spans.isEmpty() && !keyFields(span).equals(keyFields(spans.getLast()))) {
+    /**
+     * Empty if none of the minutes has a release.
+     *
+     * @param length of the period that was asked for, which may go on after the last minute
+     */
+    static Optional<Period> published(View view, int first, int last, int length) {
+        List<Span> spans = new ArrayList<>(1);
+        int firstDay = Math.max(Minutes.day(Math.max(first, view.schedule().firstMinute())), view.schedule().firstRetainedDay());
+        for (int day = firstDay; day <= Minutes.day(last); day++) {
+            Release.newestOf(view, day, last)
+                    .filter(end -> end.minute() >= first)
+                    .ifPresent(end -> spans.add(new Span(first > end.firstOfDay() ? first - 1 : null, end)));
+        }
+        return spans.isEmpty() ? Optional.empty() : Optional.of(new Period(spans, length));
+    }
+
+    private Period(List<Span> spans, int length) {
+        for (int span = 1; span < spans.size(); span++) {
+            requireSameKeys(spans.get(span - 1).end(), spans.get(span).end());
+        }
+        this.spans = spans;
+        this.length = length;
+    }
+
+    static void requireSameKeys(Release earlier, Release later) {
+        if (!earlier.keyFields().equals(later.keyFields())) {
             throw new Refusal(
                     400,
-                    "The cluster's keys changed on " + Minutes.formatDay(Minutes.day(span.firstMinute()))
-                            + ", so a change cannot reach across it.");
+                    "The cluster's keys changed by " + Minutes.formatDay(Minutes.day(later.minute()))
+                            + ", so a change cannot reach across that day.");
         }
-        spans.add(span);
     }
 
-    private static List<List<String>> keyFields(Span span) {
-        return span.end().parameters().keys().stream().map(KeySpec::fields).toList();
+    /** A period of the same length that ends so many minutes earlier. */
+    public Period shiftedBack(int minutes) {
+        if (minutes < length) {
+            throw new Refusal(400, "against must reach back at least as far as since, so that the periods do not overlap.");
+        }
+        int last = end().minute() - minutes;
+        // Clamped, so that two very long lengths cannot overflow.
+        return published(end().view(), Math.max(0, last) - length + 1, last, length)
+                .orElseThrow(() -> new Refusal(404, "No minute of the earlier period is published."));
     }
 
-    /** In order, and at least the last release's. */
+    /** In minutes, as it was asked for. */
+    public int length() {
+        return length;
+    }
+
+    /** In order, and at least one. */
     List<Span> spans() {
         return spans;
     }
 
+    Release end() {
+        return spans.getLast().end();
+    }
+
     Coverage coverage() {
-        return coverage;
+        return new Coverage(
+                spans.getFirst().firstMinute() - 1,
+                length - spans.stream().mapToInt(Span::length).sum());
     }
 }

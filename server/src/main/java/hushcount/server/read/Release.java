@@ -5,6 +5,8 @@ import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Topology;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
+import hushcount.privacy.KeySpec;
+import java.util.List;
 import java.util.Optional;
 
 /** A published minute, with what it takes to read it. */
@@ -32,6 +34,11 @@ public record Release(View view, View.Published day, int minute) {
 
     Parameters parameters() {
         return calibration().parameters();
+    }
+
+    /** By key index. */
+    List<List<String>> keyFields() {
+        return parameters().keys().stream().map(KeySpec::fields).toList();
     }
 
     DayKeys keys() {

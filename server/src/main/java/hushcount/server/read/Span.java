@@ -1,5 +1,6 @@
 package hushcount.server.read;
 
+import hushcount.server.config.Minutes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,5 +19,26 @@ record Span(@Nullable Integer since, Release end) {
 
     int[] minutes() {
         return since == null ? new int[] {end.minute()} : new int[] {since, end.minute()};
+    }
+
+    /** Of the main key's noise over this span and over another. */
+    double covariance(Span other) {
+        if (Minutes.day(end.minute()) != Minutes.day(other.end.minute())) {
+            return 0;
+        }
+        Integer last = end.minute();
+        Integer otherLast = other.end.minute();
+        return (variance(last, other.since) + variance(since, otherLast) - variance(last, otherLast) - variance(since, other.since)) / 2;
+    }
+
+    /** Of the change between two minutes, where null is the start of the day. */
+    private double variance(@Nullable Integer one, @Nullable Integer other) {
+        if (one == null) {
+            return other == null ? 0 : variance(other, null);
+        }
+        double stddev = other == null
+                ? end.calibration().stddev(0, Minutes.ofDay(one))
+                : end.calibration().stddevOfChange(0, Minutes.ofDay(one), Minutes.ofDay(other));
+        return stddev * stddev;
     }
 }

@@ -10,27 +10,21 @@ import org.jspecify.annotations.Nullable;
 /** A row that adds up distinct keys. A key whose count or change is null adds nothing to it. */
 final class Sum {
     private final FigureColumns figures;
-    private final @Nullable Coverage coverage;
-    private final int roundingsOfChange;
+    private final Stop stop;
     private final FigureSum totals = new FigureSum();
     private final FigureSum changes = new FigureSum();
 
-    /**
-     * @param coverage null if no change is asked for
-     * @param roundingsOfChange how many published counts go into one key's change
-     */
-    Sum(FigureColumns figures, @Nullable Coverage coverage, int roundingsOfChange) {
-        this.figures = figures;
-        this.coverage = coverage;
-        this.roundingsOfChange = roundingsOfChange;
-    }
+Sum(FigureColumns figures, Stop stop) {
+this.figures = figures;
+this.stop = stop;
+}
 
     void add(Reading reading) {
         totals.add(reading.total());
         changes.add(reading.change());
     }
 
-    List<Column> columns(List<String> labels) {
+    static List<Column> columns(FigureColumns figures, List<String> labels) {
         List<Column> columns =
                 new ArrayList<>(labels.stream().map(RowLayout::fieldColumn).toList());
         columns.addAll(figures.columns());
@@ -47,8 +41,8 @@ final class Sum {
                 cells,
                 labels.size(),
                 totals.total(totals.figures()),
-                changes.total(changes.figures() * roundingsOfChange),
-                coverage);
+                changes.total(changes.figures() * stop.values()),
+                stop.coverage());
         cells[cells.length - 1] = totals.figures();
         return cells;
     }
@@ -56,7 +50,7 @@ final class Sum {
     Map<String, @Nullable Object> members() {
         Map<String, @Nullable Object> members = new LinkedHashMap<>();
         @Nullable Object[] cells = cells(List.of());
-        columns(List.of()).forEach(column -> members.put(column.name(), column.inJson(cells[members.size()])));
+        columns(figures, List.of()).forEach(column -> members.put(column.name(), column.inJson(cells[members.size()])));
         return members;
     }
 }

@@ -30,8 +30,17 @@ final class StagedCounters implements CounterReader {
     final AtomicInteger callsUntilFailure = new AtomicInteger(Integer.MAX_VALUE);
     private final NavigableMap<byte[], Long> playsAMinute = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
+    private record Surge(int from, long perMinute) {}
+
+    private final NavigableMap<byte[], Surge> surges = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+
     void play(long perMinute, int keyIndex, String... values) {
         playsAMinute.put(KeyCodec.encode(keyIndex, List.of(values)), perMinute);
+    }
+
+    /** From this minute since the epoch on, the key is played so many more times a minute. */
+    void surge(int from, long perMinute, String... values) {
+        surges.put(KeyCodec.encode(0, List.of(values)), new Surge(from, perMinute));
     }
 
     private <T> CompletableFuture<T> answer(Supplier<T> answer) {
@@ -42,7 +51,9 @@ final class StagedCounters implements CounterReader {
 
     private long count(Publisher publisher, byte[] key, int minute) {
         int ofDay = Minutes.ofDay(minute);
-        return publisher.publish(key, 0, key.length, ofDay, playsAMinute.getOrDefault(key, 0L) * (ofDay + 1));
+Surge surge = surges.getOrDefault(key, new Surge(0, 0));
+long extra = surge.perMinute * Math.clamp(minute - surge.from + 1, 0, ofDay + 1);
+return publisher.publish(key, 0, key.length, ofDay, playsAMinute.getOrDefault(key, 0L) * (ofDay + 1) + extra);
     }
 
     @Override

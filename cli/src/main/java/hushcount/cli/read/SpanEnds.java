@@ -1,0 +1,44 @@
+package hushcount.cli.read;
+
+import hushcount.server.config.Minutes;
+import java.io.IOException;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** Passes on the last release of each span of so many minutes since midnight. On an abandoned day, that may be before its end. */
+final class SpanEnds implements ReleaseWalk.Sink {
+    private final int spanMinutes;
+    private final ReleaseWalk.Sink sink;
+    private @Nullable Instant waiting;
+    private long written;
+
+    SpanEnds(int spanMinutes, ReleaseWalk.Sink sink) {
+        this.spanMinutes = spanMinutes;
+        this.sink = sink;
+    }
+
+    @Override
+    public void write(Instant minute) throws IOException {
+        waiting = minute;
+        if ((Minutes.of(minute.toEpochMilli()) + 1) % spanMinutes == 0) {
+            flush();
+        }
+    }
+
+    @Override
+    public void passUnpublished(Instant minute) throws IOException {
+        flush();
+    }
+
+    long written() {
+        return written;
+    }
+
+    private void flush() throws IOException {
+        if (waiting != null) {
+            sink.write(waiting);
+            written++;
+            waiting = null;
+        }
+    }
+}

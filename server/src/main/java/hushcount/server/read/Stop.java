@@ -1,0 +1,29 @@
+package hushcount.server.read;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A release at which keys are read.
+ *
+ * @param period the time up to it, if their change is wanted too
+ */
+record Stop(Release release, @Nullable Period period) {
+    Stop(Period period) {
+        this(period.end(), period);
+    }
+
+    List<Span> spans() {
+        return period == null ? List.of(new Span(null, release)) : period.spans();
+    }
+
+    @Nullable
+    Coverage coverage() {
+        return period == null ? null : period.coverage();
+    }
+
+    /** How many published counts go into one key's reading. */
+    int values() {
+        return spans().stream().mapToInt(span -> span.minutes().length).sum();
+    }
+}

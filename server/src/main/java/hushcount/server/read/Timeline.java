@@ -1,0 +1,78 @@
+package hushcount.server.read;
+
+import hushcount.server.cluster.Refusal;
+import hushcount.server.cluster.View;
+import hushcount.server.cluster.View.Unreadable;
+import hushcount.server.config.Minutes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The releases at which a series has rows. Its view must be one from {@link Releases#viewFor} its last minute. */
+public final class Timeline {
+    private static final int MOST_POINTS = 50_000;
+    private static final int MOST_DAYS = 400;
+
+    private final List<Stop> stops;
+
+    /** The published minutes among {@code from}, {@code from + step} and so on up to {@code to}. */
+    public static Timeline stepping(View view, int from, int to, int step) {
+        checkRange(view, from, to, step);
+        return new Timeline(
+                view,
+                from,
+                IntStream.iterate(from, minute -> minute <= to, minute -> minute + step)
+                        .filter(minute -> view.standing(minute) instanceof View.Published)
+                        .mapToObj(minute -> new Stop(Releases.in(view, minute), null))
+                        .toList());
+    }
+
+    /** The end of each period from the one that holds {@code from}. The last ends at {@code to} or the newest release. */
+    public static Timeline per(View view, int from, int to, Cadence cadence) {
+        checkRange(view, from, to, cadence.leastMinutes());
+        List<Stop> stops = new ArrayList<>();
+        for (int start = cadence.startOf(from); start <= to; start = cadence.after(start)) {
+            int length = cadence.after(start) - start;
+            Period.published(view, start, Math.min(to, start + length - 1), length)
+                    .filter(period -> period.end().minute() >= from)
+                    .ifPresent(period -> stops.add(new Stop(period)));
+        }
+        return new Timeline(view, from, stops);
+    }
+
+    private Timeline(View view, int from, List<Stop> stops) {
+        if (stops.isEmpty()) {
+            throw new Refusal(
+                    404,
+                    view.standing(from) == Unreadable.NOT_YET
+                            ? "That range is not published yet."
+                            : "No minute of that range is published.");
+        }
+        this.stops = stops;
+    }
+
+    private static void checkRange(View view, int from, int to, int step) {
+        if (to < from) {
+            throw new Refusal(400, "from must not be after to.");
+        }
+        if (Minutes.day(to) - Minutes.day(from) >= MOST_DAYS || (to - from) / step >= MOST_POINTS) {
+            throw new Refusal(
+                    400, "A series has at most 400 days and 50,000 points. Give a shorter range or a larger step.");
+        }
+        for (int end : new int[] {Math.clamp(view.schedule().firstMinute(), from, to), to}) {
+            if (view.standing(end) instanceof Unreadable why
+                    && (why == Unreadable.PAST_RETENTION || why == Unreadable.UNKNOWN)) {
+                throw Releases.refusal(why, "The minute " + Minutes.format(end));
+            }
+        }
+    }
+
+    /** About how many published counts each key needs. */
+    public int values() {
+        return stops.stream().mapToInt(stop -> stop.spans().size()).sum();
+    }
+
+    List<Stop> stops() {
+        return stops;
+    }
+}
