@@ -3,14 +3,15 @@ package hushcount.simulation;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Json;
 import hushcount.server.counter.query.CounterReader;
+import hushcount.server.read.Cadence;
 import hushcount.server.read.Catalogue;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.Period;
 import hushcount.server.read.Release;
 import hushcount.server.read.Selection;
-import hushcount.server.read.Series;
 import hushcount.server.read.Table;
+import hushcount.server.read.Timeline;
 import hushcount.server.read.format.RowFormat;
 import java.util.List;
 import java.util.Map;
@@ -65,9 +66,17 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
                 new LookUps(api.env(), counters)
                         .many(release, period, catalogue(fields, Map.of("group_by", fields.subList(1, fields.size()))));
             case SERIES ->
-                new Series(api.env(), counters).read(release.view(), Math.max(first, minute - 20), minute, 1, key);
+                new LookUps(api.env(), counters)
+                        .series(Timeline.stepping(release.view(), Math.max(first, minute - 20), minute, 1), key);
             case PERIODS ->
-                new Series(api.env(), counters).readPer(release.view(), Math.max(first, minute - 20), minute, 1, key);
+                new LookUps(api.env(), counters)
+                        .series(
+                                Timeline.per(
+                                        release.view(),
+                                        Math.max(first, minute - 20),
+                                        minute,
+                                        new Cadence(1, Cadence.Unit.MINUTES)),
+                                key);
             case DOWNLOAD -> new Listings(api.env(), counters).all(release, all, false);
             case SEARCH ->
                 new Listings(api.env(), counters)
@@ -93,6 +102,6 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
                 IntStream.range(0, Workload.TRACKS)
                         .mapToObj(number -> keyOf(fields, Workload.track(number)))
                         .toList());
-        return Catalogue.parse(Json.write(body));
+        return Catalogue.parse(Json.write(body), List.of());
     }
 }

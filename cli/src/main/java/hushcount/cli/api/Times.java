@@ -1,16 +1,16 @@
 package hushcount.cli.api;
 
 import hushcount.server.config.Durations;
+import hushcount.server.config.Minutes;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
-import hushcount.server.config.Minutes;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import picocli.CommandLine.ITypeConverter;
 import java.time.format.DateTimeParseException;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Times and days on the command line. */

@@ -2,7 +2,6 @@ package hushcount.cli.read;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
-import hushcount.cli.api.Times;
 import hushcount.cli.send.FieldNames;
 import hushcount.cli.send.FileSource;
 import hushcount.cli.send.Totals;

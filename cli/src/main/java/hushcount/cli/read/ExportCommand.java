@@ -48,16 +48,23 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--from",
             paramLabel = "TIME",
-converter = Times.From.class,
+            converter = Times.From.class,
             description = "Write every release from this time or date, each to a file in the folder --out.")
     @Nullable
     Instant from;
 
-    @Option(names = "--to", paramLabel = "TIME", converter = Times.Through.class, description = "The last release of the range, or its last date (default: the latest).")
+    @Option(
+            names = "--to",
+            paramLabel = "TIME",
+            converter = Times.Through.class,
+            description = "The last release of the range, or its last date (default: the latest).")
     @Nullable
     Instant to;
 
-    @Option(names = "--every", paramLabel = "TIME", description = "Of a range, only the release that ends each such span: 1d gives daily totals.")
+    @Option(
+            names = "--every",
+            paramLabel = "TIME",
+            description = "Of a range, only the release that ends each such span: 1d gives daily totals.")
     @Nullable
     Duration every;
 
@@ -116,7 +123,8 @@ converter = Times.From.class,
         SpanEnds ends = new SpanEnds(span, release -> System.out.println(download.saveIn(folder, release)));
         run(api, new ReleaseWalk(api, first(api), ends));
         if (ends.written() == 0) {
-            throw new Failure(span == 1 ? "no minute of that range is published" : "no span of --every has ended in that range");
+            throw new Failure(
+                    span == 1 ? "no minute of that range is published" : "no span of --every has ended in that range");
         }
     }
 

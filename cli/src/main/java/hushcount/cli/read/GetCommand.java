@@ -3,24 +3,24 @@ package hushcount.cli.read;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
+import hushcount.cli.api.Times;
+import hushcount.server.config.Json;
 import hushcount.server.config.Role;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
-import hushcount.cli.api.Times;
-import hushcount.server.config.Json;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import tools.jackson.databind.node.ObjectNode;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
         name = "get",
@@ -34,7 +34,7 @@ import picocli.CommandLine.Parameters;
             "  hushcount get track=trk:77 region=US",
             "  hushcount get track=trk:77 region=US --day 2026-03-06 --step 1h",
             "  hushcount get --catalogue tracks.csv --key track --group-by album",
-"  hushcount get --catalogue tracks.csv --key track --since 7d --against 7d"
+            "  hushcount get --catalogue tracks.csv --key track --since 7d --against 7d"
         },
         sortOptions = false)
 public final class GetCommand implements Callable<Integer> {
@@ -53,11 +53,15 @@ public final class GetCommand implements Callable<Integer> {
     @Option(
             names = "--since",
             paramLabel = "MINUTE",
-            description = "Also show the change since this release or date, or over a time such as 1h, with its own interval.")
+            description =
+                    "Also show the change since this release or date, or over a time such as 1h, with its own interval.")
     @Nullable
     String since;
 
-    @Option(names = "--against", paramLabel = "TIME", description = "Compare --since's period with the one this much earlier, such as 7d, and rank what moved.")
+    @Option(
+            names = "--against",
+            paramLabel = "TIME",
+            description = "Compare --since's period with the one this much earlier, such as 7d, and rank what moved.")
     @Nullable
     String against;
 
@@ -65,11 +69,18 @@ public final class GetCommand implements Callable<Integer> {
     @Nullable
     LocalDate day;
 
-    @Option(names = "--from", paramLabel = "TIME", converter = Times.From.class, description = "A row for each published minute from this time or date.")
+    @Option(
+            names = "--from",
+            paramLabel = "TIME",
+            converter = Times.From.class,
+            description = "A row for each published minute from this time or date.")
     @Nullable
     Instant from;
 
-    @Option(names = "--to", paramLabel = "TIME", description = "A row for each published minute up to this time or date.")
+    @Option(
+            names = "--to",
+            paramLabel = "TIME",
+            description = "A row for each published minute up to this time or date.")
     @Nullable
     String to;
 
@@ -77,7 +88,10 @@ public final class GetCommand implements Callable<Integer> {
     @Nullable
     String step;
 
-    @Option(names = "--per", paramLabel = "PERIOD", description = "A row for each period, such as 1h, 7d, 1w or 1mo, with its change.")
+    @Option(
+            names = "--per",
+            paramLabel = "PERIOD",
+            description = "A row for each period, such as 1h, 7d, 1w or 1mo, with its change.")
     @Nullable
     String per;
 

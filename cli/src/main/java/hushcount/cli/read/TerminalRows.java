@@ -48,7 +48,8 @@ record TerminalRows(List<JsonNode> rows) {
                             + " low. Ask the operator for larger caps.");
         }
         if (rows.stream().anyMatch(row -> row.has("moved"))) {
-            notes.add("Of the rows with moved = true, at most 1 in 20 is expected to be chance. An empty one is saturated or unlisted.");
+            notes.add(
+                    "Of the rows with moved = true, at most 1 in 20 is expected to be chance. An empty one is saturated or unlisted.");
         }
         if (hasGaps()) {
             notes.add(

@@ -123,7 +123,7 @@ public final class ReplayCommand implements Callable<Integer> {
         if (!test && !isPrivate(privacy)) {
             throw new Failure("privacy.epsilon above 20 protects nobody. If this is a test, add --test.");
         }
-var _ = Times.spanMinutes(every);
+        var _ = Times.spanMinutes(every);
         if (from != null && to != null && from.isAfter(to)) {
             throw new Failure("--from is after --to");
         }

@@ -187,14 +187,26 @@ class CommandsIT {
         assertThat(albums.get("rows"))
                 .extracting(row -> row.get("album").asString() + " " + row.get("count") + " " + row.get("keys"))
                 .containsExactly("One 5300 2", "Two 0 1");
-        assertThat(analyst.run((Object[]) "get --catalogue label.csv --field track=isrc --key track --sum --from 2026-03-06 --per 1m --format json".split(" ")).json().get("rows"))
+        assertThat(analyst.run((Object[])
+                                "get --catalogue label.csv --field track=isrc --key track --sum --from 2026-03-06 --per 1m --format json"
+                                        .split(" "))
+                        .json()
+                        .get("rows"))
                 .extracting(row -> row.get("change").asLong())
                 .containsExactly(5000L, 300L);
-        assertThat(analyst.run((Object[]) "get --catalogue label.csv --field track=isrc --key track --since 1m --against 1m".split(" ")).ok())
+        assertThat(analyst.run((Object[])
+                                "get --catalogue label.csv --field track=isrc --key track --since 1m --against 1m"
+                                        .split(" "))
+                        .ok())
                 .containsSubsequence(ODD_TRACK, "-5,000", "true", "a;b", "300", "true", "unplayed", "false");
-        assertThat(analyst.run("export", "--from", "2026-03-06", "--every", "2m", "--format", "csv", "--out", "ends").ok().lines())
+        assertThat(analyst.run("export", "--from", "2026-03-06", "--every", "2m", "--format", "csv", "--out", "ends")
+                        .ok()
+                        .lines())
                 .containsExactly("ends/2026-03-06T0501Z.csv");
-        assertThat(work.resolve("ends/2026-03-06T0501Z.csv")).content(UTF_8).startsWith("minute,").contains("\n2026-03-06T05:01:00Z,");
+        assertThat(work.resolve("ends/2026-03-06T0501Z.csv"))
+                .content(UTF_8)
+                .startsWith("minute,")
+                .contains("\n2026-03-06T05:01:00Z,");
         analyst.run("export", "--out", "top.xlsx").failsWith(".parquet");
         assertThat(analyst.run("export", "region=NO").json().get("count").asLong())
                 .isEqualTo(300);

@@ -123,7 +123,9 @@ final class Query {
         }
         Matcher calendar = WEEKS_OR_MONTHS.matcher(text);
         return calendar.matches()
-                ? new Cadence(Integer.parseInt(calendar.group(1)), calendar.group(2).equals("w") ? Cadence.Unit.WEEKS : Cadence.Unit.MONTHS)
+                ? new Cadence(
+                        Integer.parseInt(calendar.group(1)),
+                        calendar.group(2).equals("w") ? Cadence.Unit.WEEKS : Cadence.Unit.MONTHS)
                 : new Cadence(minutes(name, text), Cadence.Unit.MINUTES);
     }
 
@@ -214,8 +216,8 @@ final class Query {
             return null;
         }
         if (DAY.matcher(text).matches()) {
- return Minutes.lastOf(day(name, text));
-}
+            return Minutes.lastOf(day(name, text));
+        }
         long millis = millis(name, text);
         int minute = minuteWithinReach("The minute " + text, millis);
         if (millis % Minutes.MILLIS != 0) {

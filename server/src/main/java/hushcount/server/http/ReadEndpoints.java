@@ -5,6 +5,7 @@ import hushcount.server.cluster.Refusal;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
 import hushcount.server.counter.query.CounterReader;
+import hushcount.server.read.Cadence;
 import hushcount.server.read.Catalogue;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
@@ -12,9 +13,8 @@ import hushcount.server.read.Period;
 import hushcount.server.read.PrivacyReport;
 import hushcount.server.read.Release;
 import hushcount.server.read.Releases;
-import hushcount.server.read.Timeline;
-import hushcount.server.read.Cadence;
 import hushcount.server.read.Table;
+import hushcount.server.read.Timeline;
 import hushcount.server.read.format.RowFormat;
 import java.io.IOException;
 import java.time.Instant;
@@ -59,8 +59,8 @@ final class ReadEndpoints {
                 Route.get("/v1/counts", Lane.READ, this::lookUpOne),
                 Route.post("/v1/counts", Lane.READ, this::lookUpMany),
                 Route.get("/v1/series", Lane.READ, this::series),
-Route.post("/v1/series", Lane.READ, this::seriesOfMany),
-Route.post("/v1/movers", Lane.READ, this::movers),
+                Route.post("/v1/series", Lane.READ, this::seriesOfMany),
+                Route.post("/v1/movers", Lane.READ, this::movers),
                 Route.get("/v1/top", Lane.READ, this::top),
                 Route.get("/v1/risers", Lane.READ, this::risers),
                 Route.get("/v1/privacy", Lane.READ, this::privacy),
@@ -78,7 +78,7 @@ Route.post("/v1/movers", Lane.READ, this::movers),
     private void download(Exchange exchange) throws IOException, InterruptedException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.NDJSON);
-boolean withMinute = query.flag("with_minute");
+        boolean withMinute = query.flag("with_minute");
         Release release = release(exchange, exchange.segment());
         exchange.reply().requireChunks();
         exchange.reserve(DOWNLOAD_HEAP_BYTES);
@@ -136,7 +136,9 @@ boolean withMinute = query.flag("with_minute");
         Timeline timeline = timeline(new Query(catalogue.options()));
         long values = (long) catalogue.size() * timeline.values();
         if (values > Catalogue.MOST_KEYS) {
-            throw new Refusal(413, "A series has at most 250,000 points over all of its keys. Ask for fewer keys or longer periods.");
+            throw new Refusal(
+                    413,
+                    "A series has at most 250,000 points over all of its keys. Ask for fewer keys or longer periods.");
         }
         makeRoom(exchange, catalogue.size(), (int) values);
         send(exchange, lookUps.series(timeline, catalogue), format);
@@ -171,8 +173,10 @@ boolean withMinute = query.flag("with_minute");
         return format;
     }
 
-    private static Catalogue catalogue(Exchange exchange, List<String> options) throws IOException, InterruptedException {
-        return Catalogue.parse(exchange.body(MOST_CATALOGUE_MEBIBYTES, HEAP_PER_CATALOGUE_BYTE).readAllBytes(), options);
+    private static Catalogue catalogue(Exchange exchange, List<String> options)
+            throws IOException, InterruptedException {
+        return Catalogue.parse(
+                exchange.body(MOST_CATALOGUE_MEBIBYTES, HEAP_PER_CATALOGUE_BYTE).readAllBytes(), options);
     }
 
     private static void makeRoom(Exchange exchange, int keys, int points) throws InterruptedException {

@@ -18,7 +18,8 @@ public record Cadence(int amount, Unit unit) {
 
     public Cadence {
         if (unit == Unit.MINUTES && Minutes.PER_DAY % amount != 0 && amount % Minutes.PER_DAY != 0) {
-            throw new Refusal(400, "per must divide a day, as 15m and 1h do, or be whole days, weeks or months: 7d, 1w, 1mo.");
+            throw new Refusal(
+                    400, "per must divide a day, as 15m and 1h do, or be whole days, weeks or months: 7d, 1w, 1mo.");
         }
         if (leastMinutes(amount, unit) > MOST_DAYS * Minutes.PER_DAY) {
             throw new Refusal(400, "per must be at most 400 days.");

@@ -47,7 +47,7 @@ public final class Catalogue {
     private int size;
 
     private Catalogue(byte[] body, List<String> optionNames) {
-this.optionNames = optionNames;
+        this.optionNames = optionNames;
         this.body = body;
     }
 
@@ -61,8 +61,8 @@ this.optionNames = optionNames;
 
     /** The members that are given, of those that {@link #parse} allowed. */
     public Map<String, String> options() {
- return options;
-}
+        return options;
+    }
 
     /** The number of keys. */
     public int size() {
@@ -92,10 +92,13 @@ this.optionNames = optionNames;
             switch (name) {
                 case "group_by" -> groupBy = readNames(json);
                 case KEYS -> countKeys(json);
-default -> {
-require(optionNames.contains(name), "The body has \"" + name + "\", but takes only keys, " + String.join(", ", optionNames) + " and group_by.");
-options.put(name, text(json, name));
-}
+                default -> {
+                    require(
+                            optionNames.contains(name),
+                            "The body has \"" + name + "\", but takes only keys, " + String.join(", ", optionNames)
+                                    + " and group_by.");
+                    options.put(name, text(json, name));
+                }
             }
         }
         require(json.nextToken() == null, "More follows the body's closing brace.");

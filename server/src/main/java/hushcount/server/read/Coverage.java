@@ -1,7 +1,5 @@
 package hushcount.server.read;
 
-import java.util.List;
-
 /**
  * How much of the period that was asked for a change covers.
  *

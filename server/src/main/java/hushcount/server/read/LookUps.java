@@ -59,8 +59,10 @@ public final class LookUps {
         Catalogue.Keys keys = catalogue.keysOf(stops.getFirst().release());
         return new Table(
                 Map.of(),
-                Stream.concat(Stream.of(RowLayout.MINUTE), Sum.columns(layout.figures(), groupBy).stream()).toList(),
-                stops.stream().flatMap(stop -> groups(readings, layout, stop, keys).map(cells -> after(stop, cells))));
+                Stream.concat(Stream.of(RowLayout.MINUTE), Sum.columns(layout.figures(), groupBy).stream())
+                        .toList(),
+                stops.stream()
+                        .flatMap(stop -> groups(readings, layout, stop, keys).map(cells -> after(stop, cells))));
     }
 
     /** Which keys or groups had more or fewer events in a period than in an earlier one of the same length. */
@@ -79,10 +81,14 @@ public final class LookUps {
         return readings.layout().table(Map.of(), stops.stream().flatMap(readings::at));
     }
 
-    private static Stream<@Nullable Object[]> groups(Readings readings, RowLayout layout, Stop stop, Catalogue.Keys keys) {
+    private static Stream<@Nullable Object[]> groups(
+            Readings readings, RowLayout layout, Stop stop, Catalogue.Keys keys) {
         Map<List<String>, Sum> groups = new LinkedHashMap<>();
         Iterator<List<String>> groupOfKey = keys.groups().iterator();
-        readings.at(stop).forEachOrdered(reading -> groups.computeIfAbsent(groupOfKey.next(), _ -> new Sum(layout.figures(), stop)).add(reading));
+        readings.at(stop)
+                .forEachOrdered(reading -> groups.computeIfAbsent(
+                                groupOfKey.next(), _ -> new Sum(layout.figures(), stop))
+                        .add(reading));
         return groups.entrySet().stream().map(group -> group.getValue().cells(group.getKey()));
     }
 

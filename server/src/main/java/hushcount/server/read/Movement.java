@@ -29,7 +29,9 @@ record Movement(long earlier, long later, double stddev) {
         return new Movement(
                 before.value(),
                 after.value(),
-                before.saturated() || after.saturated() ? Double.POSITIVE_INFINITY : Math.hypot(noise, bias / Interval.Z_95));
+                before.saturated() || after.saturated()
+                        ? Double.POSITIVE_INFINITY
+                        : Math.hypot(noise, bias / Interval.Z_95));
     }
 
     private static double noise(double first, double second, double correlation) {

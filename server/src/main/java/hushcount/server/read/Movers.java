@@ -6,12 +6,10 @@ import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Minutes;
 import hushcount.server.read.format.Column;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +33,8 @@ final class Movers {
     private static final double FALSE_DISCOVERY_RATE = 0.05;
 
     /** @param movement null if no key of it has counts in both periods */
-    private record Mover(List<@Nullable String> labels, @Nullable Movement movement, double pValue) {}
+    private record Mover(
+            List<@Nullable String> labels, @Nullable Movement movement, double pValue) {}
 
     private record Sums(FigureSum earlier, FigureSum later) {}
 
@@ -49,7 +48,9 @@ final class Movers {
                 throw new Refusal(
                         404,
                         "The period up to %s has %d minutes without a release, so it cannot be compared. Choose shorter or other periods."
-                                .formatted(Minutes.format(period.end().minute()), period.coverage().missingMinutes()));
+                                .formatted(
+                                        Minutes.format(period.end().minute()),
+                                        period.coverage().missingMinutes()));
             }
         }
         Period.requireSameKeys(earlier.end(), later.end());
@@ -70,7 +71,9 @@ final class Movers {
             Figure before = readings.at(new Stop(earlier), key).change();
             Figure after = readings.at(new Stop(later), key).change();
             Sums sum = sums.computeIfAbsent(
-                    groupBy != null ? new ArrayList<>(keys.groups().get(key)) : valuesOf(keys.encoded().get(key), labels),
+                    groupBy != null
+                            ? new ArrayList<>(keys.groups().get(key))
+                            : valuesOf(keys.encoded().get(key), labels),
                     _ -> new Sums(new FigureSum(), new FigureSum()));
             if (before != null && after != null) {
                 sum.earlier.add(before);
@@ -81,13 +84,16 @@ final class Movers {
         List<Mover> movers = sums.entrySet().stream()
                 .map(entry -> mover(entry.getKey(), entry.getValue(), correlation))
                 .toList();
-        double cut = largestPValueOfAMover(movers.stream().mapToDouble(Mover::pValue).sorted().toArray());
+        double cut = largestPValueOfAMover(
+                movers.stream().mapToDouble(Mover::pValue).sorted().toArray());
         return new Table(
                 Map.of("minute", Minutes.format(later.end().minute())),
-                Stream.concat(labels.stream().map(RowLayout::fieldColumn), COLUMNS.stream()).toList(),
+                Stream.concat(labels.stream().map(RowLayout::fieldColumn), COLUMNS.stream())
+                        .toList(),
                 movers.stream()
                         .sorted(Comparator.<Mover, Boolean>comparing(mover -> mover.pValue > cut)
-                                .thenComparingLong(mover -> mover.movement == null ? 1 : -Math.abs(mover.movement.size())))
+                                .thenComparingLong(
+                                        mover -> mover.movement == null ? 1 : -Math.abs(mover.movement.size())))
                         .map(mover -> cells(mover, mover.pValue <= cut)));
     }
 
@@ -115,7 +121,9 @@ final class Movers {
     }
 
     private static double variance(Period period) {
-        return period.spans().stream().mapToDouble(span -> span.covariance(span)).sum();
+        return period.spans().stream()
+                .mapToDouble(span -> span.covariance(span))
+                .sum();
     }
 
     private List<String> fieldsOf(Readings readings) {
@@ -127,7 +135,8 @@ final class Movers {
     }
 
     private List<@Nullable String> valuesOf(byte[] key, List<String> labels) {
-        List<String> fields = later.end().parameters().keys().get(KeyCodec.keyIndex(key, 0)).fields();
+        List<String> fields =
+                later.end().parameters().keys().get(KeyCodec.keyIndex(key, 0)).fields();
         List<String> values = KeyCodec.decode(key);
         List<@Nullable String> placed = new ArrayList<>();
         labels.forEach(label -> placed.add(fields.contains(label) ? values.get(fields.indexOf(label)) : null));

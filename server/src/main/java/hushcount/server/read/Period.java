@@ -18,7 +18,9 @@ public final class Period {
 
     /** A minute that is named must be within the cluster's history. */
     public static Period since(int minute, Release end) {
-        if (end.view().standing(minute) instanceof Unreadable why && why != Unreadable.ABANDONED && minute < end.minute()) {
+        if (end.view().standing(minute) instanceof Unreadable why
+                && why != Unreadable.ABANDONED
+                && minute < end.minute()) {
             throw Releases.refusal(why, "The minute " + Minutes.format(minute));
         }
         return ofLength(end.minute() - minute, end);
@@ -29,7 +31,8 @@ public final class Period {
         if (minutes <= 0) {
             throw new Refusal(400, "since must be before the minute, " + Minutes.format(end.minute()) + ".");
         }
-        return published(end.view(), end.minute() - minutes + 1, end.minute(), minutes).orElseThrow();
+        return published(end.view(), end.minute() - minutes + 1, end.minute(), minutes)
+                .orElseThrow();
     }
 
     /**
@@ -39,7 +42,9 @@ public final class Period {
      */
     static Optional<Period> published(View view, int first, int last, int length) {
         List<Span> spans = new ArrayList<>(1);
-        int firstDay = Math.max(Minutes.day(Math.max(first, view.schedule().firstMinute())), view.schedule().firstRetainedDay());
+        int firstDay = Math.max(
+                Minutes.day(Math.max(first, view.schedule().firstMinute())),
+                view.schedule().firstRetainedDay());
         for (int day = firstDay; day <= Minutes.day(last); day++) {
             Release.newestOf(view, day, last)
                     .filter(end -> end.minute() >= first)
@@ -68,7 +73,8 @@ public final class Period {
     /** A period of the same length that ends so many minutes earlier. */
     public Period shiftedBack(int minutes) {
         if (minutes < length) {
-            throw new Refusal(400, "against must reach back at least as far as since, so that the periods do not overlap.");
+            throw new Refusal(
+                    400, "against must reach back at least as far as since, so that the periods do not overlap.");
         }
         int last = end().minute() - minutes;
         // Clamped, so that two very long lengths cannot overflow.

@@ -36,7 +36,11 @@ final class Readings {
         NavigableMap<Integer, List<Span>> byDay = stops.stream()
                 .flatMap(stop -> stop.spans().stream())
                 .collect(Collectors.groupingBy(Readings::dayOf, TreeMap::new, Collectors.toList()));
-        requireRoom(shownKeys.size(), byDay.values().stream().mapToLong(spans -> minutes(spans).length).sum());
+        requireRoom(
+                shownKeys.size(),
+                byDay.values().stream()
+                        .mapToLong(spans -> minutes(spans).length)
+                        .sum());
         byDay.forEach((day, spans) -> {
             Release last = spans.getLast().end();
             List<byte[]> keys = last.keyFields().equals(first.release().keyFields()) ? shownKeys : keysOf.apply(last);
@@ -73,7 +77,8 @@ final class Readings {
     }
 
     RowLayout layout() {
-        Set<Extra> extras = first.period() != null ? EnumSet.allOf(Extra.class) : EnumSet.of(Extra.MINUTE, Extra.LISTED);
+        Set<Extra> extras =
+                first.period() != null ? EnumSet.allOf(Extra.class) : EnumSet.of(Extra.MINUTE, Extra.LISTED);
         return new RowLayout(first.release().parameters(), keyIndexes(), extras);
     }
 

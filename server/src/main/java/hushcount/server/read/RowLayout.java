@@ -22,7 +22,10 @@ final class RowLayout {
     static final Column KEYS = new Column("keys", Column.Type.INTEGER);
     static final Column MINUTE = new Column("minute", Column.Type.MINUTE);
     private static final Column LISTED = new Column("listed", Column.Type.FLAG);
-    private static final List<String> OWN_NAMES = Stream.of(FigureColumns.ALL, Movers.COLUMNS, List.of(KEYS, MINUTE, LISTED)).flatMap(List::stream).map(Column::name)
+    private static final List<String> OWN_NAMES = Stream.of(
+                    FigureColumns.ALL, Movers.COLUMNS, List.of(KEYS, MINUTE, LISTED))
+            .flatMap(List::stream)
+            .map(Column::name)
             .toList();
 
     private final List<Column> columns = new ArrayList<>();

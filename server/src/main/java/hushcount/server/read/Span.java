@@ -28,7 +28,11 @@ record Span(@Nullable Integer since, Release end) {
         }
         Integer last = end.minute();
         Integer otherLast = other.end.minute();
-        return (variance(last, other.since) + variance(since, otherLast) - variance(last, otherLast) - variance(since, other.since)) / 2;
+        return (variance(last, other.since)
+                        + variance(since, otherLast)
+                        - variance(last, otherLast)
+                        - variance(since, other.since))
+                / 2;
     }
 
     /** Of the change between two minutes, where null is the start of the day. */

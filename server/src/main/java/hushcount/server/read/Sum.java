@@ -14,10 +14,10 @@ final class Sum {
     private final FigureSum totals = new FigureSum();
     private final FigureSum changes = new FigureSum();
 
-Sum(FigureColumns figures, Stop stop) {
-this.figures = figures;
-this.stop = stop;
-}
+    Sum(FigureColumns figures, Stop stop) {
+        this.figures = figures;
+        this.stop = stop;
+    }
 
     void add(Reading reading) {
         totals.add(reading.total());

@@ -21,9 +21,11 @@ class MoversTest extends WithStagedNode {
 
     private List<JsonNode> movers(int minutes, String options, boolean albums) throws Exception {
         IntStream.range(0, TRACKS).forEach(track -> node.counters.play(2, 0, "" + track, "US"));
-        IntStream.range(0, SURGING).forEach(track -> node.counters.surge(LATEST - minutes + 1, SURGE / minutes, "" + track, "US"));
+        IntStream.range(0, SURGING)
+                .forEach(track -> node.counters.surge(LATEST - minutes + 1, SURGE / minutes, "" + track, "US"));
         String keys = IntStream.range(0, TRACKS)
-                .mapToObj(track -> "{'track':'%d','region':'US'%s}".formatted(track, albums ? ",'album':" + track / 10 : ""))
+                .mapToObj(track ->
+                        "{'track':'%d','region':'US'%s}".formatted(track, albums ? ",'album':" + track / 10 : ""))
                 .collect(Collectors.joining(","));
         return node.ask("/v1/movers", "{'since':'%dm',%s'keys':[%s]}".formatted(minutes, options, keys))
                 .json()
@@ -41,8 +43,11 @@ class MoversTest extends WithStagedNode {
     @CsvSource({"5, 5m", "120, 2h", "30, 100m", "20, 2026-03-05T23:40:00Z"})
     void theTracksThatMovedComeFirstAndFewOthersAreChosen(int minutes, String against) throws Exception {
         List<JsonNode> rows = movers(minutes, "'against':'" + against + "',", false);
-        assertThat(rows.subList(0, SURGING)).allMatch(row -> surged(row) && row.required("moved").asBoolean());
-        assertThat(rows.stream().filter(row -> !surged(row) && row.required("moved").asBoolean())).hasSizeLessThan(14);
+        assertThat(rows.subList(0, SURGING))
+                .allMatch(row -> surged(row) && row.required("moved").asBoolean());
+        assertThat(rows.stream()
+                        .filter(row -> !surged(row) && row.required("moved").asBoolean()))
+                .hasSizeLessThan(14);
         long covering = rows.stream()
                 .filter(row -> row.required("movement_low").asLong() <= (surged(row) ? SURGE : 0)
                         && row.required("movement_high").asLong() >= (surged(row) ? SURGE : 0))
@@ -63,8 +68,11 @@ class MoversTest extends WithStagedNode {
     @Test
     void periodsThatOverlapOrHaveGapsAreRefused() throws Exception {
         assertThat(node.ask("/v1/movers", "{'keys':[]}").refusal()).matches("400 .*need since.*");
-        assertThat(node.ask("/v1/movers", "{'keys':[],'since':'2h','against':'1h'}").refusal()).matches("400 .*overlap.*");
+        assertThat(node.ask("/v1/movers", "{'keys':[],'since':'2h','against':'1h'}")
+                        .refusal())
+                .matches("400 .*overlap.*");
         assertThat(node.ask("/v1/movers", "{'keys':[],'since':'4h'}").refusal()).matches("404 .*119 minutes without.*");
-        assertThat(node.ask("/v1/movers", "{'keys':[],'since':'999999w'}").refusal()).matches("404 .*earlier period.*");
+        assertThat(node.ask("/v1/movers", "{'keys':[],'since':'999999w'}").refusal())
+                .matches("404 .*earlier period.*");
     }
 }

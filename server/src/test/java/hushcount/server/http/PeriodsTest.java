@@ -72,8 +72,11 @@ class PeriodsTest extends WithStagedNode {
     @Test
     void weeksAndMonthsAddUpTheirDays() throws Exception {
         long both = countAt(FIRST + 59) + countAt(LATEST);
-        for (Map.Entry<String, Integer> days : Map.of("7d", 7, "1w", 7, "1mo", 31).entrySet()) {
-            JsonNode rows = node.get("/v1/series?from=2026-03-04&per=" + days.getKey() + "&" + HIT).json().required("rows");
+        for (Map.Entry<String, Integer> days :
+                Map.of("7d", 7, "1w", 7, "1mo", 31).entrySet()) {
+            JsonNode rows = node.get("/v1/series?from=2026-03-04&per=" + days.getKey() + "&" + HIT)
+                    .json()
+                    .required("rows");
             assertThat(rows).hasSize(1);
             assertThat(rows.at("/0/change").asLong()).isEqualTo(both);
             assertThat(rows.at("/0/missing_minutes").asInt()).isEqualTo(days.getValue() * Minutes.PER_DAY - 60 - TODAY);
@@ -82,15 +85,22 @@ class PeriodsTest extends WithStagedNode {
         assertThat(node.get("/v1/series?from=2026-02-27&per=7d&" + HIT).json().required("rows"))
                 .extracting(row -> row.required("change").asLong())
                 .containsExactly(countAt(FIRST + 59), countAt(LATEST));
-        assertThat(node.get("/v1/series?from=2026-02-27&per=1w&" + HIT).json().required("rows")).hasSize(1);
+        assertThat(node.get("/v1/series?from=2026-02-27&per=1w&" + HIT).json().required("rows"))
+                .hasSize(1);
         assertThat(List.of("36h", "999999mo", "999999w"))
-                .allSatisfy(per -> assertThat(node.get("/v1/series?per=" + per + "&" + HIT).status()).isEqualTo(400));
+                .allSatisfy(per -> assertThat(
+                                node.get("/v1/series?per=" + per + "&" + HIT).status())
+                        .isEqualTo(400));
     }
 
     @Test
     void aDateMeansItsWholeDay() throws Exception {
         assertEveryReadGives("2026-03-06", countAt(LATEST), LATEST - TODAY, 0);
-        assertThat(node.get("/v1/counts?minute=2026-03-05&" + HIT).json().required("count").asLong()).isEqualTo(countAt(FIRST + 59));
+        assertThat(node.get("/v1/counts?minute=2026-03-05&" + HIT)
+                        .json()
+                        .required("count")
+                        .asLong())
+                .isEqualTo(countAt(FIRST + 59));
         assertThat(node.get("/v1/series?from=2026-03-05&to=2026-03-05&" + HIT).json())
                 .isEqualTo(node.get("/v1/series?day=2026-03-05&" + HIT).json());
         assertThat(node.get("/v1/counts?since=2026-03-07&" + HIT).status()).isEqualTo(400);
@@ -98,16 +108,31 @@ class PeriodsTest extends WithStagedNode {
 
     @Test
     void aSeriesOfManyKeysHasTheRowsAndSumsOfLookUps() throws Exception {
-        String keys = "'keys':[{'track':'hit','region':'US'},{'track':'hit','region':'DE'},{'track':'b-side','region':'US'}]";
-        JsonNode rows = node.ask("/v1/series", "{'from':'2026-03-05','per':'1h',%s}".formatted(keys)).json().required("rows");
-        assertThat(rows.valueStream().filter(row -> row.required("region").asString().equals("DE")))
+        String keys =
+                "'keys':[{'track':'hit','region':'US'},{'track':'hit','region':'DE'},{'track':'b-side','region':'US'}]";
+        JsonNode rows = node.ask("/v1/series", "{'from':'2026-03-05','per':'1h',%s}".formatted(keys))
+                .json()
+                .required("rows");
+        assertThat(rows.valueStream()
+                        .filter(row -> row.required("region").asString().equals("DE")))
                 .hasSize(7)
-                .containsExactlyElementsOf(node.get("/v1/series?from=2026-03-05&per=1h&track=hit&region=DE").json().required("rows"));
+                .containsExactlyElementsOf(node.get("/v1/series?from=2026-03-05&per=1h&track=hit&region=DE")
+                        .json()
+                        .required("rows"));
 
-        JsonNode byRegion = node.ask("/v1/series", "{'per':'1h','group_by':['region'],%s}".formatted(keys)).json().required("rows");
+        JsonNode byRegion = node.ask("/v1/series", "{'per':'1h','group_by':['region'],%s}".formatted(keys))
+                .json()
+                .required("rows");
         assertThat(byRegion).hasSize(2 * 6);
-        assertThat(byRegion.valueStream().skip(2).limit(2).map(row -> (JsonNode) row.asObject().without("minute")))
-                .containsExactlyElementsOf(node.lookUp("{'minute':'2026-03-06T01:59:00Z','since':'1h','group_by':['region'],%s}".formatted(keys)).json().required("rows"));
-        assertThat(node.ask("/v1/series", "{'keys':[" + "{},".repeat(999) + "{}]}").status()).isEqualTo(413);
+        assertThat(byRegion.valueStream().skip(2).limit(2).map(row ->
+                        (JsonNode) row.asObject().without("minute")))
+                .containsExactlyElementsOf(
+                        node.lookUp("{'minute':'2026-03-06T01:59:00Z','since':'1h','group_by':['region'],%s}"
+                                        .formatted(keys))
+                                .json()
+                                .required("rows"));
+        assertThat(node.ask("/v1/series", "{'keys':[" + "{},".repeat(999) + "{}]}")
+                        .status())
+                .isEqualTo(413);
     }
 }

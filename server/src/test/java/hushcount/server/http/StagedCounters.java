@@ -51,9 +51,9 @@ final class StagedCounters implements CounterReader {
 
     private long count(Publisher publisher, byte[] key, int minute) {
         int ofDay = Minutes.ofDay(minute);
-Surge surge = surges.getOrDefault(key, new Surge(0, 0));
-long extra = surge.perMinute * Math.clamp(minute - surge.from + 1, 0, ofDay + 1);
-return publisher.publish(key, 0, key.length, ofDay, playsAMinute.getOrDefault(key, 0L) * (ofDay + 1) + extra);
+        Surge surge = surges.getOrDefault(key, new Surge(0, 0));
+        long extra = surge.perMinute * Math.clamp(minute - surge.from + 1, 0, ofDay + 1);
+        return publisher.publish(key, 0, key.length, ofDay, playsAMinute.getOrDefault(key, 0L) * (ofDay + 1) + extra);
     }
 
     @Override

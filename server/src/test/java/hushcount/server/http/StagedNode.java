@@ -213,10 +213,10 @@ final class StagedNode implements AutoCloseable {
     /** The body is JSON with single quotes. */
     Answer lookUp(String body) throws IOException, InterruptedException {
         return ask("/v1/counts", body);
-}
+    }
 
-Answer ask(String path, String body) throws IOException, InterruptedException {
- return post("analyst", path, "application/json", body.replace('\'', '"'));
+    Answer ask(String path, String body) throws IOException, InterruptedException {
+        return post("analyst", path, "application/json", body.replace('\'', '"'));
     }
 
     @Override
