@@ -112,5 +112,21 @@
         <targetPath>dashboard</targetPath>
       </resource>
     </resources>
+    <plugins>
+      <!-- The simulation holds its model of Raft to this module's tests, and needs the jar even if tests are skipped. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
   </build>
 </project>

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class RatisRun {
     private static final Logger LOGGER = LoggerFactory.getLogger(RatisRun.class);
     /** Writes wait until a successor has applied the whole log, which a newcomer does long after it has received it. */
-    private static final int HANDOVER_LAG_ENTRIES = 16;
+    static final int HANDOVER_LAG_ENTRIES = 16;
 
     private final ReplicaParts parts;
     private final GroupLink link;

@@ -38,7 +38,7 @@ class DamageTest {
 
     @Test
     void theOnlyCopyStopsAtDamageAndKeepsTheEvidence() throws Exception {
-        try (var group = new TestGroup(root, "a").startAll()) {
+        try (var group = new TestGroup(Rig.ratis(root), "a").startAll()) {
             group.write(10, SMALL);
             group.stopAll();
             flipAByte(group.files("a", "log_.*").getLast());
@@ -98,7 +98,7 @@ class DamageTest {
 
     @Test
     void aFailedLogWriteIsNotAcknowledgedAndHeals() throws IOException {
-        try (var group = new TestGroup(root, "a").startAll()) {
+        try (var group = new TestGroup(Rig.ratis(root), "a").startAll()) {
             group.write(1, LARGE);
             // The next entry needs a new segment, and a directory lies where the full one is to be renamed to.
             Path segment = group.files("a", "log_inprogress_0").getFirst();
@@ -113,7 +113,7 @@ class DamageTest {
 
     @Test
     void candidatesThatCouldNotWriteTheirVotesStandAgain() throws Exception {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
             group.assertNothingLost();
             String leader = group.leader();
             List<Path> obstacles = new ArrayList<>();
@@ -135,7 +135,7 @@ class DamageTest {
 
     @Test
     void aLeaderWhoseDiskHangsIsReplaced() {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
             group.assertNothingLost();
             var leader = (RatisReplica) group.node(group.leader()).replica();
             // Every sync of the log first passes through this lock.
@@ -158,7 +158,7 @@ class DamageTest {
     }
 
     private TestGroup withSnapshots(String... members) {
-        var group = new TestGroup(root, members).startAll();
+        var group = new TestGroup(Rig.ratis(root), members).startAll();
         group.write(12, LARGE);
         group.members()
                 .forEach(node ->

@@ -6,26 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.peer.Peers;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Execution(ExecutionMode.CONCURRENT)
-class GateTest {
-    @TempDir
-    Path root;
-
+class GateTest extends RaftContract {
     /** Plain Raft would let the forgetful node and the lagging one elect a leader that lacks the entries. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aForgetfulNodeAndALaggingOneWaitForTheThird(boolean emptied) throws Exception {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             group.stop("a");
             group.backUp("a");
@@ -53,7 +45,7 @@ class GateTest {
 
     @Test
     void aReplicaBelowItsFloorDoesNotVoteForALaggingOne() throws Exception {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             group.network.isolate("c");
             group.write(3, SMALL);
@@ -75,7 +67,7 @@ class GateTest {
 
     @Test
     void aFloorSetByAnUncommittedEntryFallsWhenThatEntryIsLost() throws IOException {
-        try (var group = new TestGroup(root, "a", "b").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b").startAll()) {
             group.assertNothingLost();
             String leader = group.leader();
             String follower = group.others(leader).getFirst();
@@ -98,7 +90,7 @@ class GateTest {
 
     @Test
     void aFollowerThatReturnsEmptyCatchesUpUnderTheSameLeader() throws Exception {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             String follower = group.others(group.leader()).getFirst();
             group.stop(follower);
@@ -112,7 +104,7 @@ class GateTest {
 
     @Test
     void fourOfFiveComeBackWithoutTheFifth() throws Exception {
-        try (var group = new TestGroup(root, "a", "b", "c", "d", "e").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c", "d", "e").startAll()) {
             group.assertNothingLost();
             group.stopAll();
             group.wipe("a");
@@ -123,7 +115,7 @@ class GateTest {
 
     @Test
     void withTwoDisksEmptiedOnlyTheOperatorCanGoOn() throws Exception {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.write(20, LARGE);
             group.assertNothingLost();
             group.stopAll();
@@ -142,7 +134,7 @@ class GateTest {
 
     @Test
     void aGroupThatHasRunDoesNotStartAgainFromNothing() throws Exception {
-        try (var group = new TestGroup(root, "a")) {
+        try (var group = new TestGroup(rig, "a")) {
             group.mayStartEmpty = false;
             group.startAll().assertNoLeader();
             assertThat(group.status("a").problem()).isEqualTo("no member holds the group's state");
@@ -153,7 +145,7 @@ class GateTest {
 
     @Test
     void aDeadMemberIsReplacedAndItsOldDiskChangesNothing() throws Exception {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             group.stop("c");
             group.write(30, LARGE);
@@ -180,7 +172,7 @@ class GateTest {
 
     @Test
     void aLaggingMemberVotesForOneThatItHasNeverHeardOf() {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             group.network.isolate("b");
             group.start("d");
@@ -194,7 +186,7 @@ class GateTest {
 
     @Test
     void aDiskFromWhenItWasTheOnlyMemberDoesNotElectItself() throws Exception {
-        try (var group = new TestGroup(root, "a").startAll()) {
+        try (var group = new TestGroup(rig, "a").startAll()) {
             group.write(1, SMALL);
             group.stop("a");
             group.backUp("a");
@@ -214,7 +206,7 @@ class GateTest {
 
     @Test
     void aSoleReplicaMovesToAnotherNode() throws IOException {
-        try (var group = new TestGroup(root, "a").startAll()) {
+        try (var group = new TestGroup(rig, "a").startAll()) {
             group.write(20, LARGE);
             group.start("b");
             group.changeMembers("b");

@@ -3,22 +3,14 @@ package hushcount.server.raft;
 import static hushcount.server.raft.TestGroup.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
-@Execution(ExecutionMode.CONCURRENT)
-class MembersTest {
-    @TempDir
-    Path root;
-
+class MembersTest extends RaftContract {
     @Test
     void aBusyLeaderGivesUpOnANewcomerThatNeverComes() {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             String leader = group.leader();
             String staying = group.others(leader).getFirst();
@@ -37,7 +29,7 @@ class MembersTest {
 
     @Test
     void aLeaderDoesNotResignToAMemberThatHasYetToApplyItsLog() {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             String leader = group.leader();
             String slow = group.others(leader).getFirst();
@@ -61,7 +53,7 @@ class MembersTest {
 
     @Test
     void aLeaderResignsToTheMemberThatIsUp() {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             String leader = group.leader();
             group.stop(group.others(leader).getFirst());

@@ -14,21 +14,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Execution(ExecutionMode.CONCURRENT)
-class ReplicationTest {
-    @TempDir
-    Path root;
-
+class ReplicationTest extends RaftContract {
     @ParameterizedTest
     @ValueSource(strings = {"a", "a b", "a b c", "a b c d e"})
     void survivesARestartOfEveryMember(String members) {
-        try (var group = new TestGroup(root, members.split(" ", -1)).startAll()) {
+        try (var group = new TestGroup(rig, members.split(" ", -1)).startAll()) {
             group.write(20, LARGE);
             group.stopAll();
             group.startAll().assertNothingLost();
@@ -37,7 +30,7 @@ class ReplicationTest {
 
     @Test
     void aCutOffLeaderNeitherAcknowledgesNorPassesABarrier() throws Exception {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             String leader = group.leader();
             Replica deposed = group.node(leader).replica();
@@ -58,7 +51,7 @@ class ReplicationTest {
 
     @Test
     void aFullQueueRefusesBatchesButNotSeals() {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             String leader = group.leader();
             Replica replica = group.node(leader).replica();
             List<CompletableFuture<byte[]>> batches;
@@ -77,7 +70,7 @@ class ReplicationTest {
 
     @Test
     void aFollowerThatCannotApplyStopsTakingEntriesAndLaterCatchesUp() {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             String slow = group.others(group.leader()).getFirst();
             synchronized (group.node(slow).machine()) {
@@ -92,7 +85,7 @@ class ReplicationTest {
 
     @Test
     void leadershipGoesWhereItIsSent() {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             String leader = group.leader();
             String successor = group.others(leader).getFirst();
             group.await("the handover", () -> {
@@ -110,7 +103,7 @@ class ReplicationTest {
 
     @Test
     void theLogStaysShortWithADeadFollowerWhichThenCopiesTheSnapshot() {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             String dead = group.others(group.leader()).getFirst();
             group.stop(dead);
@@ -125,7 +118,7 @@ class ReplicationTest {
 
     @Test
     void aLogIsShortenedEarlyForADiskThatIsShortOfRoom() {
-        try (var group = new TestGroup(root, "a").startAll()) {
+        try (var group = new TestGroup(rig, "a").startAll()) {
             group.write(4, LARGE);
             assertThat(group.status("a").snapshotIndex()).isNegative();
             group.node("a").replica().shortenLog();
@@ -135,7 +128,7 @@ class ReplicationTest {
 
     @Test
     void entriesAreAcknowledgedWhileASnapshotIsWritten() {
-        try (var group = new TestGroup(root, "a").startAll()) {
+        try (var group = new TestGroup(rig, "a").startAll()) {
             var writing = new CompletableFuture<Void>();
             var mayFinish = new CompletableFuture<Void>();
             group.node("a").machine().beforeWriting = () -> {
@@ -154,58 +147,24 @@ class ReplicationTest {
 
     @Test
     void aRequestedSnapshotErasesEarlierEntriesFromEveryDisk() {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             byte[] entry = "12345678 a listener's hash".getBytes(StandardCharsets.US_ASCII);
             group.node(group.leader()).replica().propose(entry).join();
             group.assertNothingLost();
             for (String node : group.members()) {
-                group.await("the entry to be logged", () -> logHolds(group, node, "listener"));
+                group.await("the entry to be logged", () -> group.logHolds(node, "listener"));
             }
             group.members().forEach(node -> group.node(node).replica().snapshotSoon());
             for (String node : group.members()) {
-                group.await("the entry to be erased", () -> !logHolds(group, node, "listener"));
+                group.await("the entry to be erased", () -> !group.logHolds(node, "listener"));
             }
             group.assertNothingLost();
-        }
-    }
-
-    @Test
-    void aRestartFinishesAnErasureThatHadOnlyItsFirstSnapshot() {
-        try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
-            byte[] entry = "12345678 a listener's hash".getBytes(StandardCharsets.US_ASCII);
-            group.node(group.leader()).replica().propose(entry).join();
-            group.assertNothingLost();
-            String cutOff = strandAnEntry(group);
-            group.node(cutOff).replica().snapshotSoon();
-            group.await("the first snapshot", () -> group.status(cutOff).snapshotIndex() >= 0);
-            group.stopAll();
-            assertThat(logHolds(group, cutOff, "listener")).isTrue();
-
-            group.network.heal();
-            group.startAll().assertNothingLost();
-            group.await("the entry to be erased", () -> !logHolds(group, cutOff, "listener"));
-            group.await("the mark to go", () -> group.files(cutOff, "erasing").isEmpty());
-            group.assertNothingLost();
-        }
-    }
-
-    /** Cuts off a leader whose log ends in an entry that it cannot commit, so that no snapshot covers its last segment. */
-    private static String strandAnEntry(TestGroup group) {
-        while (true) {
-            String leader = group.leader();
-            group.network.isolate(leader);
-            var proposal = group.node(leader).replica().propose(NumberList.entry(-1, SMALL));
-            group.await("the leader to give up", proposal::isDone);
-            if (group.status(leader).lastIndex() > group.status(leader).appliedIndex()) {
-                return leader;
-            }
-            group.network.heal();
         }
     }
 
     @Test
     void oneSeededMemberStartsTheGroup() throws IOException {
-        try (var group = new TestGroup(root, "a", "b", "c")) {
+        try (var group = new TestGroup(rig, "a", "b", "c")) {
             group.mayStartEmpty = false;
             group.startAll();
             seed(group, "b", List.of(-1L, -2L));
@@ -219,21 +178,8 @@ class ReplicationTest {
     }
 
     private void seed(TestGroup group, String node, List<Long> numbers) throws IOException {
-        Path prepared = Files.createDirectory(root.resolve("prepared"));
+        Path prepared = Files.createDirectory(rig.root().resolve("prepared"));
         NumberList.write(prepared, numbers);
         group.node(node).host().seed(group.id, prepared);
-    }
-
-    private static boolean logHolds(TestGroup group, String node, String text) {
-        try {
-            for (Path segment : group.files(node, "log_.*")) {
-                if (Files.readString(segment, StandardCharsets.ISO_8859_1).contains(text)) {
-                    return true;
-                }
-            }
-            return false;
-        } catch (IOException renamedMeanwhile) {
-            return logHolds(group, node, text);
-        }
     }
 }

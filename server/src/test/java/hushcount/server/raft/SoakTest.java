@@ -50,7 +50,7 @@ class SoakTest {
         long seed = Long.getLong("soak.seed", 1);
         var random = new Random(31 * seed + size);
         var done = new AtomicBoolean();
-        try (var group = new TestGroup(root, NODES.subList(0, size).toArray(String[]::new)).startAll();
+        try (var group = new TestGroup(Rig.ratis(root), NODES.subList(0, size).toArray(String[]::new)).startAll();
                 var writers = Executors.newCachedThreadPool()) {
             group.assertNothingLost();
             group.mayStartEmpty = false;

@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import hushcount.env.Environment;
-import hushcount.fixtures.Eventually;
+import hushcount.env.Urgency;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.MemoryNetwork;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -28,15 +28,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.awaitility.core.ConditionTimeoutException;
 
-/** One group on in-process nodes with real files, and a record of what it has acknowledged. */
+/** One group on in-process nodes on a {@link Rig}, and a record of what it has acknowledged. */
 final class TestGroup implements AutoCloseable {
     static final Tuning TUNING = new Tuning(Duration.ofMillis(300), 256 << 10);
     static final int SMALL = 64;
@@ -46,21 +44,27 @@ final class TestGroup implements AutoCloseable {
     /** Ratis keeps static tables by node and group, so groups in one process must differ. */
     private static final AtomicLong GROUP_IDS = new AtomicLong();
 
-    record Node(RatisHost host, FileCopier copier, Replica replica, NumberList machine) {}
+    private static final Duration POLL = Duration.ofMillis(10);
+    private static final Duration PATIENCE = Duration.ofSeconds(40);
 
-    final MemoryNetwork network = new MemoryNetwork();
+    record Node(RaftHost host, FileCopier copier, Replica replica, NumberList machine) {}
+
+    final MemoryNetwork network;
     final long id = GROUP_IDS.incrementAndGet();
     /** By place in the list. */
     private final Map<Integer, Long> acknowledged = new ConcurrentHashMap<>();
 
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();
     private final AtomicLong numbers = new AtomicLong();
-    private final Path root;
+    private final Rig rig;
+    private final Environment env;
     private volatile List<String> members;
     volatile boolean mayStartEmpty = true;
 
-    TestGroup(Path root, String... members) {
-        this.root = root;
+    TestGroup(Rig rig, String... members) {
+        this.rig = rig;
+        env = rig.env();
+        network = new MemoryNetwork(env);
         this.members = List.of(members);
     }
 
@@ -71,8 +75,8 @@ final class TestGroup implements AutoCloseable {
 
     Node start(String name) {
         Peers peers = network.join(name);
-        var copier = new FileCopier(Environment.SYSTEM, peers);
-        var host = new RatisHost(disk(name), peers, copier, new PrometheusRegistry(), TUNING);
+        var copier = new FileCopier(env, peers);
+        var host = rig.hosts().start(disk(name), peers, copier, TUNING);
         var machine = new NumberList();
         var node = new Node(host, copier, host.open(id, members, mayStartEmpty, machine), machine);
         nodes.put(name, node);
@@ -84,7 +88,11 @@ final class TestGroup implements AutoCloseable {
         Stream.of(names).forEach(network::leave);
         Stream.of(names)
                 .map(nodes::remove)
-                .map(node -> CompletableFuture.runAsync(() -> close(node), Thread.ofPlatform()::start))
+                .map(node -> CompletableFuture.runAsync(
+                        () -> close(node),
+                        task -> env.threads("stop", Urgency.BULK)
+                                .newThread(task)
+                                .start()))
                 .toList()
                 .forEach(CompletableFuture::join);
     }
@@ -110,7 +118,7 @@ final class TestGroup implements AutoCloseable {
     }
 
     Path disk(String name) {
-        return root.resolve(name);
+        return rig.root().resolve(name);
     }
 
     /** Lists again if it meets a file that a replica is just deleting. */
@@ -124,6 +132,19 @@ final class TestGroup implements AutoCloseable {
                 return files(name, pattern);
             }
             throw e;
+        }
+    }
+
+    boolean logHolds(String node, String text) {
+        try {
+            for (Path segment : files(node, "log_.*")) {
+                if (Files.readString(segment, StandardCharsets.ISO_8859_1).contains(text)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException renamedMeanwhile) {
+            return logHolds(node, text);
         }
     }
 
@@ -175,8 +196,7 @@ final class TestGroup implements AutoCloseable {
         }
         long number = numbers.incrementAndGet();
         try {
-            byte[] place =
-                    leader.replica().propose(NumberList.entry(number, bytes)).get(5, TimeUnit.SECONDS);
+            byte[] place = env.await(leader.replica().propose(NumberList.entry(number, bytes)), Duration.ofSeconds(5));
             acknowledged.merge((int) ByteBuffer.wrap(place).getLong(), number, (_, _) -> -1L);
             return true;
         } catch (ExecutionException | TimeoutException | InterruptedException e) {
@@ -238,19 +258,25 @@ final class TestGroup implements AutoCloseable {
 
     /** Watches for several election time-outs. */
     void assertNoLeader() throws InterruptedException {
-        long end = System.nanoTime() + TUNING.electionTimeout().multipliedBy(6).toNanos();
-        while (System.nanoTime() < end) {
+        long end = env.nanoTime() + TUNING.electionTimeout().multipliedBy(6).toNanos();
+        while (env.nanoTime() < end) {
             assertThat(currentLeader()).isEmpty();
-            Thread.sleep(10);
+            env.sleep(POLL);
         }
     }
 
     void await(String what, Callable<Boolean> condition) {
+        long end = env.nanoTime() + PATIENCE.toNanos();
         try {
-            Eventually.await(what, Duration.ofSeconds(40), condition);
-        } catch (ConditionTimeoutException e) {
-            var statuses = running().stream().map(name -> name + ": " + status(name));
-            fail("group %d waited in vain for %s%n%s", id, what, statuses.collect(Collectors.joining("\n")));
+            while (!condition.call()) {
+                if (env.nanoTime() > end) {
+                    var statuses = running().stream().map(name -> name + ": " + status(name));
+                    fail("group %d waited in vain for %s%n%s", id, what, statuses.collect(Collectors.joining("\n")));
+                }
+                env.sleep(POLL);
+            }
+        } catch (Exception e) {
+            fail("while waiting for " + what, e);
         }
     }
 

@@ -1,5 +1,7 @@
 package hushcount.server.store;
 
+import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import hushcount.server.peer.Peers;
 import hushcount.wire.RpcException;
 import hushcount.wire.RpcHandler;
@@ -8,8 +10,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 
 /** Nodes in one process, with links that a test can cut. As over TCP, one lane's calls arrive in order. */
@@ -17,6 +17,15 @@ public final class MemoryNetwork {
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();
     private volatile BiPredicate<String, String> cut = (_, _) -> false;
     private volatile Peers.Lane droppedLane;
+    private final Environment env;
+
+    public MemoryNetwork() {
+        this(Environment.SYSTEM);
+    }
+
+    public MemoryNetwork(Environment env) {
+        this.env = env;
+    }
 
     /** Replaces any earlier node of that name, which then neither sends nor receives. */
     public Peers join(String id) {
@@ -70,10 +79,7 @@ public final class MemoryNetwork {
             }
             var answer = new CompletableFuture<byte[]>();
             if (lane != droppedLane && reaches(target)) {
-                Executor inOrder = lanes.computeIfAbsent(
-                        lane + to,
-                        _ -> Executors.newSingleThreadExecutor(
-                                Thread.ofVirtual().factory()));
+                Executor inOrder = lanes.computeIfAbsent(lane + to, _ -> env.pool("lane", Urgency.BULK, 1));
                 var _ = CompletableFuture.completedFuture(request)
                         .thenComposeAsync(handler::handle, inOrder)
                         .whenComplete((reply, failure) -> {
@@ -82,7 +88,7 @@ public final class MemoryNetwork {
                             }
                         });
             }
-            return answer.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            return env.within(timeout, answer);
         }
 
         @Override

@@ -30,11 +30,15 @@ public final class ModelHost implements RaftHost {
 
     /** @param logBytes how much a replica applies between two snapshots */
     public ModelHost(SimulatedProcess process, Path directory, Peers peers, FileCopier copier, long logBytes) {
+        this(process, directory, peers, copier, new Tuning(Tuning.forDisk(0).electionTimeout(), logBytes));
+    }
+
+    ModelHost(SimulatedProcess process, Path directory, Peers peers, FileCopier copier, Tuning tuning) {
         this.process = process;
         this.directory = directory;
         this.peers = peers;
         this.copier = copier;
-        tuning = new Tuning(Tuning.forDisk(0).electionTimeout(), logBytes);
+        this.tuning = tuning;
         for (GroupLink.Method method : GroupLink.Method.values()) {
             peers.register(method.number, request -> {
                 ByteReader in = new ByteReader(request);

@@ -42,6 +42,7 @@ final class ModelLeader {
         final String node;
         long nextIndex = log.lastIndex() + 1;
         long matchIndex = -1;
+        long appliedIndex = Integer.MIN_VALUE;
         long answeredRound = -1;
         long heardNanos = link.env().nanoTime();
 
@@ -222,7 +223,8 @@ final class ModelLeader {
         }
         if (follower.matchIndex < log.lastIndex()) {
             sendEntries(follower);
-        } else if (link.env().nanoTime() < follower.successorUntilNanos) {
+        } else if (link.env().nanoTime() < follower.successorUntilNanos
+                && follower.appliedIndex >= log.lastIndex() - RatisRun.HANDOVER_LAG_ENTRIES) {
             follower.successorUntilNanos = 0;
             var _ = link.call(follower.node, GroupLink.Method.TAKE_OVER, link.request(term));
         }
@@ -257,6 +259,7 @@ final class ModelLeader {
         follower.heardNanos = link.env().nanoTime();
         boolean fits = in.readBoolean();
         long lastIndex = in.readSignedVarint();
+        follower.appliedIndex = in.readSignedVarint();
         if (!fits || lastIndex < previous) {
             follower.nextIndex = Math.min(follower.nextIndex, Math.min(previous, lastIndex + 1));
             follower.matchIndex = Math.min(follower.matchIndex, follower.nextIndex - 1);

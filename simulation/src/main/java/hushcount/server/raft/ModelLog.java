@@ -51,7 +51,7 @@ final class ModelLog {
                 entries.add(entry);
             }
         }
-        if (last().getTerm() > term) {
+        if (last().getTerm() > term && !last().equals(SnapshotLabel.SEED.position())) {
             term = last().getTerm();
             votedFor = "";
         }

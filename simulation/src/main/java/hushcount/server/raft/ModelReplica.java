@@ -169,11 +169,7 @@ final class ModelReplica implements Replica {
 
     @Override
     public long unappliedBytes() {
-        long bytes = 0;
-        for (long index = run == null ? 0 : run.appliedIndex(); run != null && index < run.log.lastIndex(); ) {
-            bytes += run.log.entry(++index).data().length;
-        }
-        return bytes;
+        return run == null ? 0 : run.unappliedBytes();
     }
 
     @Override

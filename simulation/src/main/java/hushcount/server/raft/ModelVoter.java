@@ -77,6 +77,14 @@ final class ModelVoter {
         return appliedIndex;
     }
 
+    long unappliedBytes() {
+        long bytes = 0;
+        for (long index = appliedIndex + 1; index <= log.lastIndex(); index++) {
+            bytes += log.entry(index).data().length;
+        }
+        return bytes;
+    }
+
     void commit(long index) {
         if (index > commitIndex) {
             commitIndex = index;
@@ -126,10 +134,15 @@ final class ModelVoter {
         }
     }
 
-    /** The answer is the term, whether the log holds what came before the entries, and its last index. */
+    /** The answer is the term, whether the log holds what came before the entries, its last index, and how far it could lead from. */
     CompletableFuture<byte[]> append(String sender, long term, ByteReader in, boolean heartbeat) {
         if (!gate.admitsLeader(term)) {
             return CompletableFuture.failedFuture(new IOException("the replica is gated"));
+        }
+        if (!heartbeat
+                && appliedIndex < commitIndex
+                && unappliedBytes() > 2 * link.tuning().leastLogBytes()) {
+            return CompletableFuture.failedFuture(new IOException("too many entries are waiting to be applied"));
         }
         boolean syncs = !heartbeat || term > log.term();
         TermIndex previous = ModelLink.readPosition(in);
@@ -153,6 +166,7 @@ final class ModelVoter {
                 .writeVarint(log.term())
                 .writeBoolean(fits)
                 .writeSignedVarint(log.lastIndex())
+                .writeSignedVarint(gate.isOpen() ? appliedIndex : Integer.MIN_VALUE)
                 .toByteArray();
         return syncs ? sync().thenApply(_ -> answer.get()) : CompletableFuture.completedFuture(answer.get());
     }

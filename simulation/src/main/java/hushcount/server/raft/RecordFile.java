@@ -30,7 +30,7 @@ final class RecordFile {
     RecordFile(Environment env, ReplicaFiles replica) {
         this.env = env;
         this.replica = replica;
-        path = replica.directory().resolve("log");
+        path = replica.directory().resolve("log_0");
     }
 
     /** The records before a torn end. After damage, the replica no longer vouches for its past. */

@@ -1,0 +1,60 @@
+package hushcount.server.raft;
+
+import hushcount.simulation.disk.Disk;
+import hushcount.simulation.machine.Machine;
+import hushcount.simulation.machine.Scheduler;
+import hushcount.simulation.machine.SimulatedProcess;
+import java.lang.reflect.Method;
+import java.time.Instant;
+import java.util.Optional;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.InvocationInterceptor;
+import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
+
+/** Holds the model of Raft to the tests that Ratis passes. */
+@ExtendWith(ModelContractTest.OnTheModel.class)
+class ModelContractTest {
+    @Nested
+    class Replication extends ReplicationTest {}
+
+    @Nested
+    class Members extends MembersTest {}
+
+    @Nested
+    class RestartGate extends GateTest {}
+
+    /** Runs a test's body on a simulated thread, with a simulated disk. */
+    static final class OnTheModel implements InvocationInterceptor {
+        @Override
+        public void interceptTestMethod(
+                Invocation<Void> test, ReflectiveInvocationContext<Method> call, ExtensionContext context)
+                throws Throwable {
+            Scheduler scheduler = new Scheduler(1, Instant.EPOCH);
+            SimulatedProcess process = new SimulatedProcess(scheduler, new Machine("all", 8, 1));
+            ((RaftContract) context.getRequiredTestInstance()).rig = new Rig(
+                    process,
+                    new Disk(scheduler).mount(),
+                    (disk, peers, copier, tuning) -> new ModelHost(process, disk, peers, copier, tuning));
+            Optional<Throwable> failure = scheduler.run(process, () -> {
+                try {
+                    test.proceed();
+                    return Optional.empty();
+                } catch (Throwable thrown) {
+                    return Optional.of(thrown);
+                }
+            });
+            if (failure.isPresent()) {
+                throw failure.get();
+            }
+        }
+
+        @Override
+        public void interceptTestTemplateMethod(
+                Invocation<Void> test, ReflectiveInvocationContext<Method> call, ExtensionContext context)
+                throws Throwable {
+            interceptTestMethod(test, call, context);
+        }
+    }
+}
