@@ -33,10 +33,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes with real noise lose what no replication can bring back, and the operator follows the remedy. */
+@Execution(ExecutionMode.CONCURRENT)
 class WithholdingIT {
     private static final Instant START = Instant.parse("2026-03-05T23:58:00Z");
     private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
