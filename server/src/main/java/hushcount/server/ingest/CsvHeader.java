@@ -47,9 +47,13 @@ final class CsvHeader {
         }
     }
 
-    /** Whether a line names most of the layout's sources, as the header of a file that was appended to another does. */
-    static boolean isHeader(String line, EventLayout layout) {
-        long named = namedSources(Arrays.asList(ANY_SEPARATOR.split(line, CsvRow.MOST_COLUMNS)), layout);
+    static List<String> splitAtAnySeparator(String line) {
+        return Arrays.asList(ANY_SEPARATOR.split(line, CsvRow.MOST_COLUMNS));
+    }
+
+    /** Whether a row names most of the layout's sources, as the header of a file that was appended to another does. */
+    static boolean isHeader(List<String> cells, EventLayout layout) {
+        long named = namedSources(cells, layout);
         return named > 1 && 2 * named > layout.sources().size();
     }
 

@@ -22,6 +22,9 @@ final class CsvReader implements EventReader {
     private final EventLayout layout;
     private final ParsedEvent event;
     private final CsvRow row;
+    /** The same row as a header would be read: with all its cells, however many the present header has. */
+    private final CsvRow wholeRow;
+
     private @Nullable CsvHeader header;
     private int separator = ',';
     private int headerCells;
@@ -39,6 +42,8 @@ final class CsvReader implements EventReader {
         this.input = input;
         this.layout = layout;
         row = new CsvRow(input);
+        wholeRow = new CsvRow(input);
+        wholeRow.forgetPadding();
         event = new ParsedEvent(layout);
         while (header == null && input.at(0) != Input.END) {
             readHeader();
@@ -89,10 +94,14 @@ final class CsvReader implements EventReader {
             throw new BadInputException(
                     "line %d: in the CSV header (%s), %s".formatted(line, Excerpts.of(row.text()), fault));
         }
+        return namesIn(row);
+    }
+
+    private static List<String> namesIn(CsvRow cells) {
         List<String> names = new ArrayList<>();
         Value name = new Value();
-        for (int cell = 0; cell < row.filledCells(); cell++) {
-            row.copy(cell, name);
+        for (int cell = 0; cell < cells.filledCells(); cell++) {
+            cells.copy(cell, name);
             names.add(name.toString().strip());
         }
         return names;
@@ -118,11 +127,32 @@ final class CsvReader implements EventReader {
             }
             readRow(header, fault != null ? fault : shapeFault(header));
             // A header has no valid time, so a good event need not be asked.
-            if ((event.problem() == null && !layout.listsKeys()) || !CsvHeader.isHeader(row.text(), layout)) {
+            if ((event.problem() == null && !layout.listsKeys()) || !isHeader(header)) {
                 return event;
             }
             readHeader();
         }
+    }
+
+    /** Users choose what a cell holds, so nothing inside one, and no row with a time, may pass for a header. */
+    private boolean isHeader(CsvHeader columns) throws IOException {
+        if (line <= lastDoubtfulLine) {
+            return false;
+        }
+        if (wholeRow.scan(0, separator, CsvRow.MOST_COLUMNS) != null || wholeRow.cells() == 1) {
+            return CsvHeader.isHeader(CsvHeader.splitAtAnySeparator(row.text()), layout);
+        }
+        List<String> cells = namesIn(wholeRow);
+        return CsvHeader.isHeader(cells, layout)
+                && (layout.listsKeys()
+                        || cells.stream()
+                                .skip(columns.columnOf(layout.timeSource))
+                                .limit(1)
+                                .noneMatch(this::isTime));
+    }
+
+    private boolean isTime(String cell) {
+        return layout.timeFormat().accepts(cell.strip().getBytes(UTF_8));
     }
 
     /** Some programs end every row with a separator, but not the header. One row alone proves no such habit. */
@@ -173,8 +203,7 @@ final class CsvReader implements EventReader {
                 .filter(cells -> layout.listsKeys()
                         || cells.stream()
                                 .skip(columns.columnOf(layout.timeSource))
-                                .anyMatch(cell ->
-                                        layout.timeFormat().accepts(cell.strip().getBytes(UTF_8))))
+                                .anyMatch(this::isTime))
                 .count();
     }
 

@@ -89,6 +89,25 @@ class MisleadingInputTest {
         assertThat(read(HEADER.strip())).isEmpty();
     }
 
+    /** A listener may choose a title, and must not move the columns of other listeners' rows with it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "e,,\"x,event_id,track,user,time,y\",@",
+                "e,,x;event_id;track;user;time;y,@",
+                "e,,\"x\nevent_id,track,user,time\ny\",@",
+                "e,u,\"x\ne,u,t,@\ne,u,t,@\nevent_id,track,user,time\ny\",@",
+                "event_id,user,track,@,x"
+            })
+    void aRowsValuesAreNoHeader(String row) throws IOException {
+        assertThat(read(HEADER + row + "\n" + ROW)).endsWith(READ);
+    }
+
+    @Test
+    void aCataloguesTitlesAreNoHeader() throws IOException {
+        assertThat(readKeys("track,region\n\"My,region,track,mix\",US\nb,DE")).containsExactly("My,region,track,mix|US", "b|DE");
+    }
+
     @Test
     void aLaterHeaderReplacesTheFirst() throws IOException {
         assertThat(read(HEADER + ROW + "\uFEFFtrack,user,event_id,time\nt,u,e,@\nTime;User;Track;Event ID;x\n@;u;t;e;"))
