@@ -6,7 +6,7 @@ import { formatDay } from "./time.js";
 /** Only a test cluster accepts more. */
 const LARGEST_REAL_EPSILON = 20;
 
-/** @typedef {{days: number, epsilon: number}} Spent */
+/** @typedef {{days: number, epsilon: number, complete: boolean}} Spent */
 
 /** @param {number} value */
 const rounded = (value) => value.toLocaleString("en", { maximumSignificantDigits: 3 });
@@ -29,12 +29,13 @@ export function showBudget({ privacy, view }, spent) {
       ? "A budget this large protects nobody. It is for tests only."
       : `No listener can make a day's results more than ${rounded(Math.exp(epsilon))} times as likely as they would be without them, but for a chance of 1 in ${odds}.`;
   const overDays = spent.days > 1 ? ` Over the ${spent.days} days so far, ε adds up to ${rounded(spent.epsilon)}.` : "";
+  const gap = spent.complete ? "" : " It may be more, since the record of some days was lost.";
   const hourly = caps.per_hour === null ? "" : ` At most ${formatNumber(caps.per_hour)} count in an hour.`;
   /** @type {(title: string, text: string) => Node} */
   const part = (title, text) => el("div", {}, el("dt", {}, title), el("dd", {}, text));
   fill(
     byId("budget"),
-    part(`A budget of ε = ${rounded(epsilon)} a day`, promise + overDays),
+    part(`A budget of ε = ${rounded(epsilon)} a day`, promise + overDays + gap),
     part(
       `Noise of up to ± ${formatNumber(Z_95 * view.max_stddev)}`,
       "Each count has random noise added. 95 times in 100, the count after caps is within the ± beside it. Asking again gives the same number and costs no budget.",

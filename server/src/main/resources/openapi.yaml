@@ -546,7 +546,7 @@ components:
         earliness_seconds: {type: integer}
     Budget:
       type: object
-      required: [from, to, days, epsilon, delta]
+      required: [from, to, days, epsilon, delta, complete, unrecorded_days]
       additionalProperties: false
       properties:
         from: {type: string, format: date}
@@ -554,6 +554,11 @@ components:
         days: {type: integer}
         epsilon: {type: number}
         delta: {type: number}
+        complete: {type: boolean, description: "If false, epsilon and delta may be too small."}
+        unrecorded_days:
+          type: array
+          description: Days that a lost cluster may have published, under settings that were lost with it.
+          items: {type: string, format: date}
     Status:
       type: object
       required: [published_minute, lag_seconds, withheld, nodes, problems]

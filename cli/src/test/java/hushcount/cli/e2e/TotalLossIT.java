@@ -79,6 +79,8 @@ class TotalLossIT {
             assertThat(budget.required("from").asString()).isEqualTo("2026-03-05");
             assertThat(budget.required("days").asInt()).isEqualTo(5);
             assertThat(budget.required("delta").asDouble()).isGreaterThan(4.9e-9);
+            assertThat(budget.required("unrecorded_days").valueStream().map(JsonNode::asString))
+                    .containsExactly("2026-03-07", "2026-03-08");
         }
     }
 

@@ -2,7 +2,9 @@ package hushcount.server.cluster;
 
 import hushcount.privacy.Parameters;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The retained days and the frozen future ones, in order.
@@ -10,14 +12,37 @@ import java.util.Optional;
  * @param firstMinute the first minute that was ever open
  * @param firstRetainedDay files of earlier days are to be deleted
  * @param expired what the days that were deleted or lost have spent, which neither gives back
+ * @param unrecordedDays in order, those that a lost history may have published under plans that are lost with it; none in
+ *     stored format 1
  */
-public record Schedule(long version, int firstMinute, int firstRetainedDay, List<Day> days, List<Spending> expired) {
+public record Schedule(
+        long version,
+        int firstMinute,
+        int firstRetainedDay,
+        List<Day> days,
+        List<Spending> expired,
+        List<Integer> unrecordedDays) {
     /** Days that follow each other under the same parameters. */
     public record Spending(int firstDay, int lastDay, Parameters parameters) {}
 
+    public Schedule {
+        unrecordedDays = Objects.requireNonNullElse(unrecordedDays, List.of());
+    }
+
     /** One in which no day has expired. */
     public Schedule(long version, int firstMinute, int firstRetainedDay, List<Day> days) {
-        this(version, firstMinute, firstRetainedDay, days, List.of());
+        this(version, firstMinute, firstRetainedDay, days, List.of(), List.of());
+    }
+
+    /** The next version, with other days. */
+    public Schedule withDays(int first, List<Day> changed) {
+        return new Schedule(version + 1, first, firstRetainedDay, changed, expired, unrecordedDays);
+    }
+
+    /** The next version, with another account of the past. */
+    public Schedule withPast(List<Spending> spent, IntStream unrecorded) {
+        List<Integer> inOrder = unrecorded.distinct().sorted().boxed().toList();
+        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, spent, inOrder);
     }
 
     /** What all days have spent or will spend, on record or not. */

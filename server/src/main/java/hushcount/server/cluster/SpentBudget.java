@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What each day cost a listener who was active on it. In doubt it says too much. A day has one charge, or several if a
+ * What each day cost a listener who was active on it. A day has one charge, or several if a
  * lost cluster and its successor both published it.
  */
 public record SpentBudget(NavigableMap<Integer, List<Parameters>> byDay) {

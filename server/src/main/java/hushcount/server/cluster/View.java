@@ -2,6 +2,8 @@ package hushcount.server.cluster;
 
 import hushcount.server.config.Minutes;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** One consistent picture of the cluster. It may be old, but all that it says was once true. */
 public record View(long version, Topology topology, Schedule schedule, Progress progress) {
@@ -35,6 +37,21 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         }
         Optional<Published> newest = newestOf(Minutes.day(minute));
         return newest.isPresent() && minute <= newest.get().proof().minute() ? newest.get() : Unreadable.ABANDONED;
+    }
+
+    /** The schedule's unrecorded days, and those up to this one that the history which a halt has cut off may have run. */
+    public IntStream unrecordedDaysThrough(int lastDay) {
+        IntStream onRecord = schedule.unrecordedDays().stream().mapToInt(day -> day);
+        if (!progress.rolledBack() && !progress.copied()) {
+            return onRecord;
+        }
+        // Emptied disks have lost the open day's plan too, and do not know when they began.
+        boolean emptied = schedule.firstMinute() == 0 && progress.published() == null;
+        Set<Integer> restored = SpentBudget.of(schedule.expired()).byDay().keySet();
+        return IntStream.concat(
+                onRecord,
+                IntStream.rangeClosed(Minutes.day(progress.nextMinute()) + (emptied ? 0 : 1), lastDay)
+                        .filter(day -> !restored.contains(day)));
     }
 
     /** The newest publication of a retained day, if it has one. */

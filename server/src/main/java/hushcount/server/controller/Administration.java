@@ -8,6 +8,7 @@ import hushcount.server.cluster.Progress;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.cluster.Roster;
 import hushcount.server.cluster.Topology;
+import hushcount.server.config.Genesis;
 import hushcount.server.config.Json;
 import hushcount.server.config.Minutes;
 import hushcount.server.config.NodeAddress;
@@ -72,11 +73,11 @@ record Administration(ControllerState state, Census census, long nowMillis, bool
         return new Decision(backup.restoreInto(state), "restore " + day, Map.of("restored", day));
     }
 
-    Decision backUp(List<Token> firstTokens) {
+    Decision backUp(Genesis genesis) {
         if (state.progress().halted()) {
             throw new Refusal(409, "The cluster is halted, so its settings and tokens may be older than a backup's.");
         }
-        return unchanged(ControllerBackup.of(state, firstTokens, nowMillis));
+        return unchanged(ControllerBackup.of(state, genesis, nowMillis));
     }
 
     Decision restore(Protocol.ControllerRestoration order) {

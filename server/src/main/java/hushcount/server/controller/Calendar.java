@@ -76,8 +76,7 @@ final class Calendar {
         Day day = new Day(plan, settings.lateness(), settings.earliness(), false, null);
         Schedule old = state.schedule();
         List<Day> days = Stream.concat(old.days().stream(), Stream.of(day)).toList();
-        return state.with(
-                new Schedule(old.version() + 1, old.firstMinute(), old.firstRetainedDay(), days, old.expired()));
+        return state.with(old.withDays(old.firstMinute(), days));
     }
 
     static Optional<ControllerState> publish(ControllerState state, Census census) {
@@ -124,7 +123,12 @@ final class Calendar {
         Topology topology =
                 new Topology(version, roster, lost.origin(), lost.ledgers(), lost.counters(), lost.tokens());
         Schedule schedule = new Schedule(
-                version, recreated ? 0 : days.firstMinute(), days.firstRetainedDay(), days.days(), days.expired());
+                version,
+                recreated ? 0 : days.firstMinute(),
+                days.firstRetainedDay(),
+                days.days(),
+                days.expired(),
+                days.unrecordedDays());
         return Optional.of(
                 new ControllerState(new View(version, topology, schedule, progress), state.policy(), state.audit()));
     }
@@ -153,7 +157,9 @@ final class Calendar {
         List<LedgerShard> ledgers = Placements.ledgers(usable, firstId);
         Topology old = state.topology();
         Progress progress = state.progress();
-        return closeThrough(state, day)
+        Schedule days = state.schedule();
+        return closeThrough(
+                        state.with(days.withPast(days.expired(), state.view().unrecordedDaysThrough(day))), day)
                 .with(new Topology(
                         old.version() + 1,
                         old.roster(),
@@ -180,7 +186,12 @@ final class Calendar {
                 .map(day -> day.closed() || day.number() > lastDay ? day : close(day, state.view()))
                 .toList();
         return state.with(new Schedule(
-                old.version() + 1, old.firstMinute(), firstRetained, days, old.expiredBefore(firstRetained)));
+                old.version() + 1,
+                old.firstMinute(),
+                firstRetained,
+                days,
+                old.expiredBefore(firstRetained),
+                old.unrecordedDays()));
     }
 
     private static Day close(Day day, View view) {

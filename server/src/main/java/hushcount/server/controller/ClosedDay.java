@@ -46,7 +46,7 @@ record ClosedDay(Day day, int firstMinute) {
                 .sorted(Comparator.comparingInt(Day::number))
                 .toList();
         int first = days.getFirst().number() == day.number() ? firstMinute : old.firstMinute();
-        return state.with(new Schedule(old.version() + 1, first, old.firstRetainedDay(), days, old.expired()));
+        return state.with(old.withDays(first, days));
     }
 
     /** Whether the cluster was rolled back into this day, which the backup has from before that. */

@@ -6,6 +6,7 @@ import hushcount.server.cluster.Refusal;
 import hushcount.server.cluster.Schedule;
 import hushcount.server.cluster.Schedule.Spending;
 import hushcount.server.cluster.SpentBudget;
+import hushcount.server.config.Genesis;
 import hushcount.server.config.Json;
 import hushcount.server.config.Minutes;
 import hushcount.server.config.Role;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,27 +38,32 @@ record ControllerBackup(
         List<String> removedNodes,
         List<AuditEntry> audit,
         List<Spending> spending,
+        List<Integer> unrecordedDays,
         Map<Integer, String> secretHashes) {
     /** A restore is one entry of the controller's log. */
     private static final int MOST_AUDIT_BYTES = 2 << 20;
 
-    /** @param firstTokens those that a cluster which is created again begins with */
-    static ControllerBackup of(ControllerState state, List<Token> firstTokens, long nowMillis) {
+    /** @param genesis what a cluster which is created again begins with */
+    static ControllerBackup of(ControllerState state, Genesis genesis, long nowMillis) {
         List<Token> tokens = state.topology().tokens();
         Policy policy = state.policy()
-                .withRevoked(firstTokens.stream()
+                .withRevoked(genesis.tokens().stream()
                         .filter(token -> !tokens.contains(token))
                         .toList());
+        // Stored format 1 kept no time of a change, which must still outrank the first settings.
+        boolean undated = policy.settingsChanged().equals(Instant.EPOCH)
+                && !policy.settings().equals(genesis.settings());
         return new ControllerBackup(
                 Instant.ofEpochMilli(nowMillis),
                 state.topology().origin().firstMinute(),
                 policy.settings(),
-                policy.settingsChanged(),
+                undated ? Instant.EPOCH.plusMillis(1) : policy.settingsChanged(),
                 tokens,
                 policy.revokedTokens(),
                 policy.removed(),
                 newestThatFit(state.audit()),
                 state.schedule().spent().entries(),
+                state.schedule().unrecordedDays(),
                 state.schedule().days().stream().collect(Collectors.toMap(Day::number, ControllerBackup::secretHash)));
     }
 
@@ -78,12 +83,10 @@ record ControllerBackup(
             next = next.with(state.topology().withTokens(merged));
         }
         Schedule old = state.schedule();
-        SpentBudget lost = spentWithLostDays(state, nowMillis);
-        if (!old.spent().union(lost).equals(old.spent())) {
-            List<Spending> expired = SpentBudget.of(old.expired()).union(lost).entries();
-            next = next.with(
-                    new Schedule(old.version() + 1, old.firstMinute(), old.firstRetainedDay(), old.days(), expired));
-        }
+        next = new LostSpending(this, state.view(), nowMillis)
+                .merged()
+                .map(next::with)
+                .orElse(next);
         Progress held = state.progress().with(Progress.Hold.RESTORED);
         boolean settingsReturn = !policy.settings().equals(state.policy().settings());
         boolean overspends = old.days().stream()
@@ -104,9 +107,7 @@ record ControllerBackup(
                 .withRemoved(Stream.concat(old.removed().stream(), stillGone)
                         .distinct()
                         .toList());
-        boolean newer = settingsChanged.isAfter(old.settingsChanged())
-                || old.settingsChanged().equals(Instant.EPOCH);
-        return newer ? merged.with(settings, settingsChanged) : merged;
+        return settingsChanged.isAfter(old.settingsChanged()) ? merged.with(settings, settingsChanged) : merged;
     }
 
     private List<Token> mergedTokens(List<Token> present, List<Token> revoked, @Nullable Token spared) {
@@ -124,32 +125,12 @@ record ControllerBackup(
         return merged;
     }
 
-    /** Adds the days that may have been published after this backup, and those that have been published twice. */
-    private SpentBudget spentWithLostDays(ControllerState state, long nowMillis) {
-        Schedule schedule = state.schedule();
-        int firstUnknown = spending.stream().mapToInt(Spending::lastDay).max().orElse(takenDay() - 1) + 1;
-        int openDay = Minutes.day(state.progress().nextMinute());
-        int lastLost = state.progress().halted() ? Minutes.day(Minutes.of(nowMillis)) : openDay - 1;
-        SpentBudget accounted = SpentBudget.of(schedule.expired());
-        Stream<Spending> assumed = IntStream.rangeClosed(firstUnknown, lastLost)
-                .filter(day -> !accounted.byDay().containsKey(day)
-                        && state.view().newestOf(day).isEmpty())
-                .mapToObj(day -> new Spending(day, day, settings.privacy()));
-        Stream<Spending> twice = schedule.days().stream()
-                .filter(day -> wasBegunUnderAnotherSecret(day)
-                        && state.view().newestOf(day.number()).isPresent())
-                .map(Day::spending);
-        return SpentBudget.of(Stream.of(spending.stream(), assumed, twice)
-                .flatMap(entries -> entries)
-                .toList());
-    }
-
-    private boolean wasBegunUnderAnotherSecret(Day day) {
+    boolean wasBegunUnderAnotherSecret(Day day) {
         String hash = secretHashes.get(day.number());
         return day.number() <= takenDay() && hash != null && !hash.equals(secretHash(day));
     }
 
-    private int takenDay() {
+    int takenDay() {
         return Minutes.day(Minutes.of(taken.toEpochMilli()));
     }
 

@@ -193,7 +193,7 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> backUp() {
-        return ask(leader -> leader.carryOut("", admin -> admin.backUp(genesis.tokens())));
+        return ask(leader -> leader.carryOut("", admin -> admin.backUp(genesis)));
     }
 
     private CompletableFuture<byte[]> ask(Answering answering) {

@@ -156,7 +156,8 @@ record ViewPatch(
         List<Day> changed = now.days().stream()
                 .filter(day -> !day.equals(before.get(day.number())))
                 .toList();
-        return new Schedule(now.version(), now.firstMinute(), now.firstRetainedDay(), changed, now.expired());
+        return new Schedule(
+                now.version(), now.firstMinute(), now.firstRetainedDay(), changed, now.expired(), now.unrecordedDays());
     }
 
     private static Schedule merge(Schedule old, Schedule changes) {
@@ -165,6 +166,11 @@ record ViewPatch(
         List<Day> retained =
                 List.copyOf(days.tailMap(changes.firstRetainedDay()).values());
         return new Schedule(
-                changes.version(), changes.firstMinute(), changes.firstRetainedDay(), retained, changes.expired());
+                changes.version(),
+                changes.firstMinute(),
+                changes.firstRetainedDay(),
+                retained,
+                changes.expired(),
+                changes.unrecordedDays());
     }
 }

@@ -14,6 +14,7 @@ import hushcount.server.cluster.View.Unreadable;
 import hushcount.server.config.Minutes;
 import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -64,12 +65,18 @@ public final class PrivacyReport {
         if (from != null && to < from) {
             throw new Refusal(400, "from must not be after to.");
         }
-        SpentBudget spent = releases.view().schedule().spent();
-        if (spent.byDay().floorKey(to) == null || to >= today()) {
+        if (releases.view().schedule().spent().byDay().floorKey(to) == null || to >= today()) {
             var _ = day(to); // Refuses a day before the cluster, or one without a plan yet.
-            spent = releases.view().schedule().spent();
         }
-        int first = Math.max(Objects.requireNonNullElse(from, 0), spent.byDay().firstKey());
+        View view = releases.view();
+        SpentBudget spent = view.schedule().spent();
+        List<Integer> doubted = view.unrecordedDaysThrough(to).boxed().toList();
+        int earliest = doubted.stream().reduce(spent.byDay().firstKey(), Math::min);
+        int first = Math.max(Objects.requireNonNullElse(from, 0), earliest);
+        List<String> unrecorded = IntStream.rangeClosed(first, to)
+                .filter(day -> doubted.contains(day) || !spent.byDay().containsKey(day))
+                .mapToObj(Minutes::formatDay)
+                .toList();
         Map<String, Object> report = new LinkedHashMap<>();
         report.put("from", Minutes.formatDay(first));
         report.put("to", Minutes.formatDay(to));
@@ -77,6 +84,8 @@ public final class PrivacyReport {
         Guarantee together = Guarantee.ofDays(spent.charges(first, to));
         report.put("epsilon", together.epsilon());
         report.put("delta", together.delta());
+        report.put("complete", unrecorded.isEmpty());
+        report.put("unrecorded_days", unrecorded);
         return report;
     }
 

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster begins on day 0 at 23:00, with plans for days 0 and 1 at epsilon 2. */
 class ControllerBackupTest {
@@ -56,10 +58,7 @@ class ControllerBackupTest {
                 .contains("restored backup");
         assertThat(cluster.state.progress().halted()).isTrue();
 
-        cluster.commit(Calendar.abandon(
-                cluster.state,
-                Calendar.lastDayToAbandon(cluster.state, now),
-                cluster.state.topology().roster().nodes()));
+        abandon();
         cluster.freeze(now + Duration.ofHours(11).toMillis());
         restore(backup);
         assertThat(cluster.state.progress().halted()).isFalse();
@@ -75,6 +74,67 @@ class ControllerBackupTest {
         restore(backup);
         assertThat(cluster.state.progress().halted()).isTrue();
         assertThat(epsilonsThrough(0)).containsExactly(2.0, 2.0);
+    }
+
+    @Test
+    void theDaysAfterTheLastBackupAreUnrecordedUntilALaterOneIsRestored() {
+        ControllerBackup early = backUp();
+        cluster.order(new AdminRequest.ApplyConfig(epsilon(8)));
+        runUntilNoonOf(3);
+        ControllerBackup late = backUp();
+
+        recreateAtNoonOf(5);
+        ControllerBackup ofSuccessor = backUp();
+        restore(early);
+        restore(ofSuccessor);
+        assertThat(unrecordedDays()).containsExactly(2, 3, 4, 5);
+        restore(late);
+        restore(early);
+        assertThat(unrecordedDays()).containsExactly(4, 5);
+        assertThat(epsilonsThrough(3)).containsExactly(2.0, 2.0, 8.0, 8.0);
+
+        ControllerBackup ofBoth = backUp();
+        recreateAtNoonOf(5);
+        restore(ofBoth);
+        assertThat(unrecordedDays()).as("after a second loss").containsExactly(4, 5);
+    }
+
+    @Test
+    void theDaysThatARollbackLostAreUnrecorded() {
+        cluster.commit(Calendar.noticeRollback(cluster.state, Minutes.firstOf(DAY + 3), 0)
+                .orElseThrow());
+        runUntilNoonOf(3);
+        abandon();
+        assertThat(unrecordedDays()).containsExactly(1, 2, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptiedDisksKnowTheirLostDayOnlyFromABackup(boolean abandonsFirst) {
+        ControllerBackup backup = backUp();
+        recreateAtNoonOf(2);
+        cluster.commit(Calendar.noticeRollback(cluster.state, PaperCluster.FIRST_MINUTE, 0)
+                .orElseThrow());
+        if (abandonsFirst) {
+            abandon();
+            assertThat(unrecordedDays()).containsExactly(0, 1, 2);
+            restore(backup);
+        } else {
+            restore(backup);
+            abandon();
+        }
+        assertThat(unrecordedDays()).containsExactly(2);
+    }
+
+    @Test
+    void settingsThatStoredFormatOneChangedOutrankASuccessorsFirstOnes() {
+        cluster.commit(cluster.state.with(cluster.state.policy().with(epsilon(1), Instant.EPOCH)));
+        ControllerBackup backup = backUp();
+        recreateAtNoonOf(4);
+        ControllerBackup ofSuccessor = backUp();
+        restore(backup);
+        restore(ofSuccessor);
+        assertThat(cluster.state.policy().settings()).isEqualTo(epsilon(1));
     }
 
     @Test
@@ -119,14 +179,41 @@ class ControllerBackupTest {
     }
 
     private ControllerBackup backUp() {
-        return Json.read(Json.write(ControllerBackup.of(cluster.state, firstTokens, now)), ControllerBackup.class);
+        return Json.read(Json.write(ControllerBackup.of(cluster.state, genesis(), now)), ControllerBackup.class);
     }
 
     private void recreateAtNoonOf(int day) {
-        now = Instant.parse("2026-03-05T12:00:00Z").plus(Duration.ofDays(day)).toEpochMilli();
-        cluster.state = Calendar.create(
-                Genesis.create(cluster.state.topology().roster().nodes(), Settings.DEFAULT, firstTokens, now), now);
+        now = noonOf(day);
+        cluster.state = Calendar.create(genesis(), now);
         cluster.freeze(now);
+    }
+
+    private Genesis genesis() {
+        return Genesis.create(cluster.state.topology().roster().nodes(), Settings.DEFAULT, firstTokens, now);
+    }
+
+    private void abandon() {
+        cluster.commit(Calendar.abandon(
+                cluster.state,
+                Calendar.lastDayToAbandon(cluster.state, now),
+                cluster.state.topology().roster().nodes()));
+    }
+
+    private void runUntilNoonOf(int day) {
+        now = noonOf(day);
+        while (Calendar.firstUnfrozenDay(cluster.state) <= DAY + day) {
+            cluster.freeze(now);
+        }
+    }
+
+    private static long noonOf(int day) {
+        return Instant.parse("2026-03-05T12:00:00Z").plus(Duration.ofDays(day)).toEpochMilli();
+    }
+
+    private List<Integer> unrecordedDays() {
+        return cluster.state.schedule().unrecordedDays().stream()
+                .map(day -> day - DAY)
+                .toList();
     }
 
     /** Also shows that a repeat changes nothing. */

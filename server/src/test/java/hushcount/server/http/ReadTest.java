@@ -361,6 +361,24 @@ class ReadTest extends WithStagedNode {
     }
 
     @Test
+    void theBudgetSaysWhichDaysAreNotOnRecord() throws Exception {
+        assertThat(node.get("/v1/privacy/budget").json().get("complete").asBoolean())
+                .isTrue();
+        node.controller.unrecordedDays = List.of(Minutes.day(StagedController.FIRST) - 2);
+        node.controller.announce();
+        JsonNode budget = node.get("/v1/privacy/budget").json();
+        assertThat(budget.get("days").asInt()).isEqualTo(4);
+        assertThat(budget.get("complete").asBoolean()).isFalse();
+        assertThat(budget.get("unrecorded_days").valueStream().map(JsonNode::asString))
+                .containsExactly("2026-03-03", "2026-03-04");
+        assertThat(node.get("/v1/privacy/budget?from=2026-03-05")
+                        .json()
+                        .get("complete")
+                        .asBoolean())
+                .isTrue();
+    }
+
+    @Test
     void deletingADayGivesNoBudgetBack() throws Exception {
         JsonNode before = node.get("/v1/privacy/budget").json();
         node.controller.firstRetainedDay = Minutes.day(StagedController.LATEST);

@@ -44,6 +44,7 @@ final class StagedController extends StagedViews implements ControllerClient {
     final List<DayPlan> plans = new ArrayList<>();
     volatile int published = LATEST;
     volatile int firstRetainedDay;
+    volatile List<Integer> unrecordedDays = List.of();
     /** The last release of the first day, which was abandoned if that is before its end. */
     volatile int endOfFirstDay = Minutes.lastOf(Minutes.day(FIRST));
 
@@ -95,7 +96,8 @@ final class StagedController extends StagedViews implements ControllerClient {
                         days.stream()
                                 .filter(day -> day.number() >= firstRetainedDay)
                                 .toList(),
-                        new Schedule(version, FIRST, 0, days).expiredBefore(firstRetainedDay)),
+                        new Schedule(version, FIRST, 0, days).expiredBefore(firstRetainedDay),
+                        unrecordedDays),
                 new Progress(
                         published < FIRST ? null : new Publication(published, List.of()),
                         published + 1,

@@ -105,7 +105,8 @@ class MisleadingInputTest {
 
     @Test
     void aCataloguesTitlesAreNoHeader() throws IOException {
-        assertThat(readKeys("track,region\n\"My,region,track,mix\",US\nb,DE")).containsExactly("My,region,track,mix|US", "b|DE");
+        assertThat(readKeys("track,region\n\"My,region,track,mix\",US\nb,DE"))
+                .containsExactly("My,region,track,mix|US", "b|DE");
     }
 
     @Test
