@@ -41,21 +41,24 @@ final class DataFolder {
     static void claim(Path data, String cluster, String node) throws IOException {
         Owner self = new Owner(cluster, node);
         Optional<FileFormat> format = formatOf(data);
-        if (format.isPresent()) {
-            Owner owner = Json.read(AtomicFile.read(mark(data), format.get()), Owner.class);
-            if (!owner.equals(self)) {
-                throw new IOException(data + " belongs to node " + owner.node() + " of cluster " + owner.cluster()
+        Optional<Owner> marked = format.isPresent() ? ownerOf(data, format.get()) : Optional.empty();
+if (marked.isPresent()) { Owner owner = marked.get(); if (!owner.equals(self)) { throw new IOException(data + " belongs to node " + owner.node() + " of cluster " + owner.cluster()
                         + ", and this is node " + node + " of cluster " + cluster
                         + ". Move it away to start with an empty disk.");
             }
         }
-        if (!format.equals(Optional.of(FORMAT))) {
+        if (marked.isEmpty() || !format.equals(Optional.of(FORMAT))) {
             Files.createDirectories(data);
             AtomicFile.write(mark(data), FORMAT, Json.write(self));
         }
     }
 
-    private static Optional<FileFormat> formatOf(Path data) throws IOException {
+    /** A damaged mark is written anew, as any damaged file of the folder is replaced. */
+private static Optional<Owner> ownerOf(Path data, FileFormat format) throws IOException {
+try { return Optional.of(Json.read(AtomicFile.read(mark(data), format), Owner.class)); } catch (DamagedFileException e) { return Optional.empty(); }
+}
+
+private static Optional<FileFormat> formatOf(Path data) throws IOException {
         try {
             return Files.exists(mark(data))
                     ? Optional.of(ChecksummedInput.formatOf(mark(data), FORMAT))
