@@ -76,12 +76,12 @@ final class Copies implements AutoCloseable {
         if (closed || view.progress().halted()) {
             return;
         }
-        List<Path> onDisk = Directories.list(root);
+        List<String> onDisk = Directories.list(root).stream().map(path -> path.getFileName().toString()).toList();
         for (int shard = 0; shard < placements.size(); shard++) {
             if (!placements.get(shard).heldBy(self)) {
                 Optional.ofNullable(byShard.remove(shard))
                         .ifPresent(copy -> copy.store().close());
-                if (onDisk.contains(directory(shard))) {
+                if (onDisk.contains(Integer.toString(shard))) {
                     Directories.deleteTree(directory(shard));
                 }
             }

@@ -29,6 +29,7 @@ final class Saver implements AutoCloseable {
     private final Worker worker;
     private final Lanes lanes;
     private long nextRoundNanos;
+private long followedVersion = -1;
 
     Saver(Environment env, Copies copies, ClusterView views, Runnable onChange) {
         this.env = env;
@@ -59,8 +60,11 @@ final class Saver implements AutoCloseable {
         if (view == null) {
             return REST;
         }
-        copies.follow(view);
-        onChange.run();
+        if (view.version() != followedVersion) {
+copies.follow(view);
+followedVersion = view.version();
+onChange.run();
+}
         Lull lull = new Lull(env.currentTimeMillis());
         if (lull.follows(view.progress().nextMinute() - 1)) {
             return lull.left();

@@ -1,4 +1,6 @@
 package hushcount.server.ledger.feed;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -49,7 +51,7 @@ public final class FeedServer implements AutoCloseable {
     private final Environment env;
     private final Map<Integer, ? extends Source> sources;
     private final BlockingQueue<Held> arrivals = new LinkedBlockingQueue<>(MOST_POLLS);
-    private final List<Held> held = new ArrayList<>();
+    private final Queue<Held> held = new PriorityQueue<>((one, other) -> Long.signum(one.dueNanos - other.dueNanos));
     private final ByteWriter buffer = new ByteWriter();
     private final Worker worker;
     private final BlockingQueue<Held> forDisk = new LinkedBlockingQueue<>(MOST_POLLS);
@@ -87,19 +89,21 @@ public final class FeedServer implements AutoCloseable {
     }
 
     private Duration step() {
-        int firstNew = held.size();
-        arrivals.drainTo(held, MOST_POLLS - held.size());
-        long gatheringNanos = SEAL_GATHERING_NANOS + held.size() * GATHERING_NANOS_PER_POLL;
-        long now = env.nanoTime();
-        for (Held poll : held.subList(grown.getAndSet(false) ? 0 : firstNew, held.size())) {
-            poll.review(now, gatheringNanos);
+        List<Held> toReview = new ArrayList<>();
+        if (grown.getAndSet(false)) {
+            toReview.addAll(held);
+            held.clear();
         }
-        long rest = TimeUnit.SECONDS.toNanos(1);
-        for (Held poll : held) {
-            long untilDue = poll.dueNanos - now;
-            if (untilDue > 0) {
-                rest = Math.min(rest, untilDue);
-            } else if (poll.asks.stream().noneMatch(this::isOnDisk)) {
+        arrivals.drainTo(toReview, MOST_POLLS - held.size() - toReview.size());
+        long gatheringNanos = SEAL_GATHERING_NANOS + (held.size() + toReview.size()) * GATHERING_NANOS_PER_POLL;
+        long now = env.nanoTime();
+        for (Held poll : toReview) {
+            poll.review(now, gatheringNanos);
+            held.add(poll);
+        }
+        while (!held.isEmpty() && held.element().dueNanos - now <= 0) {
+            Held poll = held.remove();
+            if (poll.asks.stream().noneMatch(this::isOnDisk)) {
                 answer(poll, buffer);
             } else if (forDisk.offer(poll)) {
                 diskWorker.wake();
@@ -107,8 +111,7 @@ public final class FeedServer implements AutoCloseable {
                 poll.answer.completeExceptionally(new IllegalStateException("too many polls wait for its disk"));
             }
         }
-        held.removeIf(poll -> poll.dueNanos - now <= 0);
-        return Duration.ofNanos(now + rest - env.nanoTime());
+        return held.isEmpty() ? Duration.ofSeconds(1) : Duration.ofNanos(held.element().dueNanos - env.nanoTime());
     }
 
     private Duration answerFromDisk() {

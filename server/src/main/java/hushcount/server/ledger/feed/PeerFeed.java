@@ -1,4 +1,9 @@
 package hushcount.server.ledger.feed;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -32,6 +37,9 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
     private static final int GRACE_MILLIS = 3_000;
     private static final int SUSPICION_MILLIS = 5_000;
     private static final int TICK_MILLIS = 100;
+private static final int HEDGE_REVIEW_MILLIS = 250;
+/** A review also drops the pulls that were cancelled. */
+private static final int LONGEST_REVIEW_GAP_MILLIS = 20_000;
     /** About what a poll and its rows take on a busy core. While many seals are still to come, none is late. */
     private static final int MILLIS_PER_OVERDUE_PULL = 1;
 
@@ -45,8 +53,11 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
     private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
 
     private final Worker worker;
-    private final List<Pull> pulls = new ArrayList<>();
-    private final Map<String, Draft> drafts = new HashMap<>();
+    private final Set<Pull> pulls = new LinkedHashSet<>();
+private final Set<Pull> overdue = new HashSet<>();
+private final List<Pull> changed = new ArrayList<>();
+private final Map<String, Draft> drafts = new HashMap<>();
+private final NavigableSet<Draft> byDueTime = new TreeSet<>(Comparator.comparingLong(Draft::dueAt).thenComparing(Draft::node));
     private final Map<Integer, String> leaders = new HashMap<>();
     private final Map<String, Long> suspectUntil = new HashMap<>();
     private final Map<Integer, List<String>> holders = new HashMap<>();
@@ -54,18 +65,11 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
     private long startedAt;
     private long ownCopiesLagUntil = Long.MIN_VALUE;
     private int newestSeal;
+private int reviewedOver;
+private long reviewAt;
 
     /** A poll that pulls may still join. */
-    private record Draft(List<Pull> pulls, Rhythm rhythm, long earliestAt, long latestAt) {
-        long dueAt(int lastOver) {
-            for (Pull pull : pulls) {
-                if (pull.ask.from().openMinute() <= lastOver) {
-                    return earliestAt;
-                }
-            }
-            return latestAt;
-        }
-    }
+    private record Draft(String node, List<Pull> pulls, Rhythm rhythm, long earliestAt, long dueAt) {}
 
     public PeerFeed(Environment env, Peers peers, ClusterView cluster) {
         this.env = env;
@@ -78,7 +82,10 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
     @Override
     public CompletableFuture<Outcome> pull(Cursor from, int[] counterShards) {
         Pull pull = new Pull(new Poll.Ask(from, counterShards));
-        post(() -> pulls.add(pull));
+        post(() -> {
+pulls.add(pull);
+changed.add(pull);
+});
         return pull.outcome;
     }
 
@@ -102,7 +109,6 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
             task.run();
         }
-        pulls.removeIf(pull -> pull.outcome.isDone());
         View view = cluster.current();
         if (view == null) {
             return Duration.ofMillis(TICK_MILLIS);
@@ -111,8 +117,17 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         follow(view, now);
         long testMillis = view.progress().testClockMillis();
         int lastOver = Math.max(newestSeal, Minutes.of(testMillis == 0 ? env.currentTimeMillis() : testMillis) - 1);
-        long next = Math.min(draft(view, lastOver, now), sendDue(view, lastOver, now));
-        return Duration.ofMillis(Math.max(1, next - now));
+        if (lastOver != reviewedOver || now >= reviewAt) {
+            reviewAll(lastOver, now);
+        }
+        changed.forEach(pull -> markIfOverdue(pull, lastOver, now));
+        changed.forEach(pull -> draft(view, pull, now));
+        changed.clear();
+        while (!byDueTime.isEmpty() && byDueTime.first().dueAt() <= now) {
+            send(view, byDueTime.removeFirst());
+        }
+        long next = Math.min(reviewAt, byDueTime.isEmpty() ? Long.MAX_VALUE : byDueTime.first().dueAt());
+        return Duration.ofMillis(Math.clamp(next - now, 1, TICK_MILLIS));
     }
 
     /** A child is on its parent's nodes, and may seal before the controller lists it. */
@@ -129,34 +144,43 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         }
     }
 
-    /** Adds each pull that is ready to a draft, and returns when to look again. */
-    private long draft(View view, int lastOver, long now) {
-        int crowdMillis = 0;
-        for (Pull pull : pulls) {
-            if (pull.ask.from().openMinute() <= lastOver) {
-                pull.fallOverdue(now);
-                crowdMillis += MILLIS_PER_OVERDUE_PULL;
-            }
+    /** A large cluster has thousands of pulls, so between these reviews only those that have changed are looked at. */
+    private void reviewAll(int lastOver, long now) {
+        pulls.removeIf(pull -> pull.outcome.isDone());
+        overdue.clear();
+        changed.clear();
+        changed.addAll(pulls);
+        reviewedOver = lastOver;
+        reviewAt = now + LONGEST_REVIEW_GAP_MILLIS;
+    }
+
+    private void markIfOverdue(Pull pull, int lastOver, long now) {
+        if (!pull.outcome.isDone() && pull.ask.from().openMinute() <= lastOver) {
+            pull.fallOverdue(now);
+            overdue.add(pull);
         }
-        long next = now + TICK_MILLIS;
-        boolean unhurried = !onTestClock(view) && untilMinuteEnds() > CLOSING_MILLIS && now > ownCopiesLagUntil;
-        for (Pull pull : pulls) {
-            String node = pull.readyAt(crowdMillis) <= now
-                    ? pull.choose(
-                            ranked(pull.ask.from(), unhurried && pull.ask.from().openMinute() > lastOver, now),
-                            now,
-                            crowdMillis,
-                            view.topology().roster().nodes().size())
-                    : null;
-            if (node != null) {
-                pull.sentTo(node, now);
-                drafts.computeIfAbsent(node, _ -> newDraft(view, node, now))
-                        .pulls()
-                        .add(pull);
-            }
-            next = Math.min(next, pull.readyAt(crowdMillis));
+    }
+
+    /** Adds the pull to a draft if it is ready, and notes when to look at it again. */
+    private void draft(View view, Pull pull, long now) {
+        if (pull.outcome.isDone()) {
+            return;
         }
-        return next;
+        boolean late = overdue.contains(pull);
+        int crowdMillis = overdue.size() * MILLIS_PER_OVERDUE_PULL;
+        boolean unhurried = !late && !onTestClock(view) && untilMinuteEnds() > CLOSING_MILLIS && now > ownCopiesLagUntil;
+        String node = pull.readyAt(crowdMillis) <= now
+                ? pull.choose(ranked(pull.ask.from(), unhurried, now), now, crowdMillis, view.topology().roster().nodes().size())
+                : null;
+        if (node != null) {
+            pull.sentTo(node, now);
+            drafts.computeIfAbsent(node, _ -> newDraft(view, node, now)).pulls().add(pull);
+        }
+        if (late) {
+            pull.asking.forEach(this::hurry);
+        }
+        // The crowd shrinks as seals come, which brings a late pull's next try forward.
+        reviewAt = Math.min(reviewAt, Math.min(pull.readyAt(crowdMillis), late ? now + HEDGE_REVIEW_MILLIS : Long.MAX_VALUE));
     }
 
     private Draft newDraft(View view, String node, long now) {
@@ -164,27 +188,19 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
                 peers.self(), node, view.topology().roster().nodes().size());
         int pause = onTestClock(view) ? Rhythm.SHORTEST_PAUSE_MILLIS : rhythm.pauseMillis(untilMinuteEnds());
         long earliest = Math.max(now + 1, startedAt + rhythm.startMillis());
-        return new Draft(new ArrayList<>(), rhythm, earliest, Math.max(earliest, now + pause));
+        Draft draft = new Draft(node, new ArrayList<>(), rhythm, earliest, Math.max(earliest, now + pause));
+        byDueTime.add(draft);
+        return draft;
     }
 
-    /** Returns when the next draft is due. */
-    private long sendDue(View view, int lastOver, long now) {
-        long next = Long.MAX_VALUE;
-        for (Iterator<Map.Entry<String, Draft>> all = drafts.entrySet().iterator(); all.hasNext(); ) {
-            Map.Entry<String, Draft> entry = all.next();
-            Draft draft = entry.getValue();
-            if (draft.dueAt(lastOver) > now) {
-                next = Math.min(next, draft.dueAt(lastOver));
-            } else {
-                Rhythm rhythm = draft.rhythm();
-                send(
-                        entry.getKey(),
-                        draft.pulls(),
-                        onTestClock(view) ? rhythm.paceMillis() : rhythm.waitMillis(untilMinuteEnds()));
-                all.remove();
-            }
+    private void hurry(String node) {
+        Draft draft = drafts.get(node);
+        if (draft != null && draft.dueAt() > draft.earliestAt()) {
+            Draft hurried = new Draft(node, draft.pulls(), draft.rhythm(), draft.earliestAt(), draft.earliestAt());
+            byDueTime.remove(draft);
+            byDueTime.add(hurried);
+            drafts.put(node, hurried);
         }
-        return next;
     }
 
     /** A shard's replicas, the best to ask first. This node's own costs no network. */
@@ -196,9 +212,11 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         return nodes;
     }
 
-    private void send(String node, List<Pull> drafted, int waitMillis) {
-        List<Pull> sharing =
-                drafted.stream().filter(pull -> !pull.outcome.isDone()).toList();
+    private void send(View view, Draft draft) {
+        String node = draft.node();
+        drafts.remove(node);
+        int waitMillis = onTestClock(view) ? draft.rhythm().paceMillis() : draft.rhythm().waitMillis(untilMinuteEnds());
+        List<Pull> sharing = draft.pulls().stream().filter(pull -> !pull.outcome.isDone()).toList();
         if (!sharing.isEmpty()) {
             Poll poll =
                     new Poll(waitMillis, sharing.stream().map(pull -> pull.ask).toList());
@@ -227,6 +245,12 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
                 take(pull, node, replies.get(index), now);
             }
             pull.heardFrom(node);
+if (pull.outcome.isDone()) {
+pulls.remove(pull);
+overdue.remove(pull);
+} else {
+changed.add(pull);
+}
         }
     }
 
