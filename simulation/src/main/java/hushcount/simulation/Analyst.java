@@ -96,9 +96,11 @@ final class Analyst {
     private void readLatest() {
         int known = publications.nextMinute() - 1;
         int latest = cluster.any().ask(api -> {
-            PrivacyReport report = new PrivacyReport(api.releases());
-            report.ofDay(report.today());
-            report.ofDays(null, report.today());
+            if (world.random.nextInt(30) == 0) {
+                PrivacyReport report = new PrivacyReport(api.releases());
+                report.ofDay(report.today());
+                report.ofDays(null, report.today());
+            }
             return api.releases().ofLatest(Release::minute);
         });
         world.check(

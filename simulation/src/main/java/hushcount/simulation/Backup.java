@@ -1,6 +1,7 @@
 package hushcount.simulation;
 
 import hushcount.server.cluster.DayBackups;
+import hushcount.server.config.Minutes;
 import hushcount.server.store.BackupCipher;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -39,6 +40,12 @@ final class Backup {
 
     void restore(Cluster cluster) throws InterruptedException {
         for (Map.Entry<String, byte[]> file : files.entrySet()) {
+            String firstRetained =
+                    Minutes.formatDay(cluster.freshView().schedule().firstRetainedDay());
+            if (!file.getKey().endsWith(DayBackups.CONTROLLER_SUFFIX)
+                    && file.getKey().compareTo(firstRetained) < 0) {
+                continue;
+            }
             cluster.insist(
                     "restoring " + file.getKey(),
                     () -> cluster.any().ask(api -> {

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * At the end of a run, holds every value that was read against the verdicts. It knows each day's secret, so it can take
@@ -87,13 +86,7 @@ final class CountJudge {
         for (int keyIndex = 0; keyIndex < calibration.parameters().keys().size(); keyIndex++) {
             List<String> fields = calibration.parameters().keys().get(keyIndex).fields();
             // A rollup has caps of its own, and no verdict tells of them.
-            boolean allCount = keyIndex == 0
-                    || new Spending(
-                                    calibration,
-                                    keyIndex,
-                                    Stream.concat(counted.stream(), doubted.stream())
-                                            .toList())
-                            .surelyFits();
+            boolean allCount = keyIndex == 0 || new Spending(calibration, keyIndex, own).surelyFits();
             for (Play play : counted) {
                 add(allCount ? sure : possible, new Key(plan.day(), keyIndex, play.key(fields)), play.minute);
             }
@@ -103,25 +96,29 @@ final class CountJudge {
         }
     }
 
-    /** An event is refused only if, on one of the days that it may have been judged on, it does not fit. */
+    /** Under fixed caps an event is refused only if, on one of the days that it may have been judged on, it does not fit. */
     private void judgeRefusals(List<Play> own) {
         for (Play refused : own) {
             if (refused.capped
                     && refused.minute == Play.NOT_COUNTED
                     && own.stream().noneMatch(play -> play.mayBeLost)) {
                 boolean fits = plans.values().stream()
-                        .allMatch(plan -> new Spending(
-                                        plan.calibration(),
-                                        0,
-                                        own.stream()
-                                                .filter(play -> play.equals(refused)
-                                                        || play.isInDoubt()
-                                                        || (play.isSurelyCounted()
-                                                                && (Minutes.day(play.minute) == plan.day()
-                                                                        || !plans.containsKey(
-                                                                                Minutes.day(play.minute)))))
-                                                .toList())
-                                .surelyFits());
+                        .allMatch(plan ->
+                                !plan.calibration().parameters().caps().selfSet()
+                                        && new Spending(
+                                                        plan.calibration(),
+                                                        0,
+                                                        own.stream()
+                                                                .filter(play -> play.equals(refused)
+                                                                        || play.isInDoubt()
+                                                                        || (play.isSurelyCounted()
+                                                                                && (Minutes.day(play.minute)
+                                                                                                == plan.day()
+                                                                                        || !plans.containsKey(
+                                                                                                Minutes.day(
+                                                                                                        play.minute)))))
+                                                                .toList())
+                                                .surelyFits());
                 world.check(!fits, Promise.P4_CAPS, () -> refused + " was capped, although it fits");
             }
         }

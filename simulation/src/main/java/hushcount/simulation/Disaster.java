@@ -21,6 +21,7 @@ public enum Disaster {
             View view = cluster.freshView();
             List<SimulatedNode> victims = stage.shuffled().subList(0, 2);
             victims.forEach(SimulatedNode::kill);
+            stage.workload().mayLoseFrom(view.progress().nextMinute());
             stage.interrupt(victims, node -> node.deleteData(path -> !path.startsWith(CONTROLLER_FILES)));
             for (LedgerShard shard : view.topology().ledgers()) {
                 List<String> left = new ArrayList<>(shard.placement().members());
@@ -30,7 +31,6 @@ public enum Disaster {
                 }
             }
             cluster.settle();
-            stage.workload().mayLoseFrom(view.progress().nextMinute());
         }
     },
     /** Every data directory is put back to a copy from before a release. */

@@ -19,7 +19,7 @@ import java.util.function.BooleanSupplier;
 
 /** Sends the workload, through the Java client's engine on machines of its own, and as text through any node. */
 final class Producers implements AutoCloseable {
-    private static final Duration BATCH_GAP = Duration.ofMillis(500);
+    private static final Duration BATCH_GAP = Duration.ofMillis(800);
     private static final Duration ROUTE_TIMEOUT = Duration.ofSeconds(2);
     private static final List<String> FIELDS = List.of("track", "region");
 

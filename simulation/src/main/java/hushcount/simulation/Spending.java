@@ -12,6 +12,9 @@ import java.util.stream.Collectors;
 final class Spending {
     private static final double ROUNDING = 1e-6;
 
+    /** Under caps that set themselves, a listener who asks for more than this part of the points may be thinned. */
+    private static final int UNPACED_DIVISOR = 3;
+
     private final Caps caps;
     private final List<Double> levelShares;
     private final Collection<List<Play>> byKey;
@@ -40,11 +43,12 @@ final class Spending {
         return fits(points) && (caps.perHour() == 0 || mostInHour <= caps.perHour());
     }
 
-    /** Whether they fit in every order, and in any minutes. */
+    /** Whether they fit in every order and in any minutes, with no thinning. */
     boolean surelyFits() {
-        return fits(byKey.stream()
-                        .mapToDouble(same -> (double) same.size() * same.size())
-                        .sum())
+        return fits((caps.selfSet() ? UNPACED_DIVISOR : 1)
+                        * byKey.stream()
+                                .mapToDouble(same -> (double) same.size() * same.size())
+                                .sum())
                 && (caps.perHour() == 0 || plays.size() <= caps.perHour());
     }
 

@@ -76,7 +76,9 @@ final class Copies implements AutoCloseable {
         if (closed || view.progress().halted()) {
             return;
         }
-        List<String> onDisk = Directories.list(root).stream().map(path -> path.getFileName().toString()).toList();
+        List<String> onDisk = Directories.list(root).stream()
+                .map(path -> path.getFileName().toString())
+                .toList();
         for (int shard = 0; shard < placements.size(); shard++) {
             if (!placements.get(shard).heldBy(self)) {
                 Optional.ofNullable(byShard.remove(shard))

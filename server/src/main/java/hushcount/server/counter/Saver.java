@@ -29,7 +29,7 @@ final class Saver implements AutoCloseable {
     private final Worker worker;
     private final Lanes lanes;
     private long nextRoundNanos;
-private long followedVersion = -1;
+    private long followedVersion = -1;
 
     Saver(Environment env, Copies copies, ClusterView views, Runnable onChange) {
         this.env = env;
@@ -61,10 +61,10 @@ private long followedVersion = -1;
             return REST;
         }
         if (view.version() != followedVersion) {
-copies.follow(view);
-followedVersion = view.version();
-onChange.run();
-}
+            copies.follow(view);
+            followedVersion = view.version();
+            onChange.run();
+        }
         Lull lull = new Lull(env.currentTimeMillis());
         if (lull.follows(view.progress().nextMinute() - 1)) {
             return lull.left();

@@ -42,7 +42,10 @@ final class DataFolder {
         Owner self = new Owner(cluster, node);
         Optional<FileFormat> format = formatOf(data);
         Optional<Owner> marked = format.isPresent() ? ownerOf(data, format.get()) : Optional.empty();
-if (marked.isPresent()) { Owner owner = marked.get(); if (!owner.equals(self)) { throw new IOException(data + " belongs to node " + owner.node() + " of cluster " + owner.cluster()
+        if (marked.isPresent()) {
+            Owner owner = marked.get();
+            if (!owner.equals(self)) {
+                throw new IOException(data + " belongs to node " + owner.node() + " of cluster " + owner.cluster()
                         + ", and this is node " + node + " of cluster " + cluster
                         + ". Move it away to start with an empty disk.");
             }
@@ -54,11 +57,15 @@ if (marked.isPresent()) { Owner owner = marked.get(); if (!owner.equals(self)) {
     }
 
     /** A damaged mark is written anew, as any damaged file of the folder is replaced. */
-private static Optional<Owner> ownerOf(Path data, FileFormat format) throws IOException {
-try { return Optional.of(Json.read(AtomicFile.read(mark(data), format), Owner.class)); } catch (DamagedFileException e) { return Optional.empty(); }
-}
+    private static Optional<Owner> ownerOf(Path data, FileFormat format) throws IOException {
+        try {
+            return Optional.of(Json.read(AtomicFile.read(mark(data), format), Owner.class));
+        } catch (DamagedFileException e) {
+            return Optional.empty();
+        }
+    }
 
-private static Optional<FileFormat> formatOf(Path data) throws IOException {
+    private static Optional<FileFormat> formatOf(Path data) throws IOException {
         try {
             return Files.exists(mark(data))
                     ? Optional.of(ChecksummedInput.formatOf(mark(data), FORMAT))

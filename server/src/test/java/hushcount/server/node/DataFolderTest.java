@@ -41,19 +41,19 @@ class DataFolderTest {
     }
 
     @Test
-void aMarkThatIsDamagedAtItsEndIsWrittenAnew() throws IOException {
-AtomicFile.write(mark(), DataFolder.FORMAT, OWNER);
-byte[] bytes = Files.readAllBytes(mark());
-bytes[bytes.length - 1] ^= 1;
-Files.write(mark(), bytes);
+    void aMarkThatIsDamagedAtItsEndIsWrittenAnew() throws IOException {
+        AtomicFile.write(mark(), DataFolder.FORMAT, OWNER);
+        byte[] bytes = Files.readAllBytes(mark());
+        bytes[bytes.length - 1] ^= 1;
+        Files.write(mark(), bytes);
 
-DataFolder.claim(data(), "c", "n1");
+        DataFolder.claim(data(), "c", "n1");
 
-assertThatThrownBy(() -> DataFolder.claim(data(), "c", "n2")).hasMessageContaining("belongs to node n1");
-}
+        assertThatThrownBy(() -> DataFolder.claim(data(), "c", "n2")).hasMessageContaining("belongs to node n1");
+    }
 
-@Test
-void aNewerFolderIsRefusedBeforeAnythingElseIsRead() throws IOException {
+    @Test
+    void aNewerFolderIsRefusedBeforeAnythingElseIsRead() throws IOException {
         AtomicFile.write(mark(), new FileFormat("HCOW", 3), new byte[] {1});
 
         assertStartIsRefused(mark(), "has stored format 3");

@@ -1,6 +1,4 @@
 package hushcount.server.ledger.feed;
-import java.util.PriorityQueue;
-import java.util.Queue;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -16,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;

@@ -1,9 +1,4 @@
 package hushcount.server.ledger.feed;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.Set;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -20,10 +15,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -37,9 +36,9 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
     private static final int GRACE_MILLIS = 3_000;
     private static final int SUSPICION_MILLIS = 5_000;
     private static final int TICK_MILLIS = 100;
-private static final int HEDGE_REVIEW_MILLIS = 250;
-/** A review also drops the pulls that were cancelled. */
-private static final int LONGEST_REVIEW_GAP_MILLIS = 20_000;
+    private static final int HEDGE_REVIEW_MILLIS = 250;
+    /** A review also drops the pulls that were cancelled. */
+    private static final int LONGEST_REVIEW_GAP_MILLIS = 20_000;
     /** About what a poll and its rows take on a busy core. While many seals are still to come, none is late. */
     private static final int MILLIS_PER_OVERDUE_PULL = 1;
 
@@ -54,10 +53,11 @@ private static final int LONGEST_REVIEW_GAP_MILLIS = 20_000;
 
     private final Worker worker;
     private final Set<Pull> pulls = new LinkedHashSet<>();
-private final Set<Pull> overdue = new HashSet<>();
-private final List<Pull> changed = new ArrayList<>();
-private final Map<String, Draft> drafts = new HashMap<>();
-private final NavigableSet<Draft> byDueTime = new TreeSet<>(Comparator.comparingLong(Draft::dueAt).thenComparing(Draft::node));
+    private final Set<Pull> overdue = new HashSet<>();
+    private final List<Pull> changed = new ArrayList<>();
+    private final Map<String, Draft> drafts = new HashMap<>();
+    private final NavigableSet<Draft> byDueTime =
+            new TreeSet<>(Comparator.comparingLong(Draft::dueAt).thenComparing(Draft::node));
     private final Map<Integer, String> leaders = new HashMap<>();
     private final Map<String, Long> suspectUntil = new HashMap<>();
     private final Map<Integer, List<String>> holders = new HashMap<>();
@@ -65,8 +65,8 @@ private final NavigableSet<Draft> byDueTime = new TreeSet<>(Comparator.comparing
     private long startedAt;
     private long ownCopiesLagUntil = Long.MIN_VALUE;
     private int newestSeal;
-private int reviewedOver;
-private long reviewAt;
+    private int reviewedOver;
+    private long reviewAt;
 
     /** A poll that pulls may still join. */
     private record Draft(String node, List<Pull> pulls, Rhythm rhythm, long earliestAt, long dueAt) {}
@@ -83,9 +83,9 @@ private long reviewAt;
     public CompletableFuture<Outcome> pull(Cursor from, int[] counterShards) {
         Pull pull = new Pull(new Poll.Ask(from, counterShards));
         post(() -> {
-pulls.add(pull);
-changed.add(pull);
-});
+            pulls.add(pull);
+            changed.add(pull);
+        });
         return pull.outcome;
     }
 
@@ -126,7 +126,9 @@ changed.add(pull);
         while (!byDueTime.isEmpty() && byDueTime.first().dueAt() <= now) {
             send(view, byDueTime.removeFirst());
         }
-        long next = Math.min(reviewAt, byDueTime.isEmpty() ? Long.MAX_VALUE : byDueTime.first().dueAt());
+        long next = Math.min(
+                reviewAt,
+                byDueTime.isEmpty() ? Long.MAX_VALUE : byDueTime.first().dueAt());
         return Duration.ofMillis(Math.clamp(next - now, 1, TICK_MILLIS));
     }
 
@@ -168,9 +170,14 @@ changed.add(pull);
         }
         boolean late = overdue.contains(pull);
         int crowdMillis = overdue.size() * MILLIS_PER_OVERDUE_PULL;
-        boolean unhurried = !late && !onTestClock(view) && untilMinuteEnds() > CLOSING_MILLIS && now > ownCopiesLagUntil;
+        boolean unhurried =
+                !late && !onTestClock(view) && untilMinuteEnds() > CLOSING_MILLIS && now > ownCopiesLagUntil;
         String node = pull.readyAt(crowdMillis) <= now
-                ? pull.choose(ranked(pull.ask.from(), unhurried, now), now, crowdMillis, view.topology().roster().nodes().size())
+                ? pull.choose(
+                        ranked(pull.ask.from(), unhurried, now),
+                        now,
+                        crowdMillis,
+                        view.topology().roster().nodes().size())
                 : null;
         if (node != null) {
             pull.sentTo(node, now);
@@ -180,7 +187,8 @@ changed.add(pull);
             pull.asking.forEach(this::hurry);
         }
         // The crowd shrinks as seals come, which brings a late pull's next try forward.
-        reviewAt = Math.min(reviewAt, Math.min(pull.readyAt(crowdMillis), late ? now + HEDGE_REVIEW_MILLIS : Long.MAX_VALUE));
+        reviewAt = Math.min(
+                reviewAt, Math.min(pull.readyAt(crowdMillis), late ? now + HEDGE_REVIEW_MILLIS : Long.MAX_VALUE));
     }
 
     private Draft newDraft(View view, String node, long now) {
@@ -215,8 +223,10 @@ changed.add(pull);
     private void send(View view, Draft draft) {
         String node = draft.node();
         drafts.remove(node);
-        int waitMillis = onTestClock(view) ? draft.rhythm().paceMillis() : draft.rhythm().waitMillis(untilMinuteEnds());
-        List<Pull> sharing = draft.pulls().stream().filter(pull -> !pull.outcome.isDone()).toList();
+        int waitMillis =
+                onTestClock(view) ? draft.rhythm().paceMillis() : draft.rhythm().waitMillis(untilMinuteEnds());
+        List<Pull> sharing =
+                draft.pulls().stream().filter(pull -> !pull.outcome.isDone()).toList();
         if (!sharing.isEmpty()) {
             Poll poll =
                     new Poll(waitMillis, sharing.stream().map(pull -> pull.ask).toList());
@@ -245,12 +255,12 @@ changed.add(pull);
                 take(pull, node, replies.get(index), now);
             }
             pull.heardFrom(node);
-if (pull.outcome.isDone()) {
-pulls.remove(pull);
-overdue.remove(pull);
-} else {
-changed.add(pull);
-}
+            if (pull.outcome.isDone()) {
+                pulls.remove(pull);
+                overdue.remove(pull);
+            } else {
+                changed.add(pull);
+            }
         }
     }
 
