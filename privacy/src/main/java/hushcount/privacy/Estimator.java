@@ -35,11 +35,20 @@ public final class Estimator {
     /** From this {@link TallyReader#overflow} on, the tallies are. */
     private static final double MOST_OVERFLOW = 0.4;
 
-    /** The standard deviation, between a group's keys, of the logarithm of their capped events for each counted one. */
-    private static final double TASTE_SPREAD = 0.25;
+    /** The least standard deviation, between a group's keys, of the logarithm of their ratios. */
+    private static final double TASTE_SPREAD = 0.15;
 
-    /** Refusals come in runs from one listener, so their number varies as if there were fewer, this long each. */
-    private static final double REFUSALS_IN_A_RUN = 4;
+    /** It is up to this much more while few events are refused, since those come from a few, unusual listeners. */
+    private static final double RARE_REFUSALS_SPREAD = 0.3;
+
+    /** That part fades as this power of the share of counted events. */
+    private static final int RARITY_POWER = 6;
+
+    /** A run of refusals is taken to be as long as the cap on one key, and at least this. */
+    private static final int LEAST_RUN = 4;
+
+    /** A measured share's variance depends on the share. Starting from the prior's, it settles in so many rounds. */
+    private static final int ROUNDS = 3;
 
     /** A day's published tallies of everyone, or of one group. */
     public interface Published {
@@ -51,11 +60,12 @@ public final class Estimator {
      *
      * @param ratio the capped events for each counted one
      * @param down how much lower a key's ratio may be
+     * @param run refusals come in runs of about this many from one listener on one key, so their number varies more
      */
-    private record Scaling(double ratio, double down, double up, boolean saturated) {
+    private record Scaling(double ratio, double down, double up, int run, boolean saturated) {
         Estimate of(double counted, double variance) {
             long value = Math.round(counted * (1 + ratio));
-            double chance = REFUSALS_IN_A_RUN * ratio * Math.abs((double) value);
+            double chance = run * ratio * Math.abs((double) value);
             return new Estimate(
                     value,
                     square(1 + ratio) * variance + chance,
@@ -164,7 +174,7 @@ public final class Estimator {
             double usedShare = 1 / (1 + trend.ratio());
             Belief prior = loosened(everyones == null ? new Belief(usedShare, kept.variance()) : everyones.keptLately);
             Belief lately = keptShare(halfway(minute), minute, prior);
-            boolean frozen = Math.min(kept.mean(), lately.mean()) < LEAST_KEPT_SHARE;
+            boolean frozen = isFrozen(kept, kept) || isFrozen(lately, kept);
             double anchorVariance = square(calibration.stddev(keyIndex, anchor(minute))
                     * (1 + trend.growth().mean()));
             Scaling scaling = scaling(trend.ratio(), kept, tallies.overflow(minute, 1 / kept.mean() - 1), frozen);
@@ -175,7 +185,7 @@ public final class Estimator {
     private Scaling scalingBetween(int since, int minute) {
         Belief kept = keptBetween(since, minute);
         double overflow = tallies.overflow(minute, 1 / day(minute).kept.mean() - 1);
-        return scaling(1 / kept.mean() - 1, kept, overflow, kept.mean() < LEAST_KEPT_SHARE);
+        return scaling(1 / kept.mean() - 1, kept, overflow, isFrozen(kept, day(minute).kept));
     }
 
     private Belief keptBetween(int since, int minute) {
@@ -184,8 +194,18 @@ public final class Estimator {
     }
 
     private Belief keptShare(int since, int minute, Belief prior) {
-        return prior.given(tallies.between(since, minute).keptShare(), Trend.TALLY_SURPRISE)
-                .within(0.001, 1);
+        TallyReader.Sample sample = tallies.between(since, minute);
+        Belief kept = prior;
+        for (int round = 0; round < ROUNDS; round++) {
+            kept = prior.given(sample.keptShare(kept.mean()), Trend.TALLY_SURPRISE)
+                    .within(0.001, 1);
+        }
+        return kept;
+    }
+
+    /** Pacing thins evenly, so under it a small share is sound as long as it keeps up with the whole day's. */
+    private boolean isFrozen(Belief kept, Belief ofDay) {
+        return kept.mean() < LEAST_KEPT_SHARE * (calibration.parameters().caps().selfSet() ? ofDay.mean() : 1);
     }
 
     /** What a share of counted events says about that of a part of the same listeners, or of the same minutes. */
@@ -194,15 +214,17 @@ public final class Estimator {
     }
 
     /** A key's ratio differs from the one used by the tallies' errors, by its listeners' taste, and by any overflow. */
-    private static Scaling scaling(double ratio, Belief kept, double overflow, boolean frozen) {
+    private Scaling scaling(double ratio, Belief kept, double overflow, boolean frozen) {
         double reach = Interval.Z_95 * kept.stddev();
         double least = Math.min(ratio, 1 / Math.min(1, kept.mean() + reach) - 1);
         double most = Math.max(ratio, 1 / Math.max(kept.mean() / 3, kept.mean() - reach) - 1);
-        double taste = Math.exp(Interval.Z_95 * TASTE_SPREAD);
+        double taste = StrictMath.exp(
+                Interval.Z_95 * (TASTE_SPREAD + RARE_REFUSALS_SPREAD / StrictMath.pow(1 + ratio, RARITY_POWER)));
         return new Scaling(
                 ratio,
                 Math.min(ratio, Math.hypot(ratio - least, ratio - ratio / taste)),
                 Math.hypot(most - ratio, ratio * (taste - 1 + overflow)),
+                Math.clamp(calibration.parameters().capsOf(keyIndex).perKey(), LEAST_RUN, Caps.MAX_PER_KEY_SPACED),
                 frozen || overflow >= MOST_OVERFLOW);
     }
 }

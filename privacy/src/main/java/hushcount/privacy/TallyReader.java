@@ -27,7 +27,10 @@ final class TallyReader {
     private static final double GROUP_SPREAD = 0.5;
 
     /** How many times its mean pace a tier may fill at in a part of the day. */
-    private static final double PACE_SPREAD = 3;
+    private static final double PACE_SPREAD = 1.5;
+
+    /** Noise that inflates the events must not also make a share look sure, so they are taken this many deviations lower. */
+    private static final double CAUTION = 1.5;
 
     /**
      * The events of some minutes, in units of the counted tier's stride.
@@ -42,16 +45,15 @@ final class TallyReader {
             return quotient(capped, counted, noise, cappedNoiseFactor);
         }
 
-        /** The share of all events that was counted. Unlike the ratio, it can be measured when none was. */
-        Belief keptShare() {
-            double all = events();
-            if (all <= 0) {
+        /** The share of all events that was counted. Unlike the ratio, it can be measured when none was. Its variance is that of a share near the given one. */
+        Belief keptShare(double kept) {
+            double surelyAll = events() - CAUTION * Math.sqrt(noise * (1 + cappedNoiseFactor));
+            if (surelyAll <= 0) {
                 return Belief.UNKNOWN;
             }
-            double kept = Math.clamp(counted / all, 0, 1);
             double variance = square(1 - kept) * (noise + Math.max(0, counted) + 1)
                     + square(kept) * (noise * cappedNoiseFactor + cappedChance);
-            return new Belief(counted / all, variance / square(all));
+            return new Belief(counted / events(), variance / square(surelyAll));
         }
 
         double events() {

@@ -102,4 +102,14 @@ class EstimatorTest {
         }
         assertThat(day.change(1379, 1439).saturated()).isEqualTo(frozen);
     }
+
+    @Test
+    void pacedCountsAreNotSaturatedHoweverFewAreCounted() {
+        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT), 3240, 1e7);
+        Estimate total = day.total(MINUTES - 1);
+        assertThat(total.refusedPercent()).isGreaterThan(90);
+        assertThat(total.saturated()).isFalse();
+        assertThat(total.value()).isCloseTo(day.raw(MINUTES - 1), withinPercentage(3));
+        assertThat(day.change(1199, 1259).value()).isCloseTo(day.raw(1259) - day.raw(1199), withinPercentage(10));
+    }
 }

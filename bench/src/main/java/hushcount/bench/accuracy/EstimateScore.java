@@ -17,8 +17,8 @@ final class EstimateScore {
     /** It shares no factor with the 32 minutes between anchors, so every phase of the noise is scored. */
     private static final int STEP = 7;
 
-    /** A large key's raw count is this many standard deviations of noise, so that bias is most of its error. */
-    private static final int LARGE = 100;
+    /** A large key's count is this many standard deviations of noise, so that bias is most of its error. */
+    private static final int LARGE = 50;
 
     private static final int EARLY_HOURS = 2;
     private static final int LATE_HOURS = 4;
@@ -87,7 +87,7 @@ final class EstimateScore {
         for (int minute = MINUTES - 1; minute >= listed; minute -= STEP) {
             Estimate estimate = releases.total(key, minute);
             totals.add(estimate, raw[minute], key.weight());
-            if (raw[minute] >= large) {
+            if (releases.counts()[minute] >= large) {
                 largeTotals.add(estimate, raw[minute], key.weight());
             }
         }
@@ -98,7 +98,7 @@ final class EstimateScore {
             if (since + HOUR >= listed) {
                 hours.add(estimate, events, key.weight());
             }
-            if (key.total() >= large) {
+            if (releases.counts()[MINUTES - 1] >= large) {
                 largeHours.add(estimate, events, key.weight());
                 raws[hour] += (double) events;
                 counts[hour] += (double) (releases.counts()[since + HOUR] - releases.counts()[since]);

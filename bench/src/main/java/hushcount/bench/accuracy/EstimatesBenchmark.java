@@ -29,12 +29,13 @@ public final class EstimatesBenchmark implements Runnable {
     private List<String> shapes = List.of("albums", "playlists", "realistic", "casual", "full-rate", "tidewell");
 
     @Option(names = "--events", description = "Events in each day, which decides its listeners.")
-    private double events = 5e8;
+    private double events = 3e8;
 
-    @Option(
-            names = "--seed",
-            description = "Decides the days and the noise. The intervals were tuned on albums, seed 1.")
+    @Option(names = "--seed", description = "Decides the days and the noise. The intervals were tuned on seed 1.")
     private long seed = 2;
+
+    @Option(names = "--epsilon", description = "A larger one stands for a larger audience than can be simulated.")
+    private double epsilon = 2;
 
     @Override
     public void run() {
@@ -50,7 +51,9 @@ public final class EstimatesBenchmark implements Runnable {
     private Figures measure(Shape shape) {
         Population population = new GeneratedPopulation(new Model(shape, seed));
         Map<String, Trial> trials = new LinkedHashMap<>();
-        settings(shape).forEach((name, parameters) -> trials.put(name, new Trial(parameters, population, seed)));
+        settings(shape)
+                .forEach((name, parameters) ->
+                        trials.put(name, new Trial(parameters.withEpsilon(epsilon), population, seed)));
         Simulation simulation = new Simulation(population, 1, List.copyOf(trials.values()));
         Figures figures = new Figures().put("listeners", shape.listeners());
         trials.forEach((name, trial) -> figures.put(
@@ -69,7 +72,10 @@ public final class EstimatesBenchmark implements Runnable {
         int points = (int) (FITTING_POINTS * shape.eventsPerListener());
         Map<String, Parameters> settings = new LinkedHashMap<>();
         settings.put("defaults", Parameters.DEFAULT);
-        settings.put("fitting_caps", fixed.withCaps(new Caps(points, points > 1000 ? 20 : 4, 0, Repeats.SPACED)));
+        settings.put(
+                "fitting_caps",
+                fixed.withCaps(
+                        new Caps(points, points > 1000 ? 20 : 4, 0, Repeats.SPACED, Caps.DEFAULT.selfSetting())));
         settings.put("first_estimator", fixed.withVersions(RuleVersions.FIRST));
         return settings;
     }
