@@ -13,11 +13,16 @@ import org.jspecify.annotations.Nullable;
  * so it costs no privacy.
  */
 public final class CapChooser {
-    private static final int LEAST_POINTS = 16;
+    private static final int LEAST_POINTS = 48;
     private static final int MOST_POINTS = 64_000;
 
-    /** The share of the points asked for that the caps are to refuse. */
-    private static final double REFUSED_SHARE = 0.15;
+    /** The points rise until they refuse this share of the demand. With {@code per_key}, that is about a fifth of events. */
+    private static final double REFUSED_WHEN_RISING = 0.15;
+
+    /** They fall less far, and allow for all of a level's listeners being at its top: a count that was right should stay so. */
+    private static final double REFUSED_WHEN_FALLING = 0.1;
+
+    private static final double HALF_A_LEVEL = Math.sqrt(2);
 
     /** One key can then take about an eighth of a listener's points. */
     private static final double POINTS_PER_SQUARED_PLAY = 7.5;
@@ -80,7 +85,7 @@ public final class CapChooser {
         if (expected != null && (before == null || !expected.equals(before.expectedEvents()))) {
             Integer listeners = given.expectedListeners();
             Activity hint = Activity.expected(expected, listeners == null ? NOMINAL_LISTENERS : listeners);
-            return within(pointsFor(hint), listeners == null ? null : hint);
+            return within(pointsFor(hint, REFUSED_WHEN_RISING), listeners == null ? null : hint);
         }
         if (yesterday == null) {
             return settings;
@@ -92,14 +97,15 @@ public final class CapChooser {
             return within(points, null);
         }
         // One quiet day, or an outage, must not leave the next with far too little.
-        double wanted = Math.max(pointsFor(activity), yesterday.whole ? points / 2.0 : points);
+        double fallen = Math.max(HALF_A_LEVEL * pointsFor(activity, REFUSED_WHEN_FALLING), yesterday.whole ? points / 2.0 : points);
+        double wanted = Math.clamp(Math.max(pointsFor(activity, REFUSED_WHEN_RISING), Math.min(points, fallen)), LEAST_POINTS, MOST_POINTS);
         return within(Math.max(wanted / points, points / wanted) < LEAST_CHANGE ? points : wanted, activity);
     }
 
-    private static double pointsFor(Activity activity) {
+    private static double pointsFor(Activity activity, double refusedShare) {
         double ignored = Math.max(IGNORED_LISTENERS * activity.everyone(), IGNORED_STDDEVS * activity.stddev());
-        double granted = (1 - REFUSED_SHARE) * demandUpTo(Activity.demandOf(Activity.LEVELS - 1), activity, ignored);
-        double points = LEAST_POINTS;
+        double granted = (1 - refusedShare) * demandUpTo(Activity.demandOf(Activity.LEVELS - 1), activity, ignored);
+        double points = 1;
         while (points < MOST_POINTS && demandUpTo(points, activity, ignored) < granted) {
             points *= STEP;
         }
@@ -129,7 +135,7 @@ public final class CapChooser {
     private Caps capsWith(double wanted) {
         int points =
                 BigDecimal.valueOf(Math.round(wanted)).round(new MathContext(2)).intValue();
-        int perKey = Math.clamp(Math.round(Math.sqrt(points / POINTS_PER_SQUARED_PLAY)), 2, Caps.MAX_PER_KEY_SPACED);
+        int perKey = Math.clamp(Math.round(Math.sqrt(points / POINTS_PER_SQUARED_PLAY)), Caps.DEFAULT.perKey(), Caps.MAX_PER_KEY_SPACED);
         return new Caps(
                 points,
                 requireNonNullElse(given.perKey(), perKey),

@@ -13,8 +13,10 @@ final class Pacing {
     private static final int START_STEP_MINUTES = 12;
     private static final int CHANCE_BITS = 20;
 
-    /** Nobody is thinned before asking for this part of the points, a long session's worth at the first day's caps. */
+    /** Nobody is thinned before asking for this part of the points, or for a long session's worth. */
     private static final int FREE_PART = 3;
+
+    private static final int FREE_POINTS = 40;
 
     /** A listener is heading far past the caps if the rest of the day would ask for this many times the points left. */
     private static final int FAR = 2;
@@ -47,7 +49,7 @@ final class Pacing {
      */
     static boolean keeps(int state, long spent, long budget, int minute, long fingerprint, int keyIndex) {
         long demand = (long) demand(state) * KeySpec.UNITS;
-        if (FREE_PART * demand < budget) {
+        if (demand(state) < FREE_POINTS || FREE_PART * demand < budget) {
             return true;
         }
         int elapsed = Math.max(0, minute - (state >>> DEMAND_BITS) * START_STEP_MINUTES);

@@ -90,6 +90,17 @@ class CapChooserTest {
                 .isEqualTo(Caps.DEFAULT);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {33, 50, 63, 64, 100})
+    void capsDoNotFallBelowWhatEveryListenerAsksFor(int demand) {
+        Activity alike = published(LongStream.range(0, SAMPLE).map(_ -> demand).toArray(), 10, 0);
+        Caps caps = Caps.DEFAULT;
+        for (int day = 0; day < 5; day++) {
+            caps = CapChooser.choose(Parameters.DEFAULT, new Yesterday(caps, alike, true), Memory.UNLIMITED).caps();
+        }
+        assertThat(caps.points()).isBetween(demand - 2, 120);
+    }
+
     @Test
     void whatTheOperatorGaveStays() {
         Yesterday heavy = new Yesterday(Caps.DEFAULT, published(demands(3000), 10, 0), true);
@@ -107,16 +118,16 @@ class CapChooserTest {
     void aHintServesUntilADayHasBeenMeasuredUnderIt() {
         Parameters hinted = Parameters.DEFAULT.withCaps(Caps.DEFAULT.expecting(3000, null));
         Caps first = CapChooser.choose(hinted, null, Memory.UNLIMITED).caps();
-        Activity lighter = published(demands(3000), 10, 0);
+        Activity heavier = published(demands(12_000), 10, 0);
 
         assertThat(first.points()).isBetween(6000, 15_000);
-        assertThat(CapChooser.choose(hinted, new Yesterday(Caps.DEFAULT, lighter, true), Memory.UNLIMITED)
+        assertThat(CapChooser.choose(hinted, new Yesterday(Caps.DEFAULT, heavier, true), Memory.UNLIMITED)
                         .caps())
                 .isEqualTo(first);
-        assertThat(CapChooser.choose(hinted, new Yesterday(first, lighter, true), Memory.UNLIMITED)
+        assertThat(CapChooser.choose(hinted, new Yesterday(first, heavier, true), Memory.UNLIMITED)
                         .caps()
                         .points())
-                .isEqualTo(after(lighter).points());
+                .isEqualTo(after(heavier).points());
     }
 
     @Test

@@ -1,5 +1,7 @@
 package hushcount.cli.plan;
 
+import org.jspecify.annotations.Nullable;
+import hushcount.privacy.CapChooser;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
@@ -16,10 +18,13 @@ import java.util.stream.Stream;
 /**
  * The outcome of a search for caps. The budget, the keys and the estimates stay as they were given.
  *
+ * @param firstDay of self-set caps, for which {@code given} is a day after they have settled
  * @param sweep the last settings tried, by rising points
  */
-record Advice(Audience audience, Outlook given, Outlook recommended, List<Outlook> sweep) {
+record Advice(Audience audience, @Nullable Outlook firstDay, Outlook given, Outlook recommended, List<Outlook> sweep) {
     private static final int MOST_POINTS = 64_000;
+
+    private static final int MOST_DAYS_TO_SETTLE = 7;
 
     /** A smaller gain is within the sample's error, and no reason to change. */
     private static final double WORTHWHILE_GAIN = 1.03;
@@ -28,7 +33,9 @@ record Advice(Audience audience, Outlook given, Outlook recommended, List<Outloo
     private static final double TOLERABLE_CAPPED_SHARE = 0.1;
 
     /** Tries points coarsely, then the other two caps, then points again. */
-    static Advice search(Audience audience, Parameters given, DoubleConsumer done) {
+    static Advice search(Audience audience, Parameters settings, DoubleConsumer done) {
+        Parameters first = CapChooser.choose(settings, null, CapChooser.Memory.UNLIMITED);
+        Parameters given = settled(audience, first);
         double mean = (double) audience.sample().approximateEvents()
                 / audience.sample().listeners();
         int perKey = Math.min(given.caps().perKey(), Caps.MAX_PER_KEY_SPACED);
@@ -61,7 +68,24 @@ record Advice(Audience audience, Outlook given, Outlook recommended, List<Outloo
         Outlook current = coarse.getFirst();
         Outlook best = best(sweep);
         boolean keep = current.keepsMoving() && !isHopeless(best) && current.score() * WORTHWHILE_GAIN >= best.score();
-        return new Advice(audience, current, keep ? current : best, sweep);
+        return new Advice(
+                audience,
+                first.caps().selfSet() ? Projection.of(audience, List.of(first)).getFirst() : null,
+                current,
+                keep ? current : best,
+                sweep);
+    }
+
+    private static Parameters settled(Audience audience, Parameters first) {
+        Parameters today = first;
+        for (int day = 0; day < MOST_DAYS_TO_SETTLE && today.caps().selfSet(); day++) {
+            Parameters next = Trial.dayAfter(today, audience.sample(), audience.scale(), day);
+            if (next.equals(today)) {
+                break;
+            }
+            today = next;
+        }
+        return today;
     }
 
     boolean isHopeless() {

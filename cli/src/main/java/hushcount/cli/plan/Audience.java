@@ -1,5 +1,7 @@
 package hushcount.cli.plan;
 
+import hushcount.privacy.Parameters;
+import java.util.Optional;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
 
@@ -13,6 +15,10 @@ record Audience(Population sample, long listeners, String origin) {
         Population all = new GeneratedPopulation(new Model(shape, 1));
         int size = Math.clamp((long) (sampleEvents / shape.eventsPerListener()), 1, shape.listeners());
         return new Audience(new EvenlySpread(all, size), shape.listeners(), "simulated listeners");
+    }
+
+    Optional<Audience> byRollup(Parameters parameters, int keyIndex) {
+        return sample.byRollup(parameters, keyIndex).map(rollup -> new Audience(rollup, listeners, origin));
     }
 
     double scale() {
@@ -29,6 +35,16 @@ record Audience(Population sample, long listeners, String origin) {
         @Override
         public int groupOf(long key) {
             return all.groupOf(key);
+        }
+
+        @Override
+        public int keyIndex() {
+            return all.keyIndex();
+        }
+
+        @Override
+        public Optional<Population> byRollup(Parameters parameters, int keyIndex) {
+            return all.byRollup(parameters, keyIndex).map(rollup -> new EvenlySpread(rollup, listeners));
         }
 
         @Override

@@ -1,8 +1,9 @@
 package hushcount.cli.plan;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 
-/** One listener's day: for each event its minute and its main key, as a number that stands for the key. */
+/** One listener's day: for each event its minute and the key that is followed, as a number that stands for the key. */
 public final class Diary {
     private int listener;
     private int size;
@@ -10,6 +11,16 @@ public final class Diary {
     private long[] keys = new long[256];
     private int[] firstOnKey = new int[256];
     private int[] table = new int[1024];
+    private @Nullable Diary byMainKey;
+
+    /** Adds an event on a rollup's key. Its main key decides whether it gets that far. */
+    void add(int minute, long key, long mainKey) {
+        add(minute, key);
+        if (byMainKey == null) {
+            byMainKey = new Diary();
+        }
+        byMainKey.add(minute, mainKey);
+    }
 
     public void add(int minute, long key) {
         if (size == keys.length) {
@@ -39,6 +50,10 @@ public final class Diary {
         return firstOnKey[event];
     }
 
+    int firstOnMainKey(int event) {
+        return byMainKey == null ? firstOnKey[event] : byMainKey.firstOnKey[event];
+    }
+
     /** Stands for the fingerprint of the event's id. */
     long fingerprint(int event) {
         return mix((long) listener << 32 | event);
@@ -51,11 +66,17 @@ public final class Diary {
     void load(Population.Reader reader, int number) {
         listener = number;
         size = 0;
+        if (byMainKey != null) {
+            byMainKey.size = 0;
+        }
         reader.read(number, this);
     }
 
     /** Prepares {@link #firstOnKey}. */
     void findRepeats() {
+        if (byMainKey != null) {
+            byMainKey.findRepeats();
+        }
         int mask = 4 * Integer.highestOneBit(size | 1) - 1;
         Arrays.fill(table, 0, mask + 1, -1);
         for (int event = 0; event < size; event++) {

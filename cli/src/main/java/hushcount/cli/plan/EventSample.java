@@ -1,5 +1,8 @@
 package hushcount.cli.plan;
 
+import hushcount.privacy.Parameters;
+import java.util.stream.IntStream;
+import java.util.Optional;
 import hushcount.cli.api.Failure;
 import hushcount.cli.send.Destination;
 import hushcount.cli.send.Refusals;
@@ -19,11 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers real events by listener and day. When they grow too many, it drops half of the listeners, whole. */
 final class EventSample implements Destination {
-    // An event is one long. From the top: its minute of the day, its key's hash, its group.
+    // An event is one long for each key index. From the top: its minute of the day, its key's hash, its group.
     private static final int KEY_BITS = 52;
     private static final int GROUP_MASK = 0xFF;
 
-    private final int keyFields;
+    /** By key index, the positions of its fields in a row. */
+    private final int[][] keyFields;
+
     private final int[] groupFields;
     private final int mostEvents;
     private final Refusals refusals;
@@ -38,14 +43,17 @@ final class EventSample implements Destination {
     private record ListenerDay(long listener, int day) {}
 
     private static final class Events {
-        long[] events = new long[4];
+        long[] events = {};
         int size;
     }
 
-    /** The rows hold the fields of the key, of which {@code groupBy} are those that estimates go by. */
-    EventSample(List<String> key, List<String> groupBy, int mostEvents, Refusals refusals) {
-        keyFields = key.size();
-        groupFields = groupBy.stream().mapToInt(key::indexOf).toArray();
+    /** The rows hold {@link Parameters#fields}. */
+    EventSample(Parameters parameters, int mostEvents, Refusals refusals) {
+        List<String> fields = parameters.fields();
+        keyFields = parameters.keys().stream()
+                .map(key -> key.fields().stream().mapToInt(fields::indexOf).toArray())
+                .toArray(int[][]::new);
+        groupFields = parameters.estimation().by().stream().mapToInt(fields::indexOf).toArray();
         this.mostEvents = mostEvents;
         this.refusals = refusals;
     }
@@ -65,10 +73,15 @@ final class EventSample implements Destination {
             return;
         }
         Events day = kept.computeIfAbsent(new ListenerDay(listener, Minutes.day(minute)), _ -> new Events());
-        if (day.size == day.events.length) {
-            day.events = Arrays.copyOf(day.events, 2 * day.size);
+        int at = day.size++ * keyFields.length;
+        if (at == day.events.length) {
+            day.events = Arrays.copyOf(day.events, Math.max(4 * keyFields.length, 2 * at));
         }
-        day.events[day.size++] = (long) Minutes.ofDay(minute) << KEY_BITS | key(row);
+        int group = group(row);
+        for (int[] fields : keyFields) {
+            long key = hash(row, fields) >>> (Long.SIZE - KEY_BITS) & ~GROUP_MASK;
+            day.events[at++] = (long) Minutes.ofDay(minute) << KEY_BITS | key | group;
+        }
         keptEvents++;
         while (keptEvents > mostEvents) {
             halvings++;
@@ -99,9 +112,7 @@ final class EventSample implements Destination {
         List<long[]> days = kept.entrySet().stream()
                 .filter(entry -> entry.getKey().day == busiest.getKey())
                 .sorted(Comparator.comparingLong(entry -> entry.getKey().listener))
-                .map(entry -> Arrays.stream(entry.getValue().events, 0, entry.getValue().size)
-                        .sorted()
-                        .toArray())
+                .map(entry -> inOrder(entry.getValue()))
                 .toList();
         if (days.isEmpty()) {
             throw new Failure("a few users have millions of events each. Is the field 'user' the listener's id?");
@@ -115,34 +126,47 @@ final class EventSample implements Destination {
                         Totals.grouped(busiest.getValue()),
                         Minutes.formatDay(busiest.getKey()),
                         eventsByDay.size() > 1 ? ", the busiest of " + eventsByDay.size() + " days in the input" : "");
-        return new Audience(new Recorded(days, groups.size()), listeners == null ? inInput : listeners, origin);
+        return new Audience(new Recorded(days, keyFields.length, 0, groups.size()), listeners == null ? inInput : listeners, origin);
     }
 
     private boolean isKept(long listener) {
         return Long.numberOfTrailingZeros(listener) >= halvings;
     }
 
-    private long key(Row row) {
-        long key = 0;
-        for (int field = 0; field < keyFields; field++) {
-            key = hash(key, row, Row.FIRST_FIELD + field);
-        }
-        long group = 0;
-        for (int field : groupFields) {
-            group = hash(group, row, Row.FIRST_FIELD + field);
-        }
+    private long[] inOrder(Events day) {
+        int width = keyFields.length;
+        return IntStream.range(0, day.size)
+                .boxed()
+                .sorted(Comparator.comparingLong(event -> day.events[event * width]))
+                .flatMapToLong(event -> Arrays.stream(day.events, event * width, (event + 1) * width))
+                .toArray();
+    }
+
+    private int group(Row row) {
+        long group = hash(row, groupFields);
         if (groups.size() <= GROUP_MASK) {
             groups.putIfAbsent(group, groups.size());
         }
         // Groups that show up after the first 256 are small, and share the last number.
-        return (key >>> (Long.SIZE - KEY_BITS) & ~GROUP_MASK) | groups.getOrDefault(group, GROUP_MASK);
+        return groups.getOrDefault(group, GROUP_MASK);
+    }
+
+    private static long hash(Row row, int[] fields) {
+        long hash = 0;
+        for (int field : fields) {
+            hash = hash(hash, row, Row.FIRST_FIELD + field);
+        }
+        return hash;
     }
 
     private static long hash(long before, Row row, int column) {
         return SipHash.hash64(before, 0, row.array(column), row.offset(column), row.length(column));
     }
 
-    private record Recorded(List<long[]> days, int groups) implements Population {
+    /** @param width the longs of one event */
+    private record Recorded(List<long[]> days, int width, int keyIndex, int groups) implements Population {
+        private static final long KEY_MASK = (1L << KEY_BITS) - 1;
+
         @Override
         public int listeners() {
             return days.size();
@@ -154,10 +178,24 @@ final class EventSample implements Destination {
         }
 
         @Override
+        public Optional<Population> byRollup(Parameters parameters, int rollup) {
+            boolean grouped = parameters.estimation().groups(parameters.keys().get(rollup));
+            return Optional.of(new Recorded(days, width, rollup, grouped ? groups : 1));
+        }
+
+        @Override
         public Reader reader() {
+            // A key that is not grouped is the same key in every group.
+            long mask = groups > 1 ? KEY_MASK : KEY_MASK & ~GROUP_MASK;
             return (listener, diary) -> {
-                for (long event : days.get(listener)) {
-                    diary.add((int) (event >>> KEY_BITS), event & (1L << KEY_BITS) - 1);
+                long[] day = days.get(listener);
+                for (int at = 0; at < day.length; at += width) {
+                    int minute = (int) (day[at] >>> KEY_BITS);
+                    if (keyIndex == 0) {
+                        diary.add(minute, day[at] & KEY_MASK);
+                    } else {
+                        diary.add(minute, day[at + keyIndex] & mask, day[at] & KEY_MASK);
+                    }
                 }
             };
         }

@@ -1,5 +1,11 @@
 package hushcount.cli.plan;
 
+import hushcount.generator.EventType;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
+import java.util.Set;
+import java.util.List;
+import java.util.Optional;
 import hushcount.generator.ListenerDay;
 import hushcount.generator.Model;
 
@@ -27,6 +33,14 @@ public record GeneratedPopulation(Model model) implements Population {
     }
 
     @Override
+    public Optional<Population> byRollup(Parameters parameters, int keyIndex) {
+        KeySpec rollup = parameters.keys().get(keyIndex);
+        return Set.of("track", "region", "type").containsAll(rollup.fields())
+                ? Optional.of(new ByRollup(this, keyIndex, rollup.fields(), parameters.estimation().groups(rollup)))
+                : Optional.empty();
+    }
+
+    @Override
     public Reader reader() {
         ListenerDay day = new ListenerDay(model);
         return (listener, diary) -> {
@@ -35,5 +49,41 @@ public record GeneratedPopulation(Model model) implements Population {
                 diary.add(day.minuteOfDay(event), key(day.track(event), day.region()));
             }
         };
+    }
+
+    private record ByRollup(GeneratedPopulation main, int keyIndex, List<String> fields, boolean grouped) implements Population {
+        private static final int TYPES = EventType.values().length;
+
+        @Override
+        public int listeners() {
+            return main.listeners();
+        }
+
+        @Override
+        public int groups() {
+            return grouped ? main.groups() : 1;
+        }
+
+        @Override
+        public int groupOf(long key) {
+            return grouped ? main.groupOf(key) : 0;
+        }
+
+        @Override
+        @SuppressWarnings("EnumOrdinal") // Never stored.
+        public Reader reader() {
+            ListenerDay day = new ListenerDay(main.model);
+            boolean byTrack = fields.contains("track");
+            boolean byRegion = fields.contains("region");
+            boolean byType = fields.contains("type");
+            return (listener, diary) -> {
+                int events = day.load(listener);
+                for (int event = 0; event < events; event++) {
+                    int track = day.track(event);
+                    int trackAndType = (byTrack ? TYPES * track : 0) + (byType ? day.type(event).ordinal() : 0);
+                    diary.add(day.minuteOfDay(event), key(trackAndType, byRegion ? day.region() : 0), key(track, day.region()));
+                }
+            };
+        }
     }
 }

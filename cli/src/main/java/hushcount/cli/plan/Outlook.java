@@ -1,5 +1,6 @@
 package hushcount.cli.plan;
 
+import hushcount.privacy.Parameters;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import java.util.List;
@@ -12,6 +13,10 @@ import java.util.stream.IntStream;
  * @param estimateBias by what share the listed keys' estimates add up to more than their raw counts, at the day's end
  */
 record Outlook(Forecast forecast, Calibration calibration, List<Long> eventsByHour, double estimateBias) {
+    Parameters parameters() {
+        return forecast.parameters();
+    }
+
     Caps caps() {
         return forecast.parameters().caps();
     }

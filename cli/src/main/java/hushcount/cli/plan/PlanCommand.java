@@ -133,14 +133,13 @@ public final class PlanCommand implements Callable<Integer> {
         requireNoInput(writeConfig);
         Audience audience = files.isEmpty() ? Audience.generated(describedShape(), (int) sampleEvents) : read(given);
         AtomicReference<Double> done = new AtomicReference<>(0.0);
-        Advice advice;
+        Report report;
         try (Progress _ = new Progress(() -> Progress.bar(requireNonNullElse(done.get(), 0.0)) + "  trying caps")) {
-            advice = Advice.search(audience, given, done::set);
+            report = Report.of(Advice.search(audience, given, done::set), !files.isEmpty());
         }
-        Report report = new Report(advice, !files.isEmpty());
         print(report);
         String recommended = SettingsToml.format(new Settings(
-                advice.recommended().forecast().parameters(),
+                report.advice().recommended().forecast().parameters(),
                 settings.lateness(),
                 settings.earliness(),
                 settings.retentionDays()));
@@ -206,10 +205,9 @@ public final class PlanCommand implements Callable<Integer> {
         }
         List<FileSource> sources = files.stream().map(FileSource::new).toList();
         sources.forEach(FileSource::requireReadable);
-        List<String> key = given.keys().getFirst().fields();
-        EventSample sample = new EventSample(key, given.estimation().by(), (int) sampleEvents, new RefusalSamples(""));
+        EventSample sample = new EventSample(given, (int) sampleEvents, new RefusalSamples(""));
         try (Progress _ = new Progress(() -> Totals.grouped(sample.read()) + " records read")) {
-            sources.forEach(source -> source.sendTo(sample, layout, key, false));
+            sources.forEach(source -> source.sendTo(sample, layout, given.fields(), false));
         }
         invalid = sample.invalid();
         if (invalid > 0) {

@@ -1,5 +1,7 @@
 package hushcount.cli.plan;
 
+import hushcount.privacy.Parameters;
+import java.util.Optional;
 /** One day's listeners, which several threads can read, each more than once. */
 public interface Population {
     int listeners();
@@ -7,8 +9,18 @@ public interface Population {
     /** How many values the field that estimates are grouped by has; 1 if there is no such field. */
     int groups();
 
-    /** The group, from 0, of a main key. */
+    /** The group, from 0, of a key. */
     int groupOf(long key);
+
+    /** Which keys its diaries follow: 0 for the main key, or a rollup's index. */
+    default int keyIndex() {
+        return 0;
+    }
+
+    /** The same listeners by a rollup's keys; empty if their events lack one of its fields. */
+    default Optional<Population> byRollup(Parameters parameters, int keyIndex) {
+        return Optional.empty();
+    }
 
     /** A reader for one thread. */
     Reader reader();

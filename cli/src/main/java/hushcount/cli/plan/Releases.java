@@ -1,5 +1,6 @@
 package hushcount.cli.plan;
 
+import hushcount.privacy.Parameters;
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.privacy.Calibration;
@@ -19,6 +20,7 @@ public final class Releases {
     private final TallySource tallySource;
     private final Simulation simulation;
     private final int bounding;
+    private final int keyIndex;
     private final Calibration calibration;
     private final Publisher publisher;
     private final long[] thresholds;
@@ -43,13 +45,14 @@ public final class Releases {
         this.simulation = simulation;
         this.tallySource = tallySource;
         bounding = simulation.indexOf(trial);
+        keyIndex = trial.keyIndex();
         calibration = trial.plan().calibration();
         publisher = new Publisher(trial.plan());
         thresholds = IntStream.range(0, MINUTES)
-                .mapToLong(minute -> calibration.threshold(0, minute))
+                .mapToLong(minute -> calibration.threshold(keyIndex, minute))
                 .toArray();
         leastListable = IntStream.range(0, MINUTES)
-                .mapToLong(minute -> thresholds[minute] - (long) (5 * calibration.stddev(0, minute)))
+                .mapToLong(minute -> thresholds[minute] - (long) (5 * calibration.stddev(keyIndex, minute)))
                 .min()
                 .orElseThrow();
     }
@@ -75,7 +78,7 @@ public final class Releases {
     }
 
     private int publishAndList(long key, long[] exact) {
-        byte[] name = KeyCodec.encode(0, List.of(Long.toString(key)));
+        byte[] name = KeyCodec.encode(keyIndex, List.of(Long.toString(key)));
         System.arraycopy(exact, 0, counts, 0, MINUTES);
         publisher.publishSeries(name, 0, name.length, 0, MINUTES - 1, counts);
         for (int minute = 0; minute < MINUTES; minute++) {
@@ -124,14 +127,15 @@ public final class Releases {
     }
 
     private Estimator estimatorOf(KeyDay key) {
-        return estimatorOf(calibration.parameters().estimation().by().isEmpty() ? simulation.groups() : key.group());
+        Parameters parameters = calibration.parameters();
+        return estimatorOf(parameters.estimation().groups(parameters.keys().get(keyIndex)) ? key.group() : simulation.groups());
     }
 
     private Estimator estimatorOf(int group) {
         Estimator estimator = estimators.get(group);
         if (estimator == null) {
             estimator = group == simulation.groups()
-                    ? new Estimator(calibration, 0, tallies(0, group, List.of()))
+                    ? new Estimator(calibration, keyIndex, tallies(0, group, List.of()))
                     : estimatorOf(simulation.groups())
                             .ofGroup(tallies(group, group + 1, List.of(Integer.toString(group))));
             estimators.put(group, estimator);
@@ -140,7 +144,7 @@ public final class Releases {
     }
 
     private Estimator.Published tallies(int firstGroup, int endGroup, List<String> name) {
-        List<byte[]> keys = Tallies.keys(calibration.parameters(), 0, name);
+        List<byte[]> keys = Tallies.keys(calibration.parameters(), keyIndex, name);
         long[][] tallies = new long[keys.size()][];
         for (int tier = 0; tier < tallies.length; tier++) {
             tallies[tier] = tallySource.tally(firstGroup, endGroup, tier, simulation.scale());

@@ -1,5 +1,8 @@
 package hushcount.cli.plan;
 
+import java.util.function.UnaryOperator;
+import java.util.Collection;
+import java.util.Optional;
 import static hushcount.cli.send.Totals.grouped;
 
 import hushcount.cli.api.Table;
@@ -22,15 +25,24 @@ import java.util.stream.Stream;
  *
  * @param fromRealEvents whether the figures give away something about real listeners
  */
-record Report(Advice advice, boolean fromRealEvents) {
+record Report(Advice advice, List<RollupOutlooks> rollups, boolean fromRealEvents) {
     static final String NOT_PRIVATE = "These figures come from real events without noise, so they are not private."
             + " Guard them like the events. Caps that you choose by them are published, and no budget covers that choice.";
 
     private static final List<Integer> SUM_SIZES = List.of(100, 10_000, 200_000);
     private static final int HOURS_IN_A_ROW = 3;
 
+    /** A rollup that refuses more than this of what the main key counts gets a finding. */
+    private static final double MUCH_OF_COUNTED = 0.3;
+
     /** Rows under a heading. Each has its label, and then a cell for each column. */
     record Section(String heading, List<List<String>> rows) {}
+
+    /** Simulates the rollups under the settings that are shown. */
+    static Report of(Advice advice, boolean fromRealEvents) {
+        Collection<Outlook> shown = new Report(advice, List.of(), fromRealEvents).columns().values();
+        return new Report(advice, RollupOutlooks.of(advice.audience(), shown), fromRealEvents);
+    }
 
     Parameters parameters() {
         return advice.given().forecast().parameters();
@@ -43,6 +55,9 @@ record Report(Advice advice, boolean fromRealEvents) {
     /** The settings that are shown side by side. */
     Map<String, Outlook> columns() {
         Map<String, Outlook> columns = new LinkedHashMap<>();
+        if (advice.firstDay() != null) {
+            columns.put("first day", advice.firstDay());
+        }
         columns.put("current", advice.given());
         columns.put("recommended", advice.recommended());
         if (hasEstimates() && !advice.isHopeless()) {
@@ -96,6 +111,8 @@ record Report(Advice advice, boolean fromRealEvents) {
                             + " out of points, and counts all but stop for hours.")
                     .formatted(percent(given.forecast().cappedShare())));
         }
+        findings.addAll(0, selfSetFindings());
+        rollups.forEach(rollup -> rollupFinding(rollup).ifPresent(findings::add));
         if (fromRealEvents
                 && given.eventsByHour().stream().filter(events -> events > 0).count() < 20) {
             findings.add(
@@ -110,6 +127,33 @@ record Report(Advice advice, boolean fromRealEvents) {
         return findings;
     }
 
+    private List<String> selfSetFindings() {
+        Outlook first = advice.firstDay();
+        Outlook settled = advice.given();
+        if (first == null) {
+            return List.of();
+        }
+        String course = "The caps set themselves, and would settle at %s if the nodes' memory allows. Recommended caps that differ are fixed ones."
+                .formatted(describe(settled.caps()));
+        return settled.caps().points() < 3 * first.caps().points()
+                ? List.of(course)
+                : List.of(course, "The first day's refuse %s. To start near the settled ones, give caps.expected_events = %d."
+                        .formatted(percent(first.forecast().cappedShare()), Advice.rounded((double) settled.events() / advice.audience().listeners())));
+    }
+
+    private Optional<String> rollupFinding(RollupOutlooks rollup) {
+        if (!rollup.wasSimulated()) {
+            return Optional.of("The rollup %s was not simulated: simulated listeners have only track, region and type. Give a file of events."
+                    .formatted(rollup.name()));
+        }
+        double capped = rollup.beside(advice.given()).forecast().cappedShare();
+        double kept = (1 - capped) / (1 - advice.given().forecast().cappedShare());
+        return Optional.of(("The rollup %s leaves out %s of events, so its counts are far too low. Raise rollups.per_key and"
+                                + " rollups.points, or read its estimates.")
+                        .formatted(rollup.name(), percent(capped)))
+                .filter(_ -> 1 - kept > MUCH_OF_COUNTED);
+    }
+
     private static String describe(Caps caps) {
         return "%s points and %d per key%s"
                 .formatted(
@@ -119,17 +163,40 @@ record Report(Advice advice, boolean fromRealEvents) {
     }
 
     List<Section> sections() {
-        List<List<String>> useful = new ArrayList<>();
+        return Stream.concat(
+                        mainSections().stream(),
+                        rollups.stream().filter(RollupOutlooks::wasSimulated).map(this::section))
+                .toList();
+    }
+
+    private Section section(RollupOutlooks rollup) {
+        int keyIndex = rollup.keyIndex();
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(row("points", each -> grouped(each.parameters().capsOf(keyIndex).points())));
+        rows.add(row("per_key", each -> grouped(each.parameters().capsOf(keyIndex).perKey())));
+        rows.addAll(usefulRows(rollup::beside));
+        rows.add(row("events capped, all day", each -> percent(rollup.beside(each).forecast().cappedShare())));
+        if (hasEstimates()) {
+            rows.add(row("bias of estimate", each -> signed(rollup.beside(each).estimateBias())));
+        }
+        return new Section("Rollup " + rollup.name(), rows);
+    }
+
+    private List<List<String>> usefulRows(UnaryOperator<Outlook> onKeys) {
+        List<List<String>> rows = new ArrayList<>();
+        if (hasEstimates()) {
+            rows.add(row("useful share, estimate", each -> percent(onKeys.apply(each).forecast().usefulShare())));
+        }
+        rows.add(row("useful share, count", each -> percent(onKeys.apply(each).forecast().usefulShareOfCounts())));
+        rows.add(row("keys listed by midnight", each -> grouped(Advice.rounded((double) onKeys.apply(each).forecast().keysListed()))));
+        return rows;
+    }
+
+    private List<Section> mainSections() {
         List<List<String>> sums = new ArrayList<>();
         if (hasEstimates()) {
-            useful.add(row(
-                    "useful share, estimate", each -> percent(each.forecast().usefulShare())));
             sums.add(row("bias of estimate", each -> signed(each.estimateBias())));
         }
-        useful.add(row("useful share, count", each -> percent(each.forecast().usefulShareOfCounts())));
-        useful.add(row(
-                "keys listed by midnight",
-                each -> grouped(Advice.rounded((double) each.forecast().keysListed()))));
         sums.add(row("bias of count", each -> signed(-each.forecast().cappedShare())));
         SUM_SIZES.forEach(keys -> sums.add(row(
                 "noise, " + grouped(keys) + " keys", each -> "±" + grouped(reachOfSum(each.calibration(), keys)))));
@@ -147,7 +214,7 @@ record Report(Advice advice, boolean fromRealEvents) {
                                 row(
                                         "repeats",
                                         each -> each.caps().repeats().name().toLowerCase(Locale.ROOT)))),
-                new Section("What can be read", useful),
+                new Section("What can be read", usefulRows(each -> each)),
                 new Section(
                         "One key",
                         IntStream.range(0, parameters().keys().size())
@@ -214,22 +281,34 @@ record Report(Advice advice, boolean fromRealEvents) {
         json.put("epsilon", parameters().epsilon());
         json.put("delta", parameters().delta());
         json.put("private", !fromRealEvents);
-        columns().forEach((name, outlook) -> json.put(name.replace(' ', '_'), figures(outlook)));
+        columns().forEach((name, outlook) -> json.put(name.replace(' ', '_'), figuresWithRollups(outlook)));
         return json;
     }
 
-    private static Map<String, Object> figures(Outlook outlook) {
+    private Map<String, Object> figuresWithRollups(Outlook outlook) {
+        Map<String, Object> json = figures(outlook, 0);
+        json.put("rollups", rollups.stream()
+                .filter(RollupOutlooks::wasSimulated)
+                .map(rollup -> figures(rollup.beside(outlook), rollup.keyIndex()))
+                .toList());
+        return json;
+    }
+
+    private static Map<String, Object> figures(Outlook outlook, int keyIndex) {
         Map<String, Object> json = new LinkedHashMap<>();
         Forecast forecast = outlook.forecast();
-        json.put("points", outlook.caps().points());
-        json.put("per_key", outlook.caps().perKey());
-        json.put("per_hour", outlook.caps().perHour());
-        json.put("repeats", outlook.caps().repeats().name().toLowerCase(Locale.ROOT));
+        Caps caps = outlook.parameters().capsOf(keyIndex);
+        json.put("key", outlook.parameters().keys().get(keyIndex).fields());
+        json.put("self_set", caps.selfSet());
+        json.put("points", caps.points());
+        json.put("per_key", caps.perKey());
+        json.put("per_hour", caps.perHour());
+        json.put("repeats", caps.repeats().name().toLowerCase(Locale.ROOT));
         json.put("useful_share", forecast.usefulShare());
         json.put("useful_share_of_counts", forecast.usefulShareOfCounts());
         json.put("keys_listed", forecast.keysListed());
-        json.put("stddev", typicalStddev(outlook.calibration(), 0));
-        json.put("threshold", lowestThreshold(outlook.calibration(), 0));
+        json.put("stddev", typicalStddev(outlook.calibration(), keyIndex));
+        json.put("threshold", lowestThreshold(outlook.calibration(), keyIndex));
         json.put("capped_share", forecast.cappedShare());
         json.put("capped_by_hour", forecast.cappedByHour());
         json.put("estimate_bias", outlook.estimateBias());

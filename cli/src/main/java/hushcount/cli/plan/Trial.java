@@ -19,10 +19,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
-/**
- * The product's own caps under one setting, as a bounding for one {@link Simulation}. Only the main key is followed: a
- * rollup is taken to repeat when the main key does.
- */
+/** The product's own caps under one setting, as a bounding of the keys that a {@link Population} follows. */
 public final class Trial implements Bounding {
     private final DayPlan plan;
 
@@ -50,6 +47,10 @@ public final class Trial implements Bounding {
         return plan;
     }
 
+    int keyIndex() {
+        return population.keyIndex();
+    }
+
     int tiers() {
         return TallyRule.tiers(plan.calibration().versions());
     }
@@ -58,26 +59,51 @@ public final class Trial implements Bounding {
     public void bound(Diary diary, int[] keyStates, boolean[] counted) {
         Admission admission = admissions.get();
         Arrays.fill(admission.capStates, 0);
+        int followed = keyIndex();
+        int[] mainStates = followed == 0 ? keyStates : new int[diary.size()];
         for (int event = 0; event < diary.size(); event++) {
             int minute = diary.minute(event);
-            int key = diary.firstOnKey(event);
-            IntConsumer reached = level -> activity.addAndGet(level, minute <= Activity.MINUTE ? 1 : 0);
-            Arrays.fill(admission.keyStates, keyStates[key]);
-            counted[event] = admission.fit(minute, diary.fingerprint(event)) == CapRule.Fit.FITS;
-            admission.ask(minute, reached);
-            int countedKeys = counted[event] ? admission.count(minute, diary.fingerprint(event)) : 0;
-            keyStates[key] = admission.keyStates[0];
+            long fingerprint = diary.fingerprint(event);
+            // The other rollups' caps change nothing here.
+            Arrays.fill(admission.keyStates, 0);
+            admission.keyStates[0] = mainStates[diary.firstOnMainKey(event)];
+            admission.keyStates[followed] = keyStates[diary.firstOnKey(event)];
+            boolean fits = admission.fit(minute, fingerprint) == CapRule.Fit.FITS;
+            admission.ask(minute, level -> activity.addAndGet(level, minute <= Activity.MINUTE ? 1 : 0));
+            int countedKeys = fits ? admission.count(minute, fingerprint) : 0;
+            counted[event] = (countedKeys >>> followed & 1) != 0;
+            mainStates[diary.firstOnMainKey(event)] = admission.keyStates[0];
+            keyStates[diary.firstOnKey(event)] = admission.keyStates[followed];
             int group = population.groupOf(diary.key(event));
-            admission.tally(countedKeys, diary.fingerprint(event), diary.listenerHash(), (keyIndex, tier) -> {
-                if (keyIndex == 0) {
+            admission.tally(countedKeys, fingerprint, diary.listenerHash(), (keyIndex, tier) -> {
+                if (keyIndex == followed) {
                     tallies.incrementAndGet((tiers() * group + tier) * MINUTES + minute);
                 }
             });
         }
     }
 
-    /** The day as the choice of the next day's caps sees it, if each listener stands for {@code scale}. */
-    public CapChooser.Yesterday asYesterday(double scale) {
+    /**
+     * The day after one that ran under {@code today}, as a cluster with ample memory would plan it.
+     *
+     * @param scale how many real listeners each of the population's stands for
+     */
+    public static Parameters dayAfter(Parameters today, Population population, double scale, long seed) {
+        Trial trial = new Trial(today, population, seed);
+        record Reading(Population.Reader reader, Diary diary) {}
+        Workers.run(population.listeners(), 256, () -> new Reading(population.reader(), new Diary()), (state, listener) -> {
+            state.diary.load(state.reader, listener);
+            state.diary.findRepeats();
+            trial.bound(state.diary, new int[state.diary.size()], new boolean[state.diary.size()]);
+        });
+        return trial.dayAfter(scale);
+    }
+
+    /** The same once this trial has bounded all of its population. */
+    public Parameters dayAfter(double scale) {
+        if (!plan.calibration().parameters().caps().selfSet()) {
+            return plan.calibration().parameters();
+        }
         Publisher publisher = new Publisher(plan);
         List<byte[]> keys = Activity.keys();
         List<Long> published = IntStream.range(0, keys.size())
@@ -88,8 +114,11 @@ public final class Trial implements Bounding {
                         Activity.MINUTE,
                         Math.round(scale * activity.get(level))))
                 .toList();
-        return new CapChooser.Yesterday(
-                plan.calibration().parameters().caps(), Activity.published(plan.calibration(), published), true);
+        Parameters today = plan.calibration().parameters();
+        return CapChooser.choose(
+                today,
+                new CapChooser.Yesterday(today.caps(), Activity.published(plan.calibration(), published), true),
+                CapChooser.Memory.UNLIMITED);
     }
 
     /** A tier's exact running tally over the groups from {@code first} up to {@code end}. */

@@ -1,5 +1,6 @@
 package hushcount.cli.plan;
 
+import hushcount.server.config.SettingsToml;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -40,5 +41,35 @@ class AdviceTest {
         assertThat(advice.given().forecast().cappedByHour().get(22)).isGreaterThan(0.95);
         assertThat(advice.recommended().keepsMoving()).isTrue();
         assertThat(advice.recommended().forecast().cappedByHour().get(22)).isLessThan(0.9);
+    }
+
+    @Test
+    void selfSetCapsAreShownOnTheFirstDayAndOnceSettled() {
+        Shape shape = new Shape(4_000_000, 1000, 0.5, 2, 200_000, 2000, 2.5, 0, 0, Shape.Turns.NATURAL);
+
+        Report report = Report.of(Advice.search(Audience.generated(shape, 60_000), Parameters.DEFAULT, _ -> {}), false);
+
+        assertThat(report.columns().values().stream().limit(2).map(each -> each.forecast().cappedShare()))
+                .satisfiesExactly(
+                        first -> assertThat(first).isGreaterThan(0.85),
+                        settled -> assertThat(settled).isBetween(0.05, 0.35));
+        assertThat(report.findings()).anyMatch(finding -> finding.contains("caps.expected_events"));
+    }
+
+    @Test
+    void aRollupIsSimulatedOnItsOwnKeys() {
+        Shape shape = new Shape(400_000, 30, 0.5, 2, 100_000, 300, 3, 0, 0, Shape.Turns.NATURAL);
+        Parameters settings = SettingsToml.parse(
+                        "rollups = [{key = ['region'], share = 0.1}, {key = ['track'], share = 0.1}, {key = ['label'], share = 0.1}]\ncaps.points = 400")
+                .privacy();
+        Audience audience = Audience.generated(shape, 40_000);
+        List<Outlook> main = Projection.of(audience, List.of(settings));
+
+        List<RollupOutlooks> rollups = RollupOutlooks.of(audience, main);
+
+        assertThat(main.getFirst().forecast().cappedShare()).isLessThan(0.05);
+        assertThat(rollups.get(0).beside(main.getFirst()).forecast().cappedShare()).isCloseTo(1 - 4.0 / 30, within(0.03));
+        assertThat(rollups.get(1).beside(main.getFirst()).forecast().cappedShare()).isEqualTo(main.getFirst().forecast().cappedShare());
+        assertThat(rollups.get(2).wasSimulated()).isFalse();
     }
 }
