@@ -97,8 +97,12 @@ public final class CapChooser {
             return within(points, null);
         }
         // One quiet day, or an outage, must not leave the next with far too little.
-        double fallen = Math.max(HALF_A_LEVEL * pointsFor(activity, REFUSED_WHEN_FALLING), yesterday.whole ? points / 2.0 : points);
-        double wanted = Math.clamp(Math.max(pointsFor(activity, REFUSED_WHEN_RISING), Math.min(points, fallen)), LEAST_POINTS, MOST_POINTS);
+        double fallen = Math.max(
+                HALF_A_LEVEL * pointsFor(activity, REFUSED_WHEN_FALLING), yesterday.whole ? points / 2.0 : points);
+        double wanted = Math.clamp(
+                Math.max(pointsFor(activity, REFUSED_WHEN_RISING), Math.min(points, fallen)),
+                LEAST_POINTS,
+                MOST_POINTS);
         return within(Math.max(wanted / points, points / wanted) < LEAST_CHANGE ? points : wanted, activity);
     }
 
@@ -135,7 +139,10 @@ public final class CapChooser {
     private Caps capsWith(double wanted) {
         int points =
                 BigDecimal.valueOf(Math.round(wanted)).round(new MathContext(2)).intValue();
-        int perKey = Math.clamp(Math.round(Math.sqrt(points / POINTS_PER_SQUARED_PLAY)), Caps.DEFAULT.perKey(), Caps.MAX_PER_KEY_SPACED);
+        int perKey = Math.clamp(
+                Math.round(Math.sqrt(points / POINTS_PER_SQUARED_PLAY)),
+                Caps.DEFAULT.perKey(),
+                Caps.MAX_PER_KEY_SPACED);
         return new Caps(
                 points,
                 requireNonNullElse(given.perKey(), perKey),

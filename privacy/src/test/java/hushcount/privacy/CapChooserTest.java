@@ -96,7 +96,8 @@ class CapChooserTest {
         Activity alike = published(LongStream.range(0, SAMPLE).map(_ -> demand).toArray(), 10, 0);
         Caps caps = Caps.DEFAULT;
         for (int day = 0; day < 5; day++) {
-            caps = CapChooser.choose(Parameters.DEFAULT, new Yesterday(caps, alike, true), Memory.UNLIMITED).caps();
+            caps = CapChooser.choose(Parameters.DEFAULT, new Yesterday(caps, alike, true), Memory.UNLIMITED)
+                    .caps();
         }
         assertThat(caps.points()).isBetween(demand - 2, 120);
     }

@@ -8,23 +8,35 @@ import picocli.CommandLine.Option;
 /** Runs the product's own caps, noise, listing and estimates over whole simulated days, without a cluster. */
 @Command(
         name = "accuracy",
-        description = "Measures accuracy on DP-SQLP's benchmark and on two generated days, against baselines.")
+        description = "Measures accuracy on DP-SQLP's benchmark and on generated days, against baselines.")
 public final class AccuracyBenchmark implements Runnable {
-    @Option(names = "--listeners", description = "Listeners in each day.")
+    @Option(names = "--listeners", description = "Listeners in DP-SQLP's benchmark and in each ordinary day.")
     private int listeners = 10_000_000;
 
-    @Option(names = "--seed", description = "Decides the days and the noise. The settings were chosen on seed 1.")
+    @Option(
+            names = "--seed",
+            description = "Decides the days and the noise. The settings were chosen on seed 1 of albums.")
     private long seed = 2;
+
+    @Option(names = "--sample", description = "Events from which each heavy day is projected.")
+    private int sampleEvents = 100_000_000;
 
     @Override
     public void run() {
         Figures figures = new Figures();
-        System.err.println("1/3 DP-SQLP's benchmark");
+        System.err.println("1/5 DP-SQLP's benchmark");
         SqlpComparison.run(listeners, seed, figures);
-        System.err.println("2/3 the realistic day");
-        new DayComparison(Shape.REALISTIC.withListeners(listeners), seed).addTo(figures);
-        System.err.println("3/3 the casual day");
-        figures.put("casual_day", new DayComparison(Shape.CASUAL.withListeners(listeners), seed).addTo(new Figures()));
+        System.err.println("2/5 the playlists day");
+        new DayComparison(Shape.PLAYLISTS.withListeners(listeners), seed).addTo(figures);
+        System.err.println("3/5 the albums day");
+        figures.put("albums_day", new DayComparison(Shape.ALBUMS.withListeners(listeners), seed).addTo(new Figures()));
+        System.err.println("4/5 the full-rate day");
+        HeavyDay fullRate = HeavyDay.of(Shape.FULL_RATE, seed, sampleEvents);
+        figures.put("full_rate_useful_share", fullRate.second().usefulShare())
+                .put("full_rate_first_day_useful_share", fullRate.first().usefulShare())
+                .put("full_rate", fullRate.figures());
+        System.err.println("5/5 Tidewell's day");
+        figures.put("tidewell", HeavyDay.of(Shape.TIDEWELL, seed, sampleEvents).figures());
         figures.print();
     }
 }

@@ -20,13 +20,13 @@ final class BaselineSearch {
     private static final double DELTA = Parameters.DEFAULT.delta();
     private static final List<Double> SELECTION_SHARES = List.of(0.3, 0.4, 0.5, 0.6);
     private static final List<EventCap> WITH_PER_KEY = Stream.of(
-                    caps(1, 12, 24, 40),
-                    caps(2, 40, 64, 96, 128, 160, 192, 256),
-                    caps(3, 64, 96, 128, 160, 192, 256),
-                    caps(4, 96, 128, 160))
+                    caps(1, 24, 40),
+                    caps(2, 40, 64, 96, 160, 256, 384, 512),
+                    caps(3, 96, 160, 256, 384, 512, 768),
+                    caps(4, 160, 256, 384, 512, 768))
             .flatMap(caps -> caps)
             .toList();
-    private static final List<EventCap> AS_PUBLISHED = Stream.of(32, 56, 80, 128)
+    private static final List<EventCap> AS_PUBLISHED = Stream.of(56, 128, 256, 512)
             .map(events -> new EventCap(events, events))
             .toList();
 

@@ -14,7 +14,6 @@ import hushcount.cli.plan.UsefulShare;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
 import hushcount.privacy.Caps;
-import hushcount.privacy.Estimation;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
@@ -25,29 +24,39 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The useful share of the product and of the baselines on one generated day. */
+/** The product and the baselines on one generated day, which for the product is a cluster's first day, and its second. */
 final class DayComparison {
     /** Smaller keys are within 10% only by luck, and are left out of the share with look-ups. */
     private static final int LEAST_LOOKED_UP = 20;
 
-    private static final Parameters USUAL = Parameters.DEFAULT;
-    private static final Parameters FOR_ESTIMATES = USUAL.withCaps(new Caps(32, 2, 0, Repeats.SPACED));
-    private static final Parameters FOR_COUNTS =
-            USUAL.withCaps(new Caps(192, 5, 0, Repeats.SPACED)).withEstimation(Estimation.NONE);
-    private static final Parameters PLAIN = FOR_COUNTS.withCaps(new Caps(224, 4, 0));
-    private static final Parameters LISTED = new Parameters(
-            USUAL.epsilon(), USUAL.delta(), Lookups.LISTED, USUAL.caps(), USUAL.keys(), USUAL.estimation());
+    private static final int SAMPLE_OF_DAY_BEFORE = 30_000_000;
+
+    private static final Parameters FIRST_DAY = Parameters.DEFAULT;
 
     private final Model model;
     private final long seed;
+    private final Parameters secondDay;
+    private final Parameters listed;
+    private final Parameters forCounts;
     private final Map<Parameters, Trial> trials;
     private final Simulation simulation;
 
     DayComparison(Shape shape, long seed) {
-        model = new Model(shape, seed);
+        Model dayBefore = new Model(shape, seed);
+        model = dayBefore.onDay(1);
         this.seed = seed;
+        secondDay = Forecast.dayAfter(dayBefore, SAMPLE_OF_DAY_BEFORE, FIRST_DAY);
+        listed = new Parameters(
+                secondDay.epsilon(),
+                secondDay.delta(),
+                Lookups.LISTED,
+                secondDay.caps(),
+                secondDay.keys(),
+                secondDay.estimation());
+        forCounts = FIRST_DAY.withCaps(new Caps((int) (7 * shape.eventsPerListener()), 6, 0, Repeats.SPACED));
         Population population = new GeneratedPopulation(model);
-        trials = Stream.of(USUAL, FOR_ESTIMATES, FOR_COUNTS, PLAIN, LISTED)
+        trials = Stream.of(FIRST_DAY, secondDay, listed, forCounts)
+                .distinct()
                 .collect(Collectors.toMap(each -> each, each -> new Trial(each, population, seed)));
         simulation = new Simulation(
                 population,
@@ -56,37 +65,23 @@ final class DayComparison {
                         .toList());
     }
 
+    /** The figures that name no day are the second day's. */
     Figures addTo(Figures figures) {
-        Forecast usual = forecast(USUAL);
+        Forecast second = forecast(secondDay);
         BaselineSearch search = new BaselineSearch(simulation, seed);
         BaselineSearch.Best tuned = search.sqlpTuned(false);
-        return figures.put("useful_share", usual.usefulShare())
+        return describe(second, figures)
                 .put("tuned_baseline_useful_share", tuned.usefulShare())
-                .put("times_tuned_baseline", usual.usefulShare() / tuned.usefulShare())
-                .put("useful_share_of_counts", usual.usefulShareOfCounts())
+                .put("times_tuned_baseline", second.usefulShare() / tuned.usefulShare())
                 .put("useful_share_with_lookups", withLookups())
                 .put("events", simulation.raw()[MINUTES - 1])
-                .put("keys_listed", usual.keysListed())
-                .put("capped_share", usual.cappedShare())
+                .put("minutes_to_list_hits", minutesToListHits(secondDay))
                 .put(
-                        "capped_percent_by_hour",
-                        usual.cappedByHour().stream()
-                                .map(share -> Math.round(100 * share))
-                                .toList())
-                .put("minutes_to_list_hits", minutesToListHits())
-                .put(
-                        "other_settings",
-                        new Figures()
-                                .put("lookups_listed", forecast(LISTED).usefulShare())
-                                .put(
-                                        "caps_for_estimates",
-                                        forecast(FOR_ESTIMATES).usefulShare())
-                                .put(
-                                        "caps_for_counts_without_estimates",
-                                        forecast(FOR_COUNTS).usefulShare())
-                                .put(
-                                        "squared_repeats_without_estimates",
-                                        forecast(PLAIN).usefulShare()))
+                        "first_day",
+                        describe(forecast(FIRST_DAY), new Figures())
+                                .put("minutes_to_list_hits", minutesToListHits(FIRST_DAY)))
+                .put("lookups_listed", describe(forecast(listed), new Figures()))
+                .put("caps_for_counts", describe(forecast(forCounts), new Figures()))
                 .put(
                         "baselines",
                         new Figures()
@@ -108,6 +103,21 @@ final class DayComparison {
                                         search.sqlpTuned(true).figures()));
     }
 
+    static Figures describe(Forecast forecast, Figures figures) {
+        return figures.put("useful_share", forecast.usefulShare())
+                .put("right_share", forecast.rightShare())
+                .put("count_useful_share", forecast.usefulShareOfCounts())
+                .put("points", forecast.parameters().caps().points())
+                .put("per_key", forecast.parameters().caps().perKey())
+                .put("keys_listed", forecast.keysListed())
+                .put("capped_share", forecast.cappedShare())
+                .put(
+                        "capped_percent_by_hour",
+                        forecast.cappedByHour().stream()
+                                .map(share -> Math.round(100 * share))
+                                .toList());
+    }
+
     private Trial trial(Parameters parameters) {
         return Objects.requireNonNull(trials.get(parameters));
     }
@@ -121,7 +131,8 @@ final class DayComparison {
         record Score(Releases releases, UsefulShare share) {}
         return simulation
                 .forEachKey(
-                        () -> new Score(new Releases(simulation, trial(USUAL)), new UsefulShare()), (score, key) -> {
+                        () -> new Score(new Releases(simulation, trial(secondDay)), new UsefulShare()),
+                        (score, key) -> {
                             if (key.total() >= LEAST_LOOKED_UP) {
                                 score.releases.publish(key);
                                 score.share.add(key, 0, score.releases.estimates(key, 0));
@@ -135,13 +146,13 @@ final class DayComparison {
     }
 
     /** For each hit, largest first: from its first play in the largest region to its listing there, or -1 for never. */
-    private List<Integer> minutesToListHits() {
+    private List<Integer> minutesToListHits(Parameters parameters) {
         List<Long> keys = model.hits().stream()
                 .map(hit -> GeneratedPopulation.key(hit.track(), 0))
                 .toList();
         int[] waits = new int[keys.size()];
         Arrays.fill(waits, -1);
-        simulation.forEachKey(() -> new Releases(simulation, trial(USUAL)), (releases, key) -> {
+        simulation.forEachKey(() -> new Releases(simulation, trial(parameters)), (releases, key) -> {
             int hit = keys.indexOf(key.key());
             int listed = hit < 0 ? MINUTES : releases.publish(key);
             if (listed < MINUTES) {

@@ -1,6 +1,5 @@
 package hushcount.cli.plan;
 
-import org.jspecify.annotations.Nullable;
 import hushcount.privacy.CapChooser;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
@@ -14,6 +13,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outcome of a search for caps. The budget, the keys and the estimates stay as they were given.

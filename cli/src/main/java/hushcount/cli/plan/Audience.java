@@ -1,9 +1,9 @@
 package hushcount.cli.plan;
 
-import hushcount.privacy.Parameters;
-import java.util.Optional;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
+import hushcount.privacy.Parameters;
+import java.util.Optional;
 
 /**
  * The listeners that a plan is for, and the sample of them that it simulates.
@@ -12,7 +12,12 @@ import hushcount.generator.Shape;
  */
 record Audience(Population sample, long listeners, String origin) {
     static Audience generated(Shape shape, int sampleEvents) {
-        Population all = new GeneratedPopulation(new Model(shape, 1));
+        return generated(new Model(shape, 1), sampleEvents);
+    }
+
+    static Audience generated(Model model, int sampleEvents) {
+        Shape shape = model.shape();
+        Population all = new GeneratedPopulation(model);
         int size = Math.clamp((long) (sampleEvents / shape.eventsPerListener()), 1, shape.listeners());
         return new Audience(new EvenlySpread(all, size), shape.listeners(), "simulated listeners");
     }

@@ -1,7 +1,7 @@
 package hushcount.cli.plan;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** One listener's day: for each event its minute and the key that is followed, as a number that stands for the key. */
 public final class Diary {

@@ -1,13 +1,11 @@
 package hushcount.cli.plan;
 
-import hushcount.privacy.Parameters;
-import java.util.stream.IntStream;
-import java.util.Optional;
 import hushcount.cli.api.Failure;
 import hushcount.cli.send.Destination;
 import hushcount.cli.send.Refusals;
 import hushcount.cli.send.Row;
 import hushcount.cli.send.Totals;
+import hushcount.privacy.Parameters;
 import hushcount.server.config.Minutes;
 import hushcount.wire.SipHash;
 import java.io.IOException;
@@ -16,8 +14,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers real events by listener and day. When they grow too many, it drops half of the listeners, whole. */
@@ -53,7 +53,8 @@ final class EventSample implements Destination {
         keyFields = parameters.keys().stream()
                 .map(key -> key.fields().stream().mapToInt(fields::indexOf).toArray())
                 .toArray(int[][]::new);
-        groupFields = parameters.estimation().by().stream().mapToInt(fields::indexOf).toArray();
+        groupFields =
+                parameters.estimation().by().stream().mapToInt(fields::indexOf).toArray();
         this.mostEvents = mostEvents;
         this.refusals = refusals;
     }
@@ -126,7 +127,10 @@ final class EventSample implements Destination {
                         Totals.grouped(busiest.getValue()),
                         Minutes.formatDay(busiest.getKey()),
                         eventsByDay.size() > 1 ? ", the busiest of " + eventsByDay.size() + " days in the input" : "");
-        return new Audience(new Recorded(days, keyFields.length, 0, groups.size()), listeners == null ? inInput : listeners, origin);
+        return new Audience(
+                new Recorded(days, keyFields.length, 0, groups.size()),
+                listeners == null ? inInput : listeners,
+                origin);
     }
 
     private boolean isKept(long listener) {

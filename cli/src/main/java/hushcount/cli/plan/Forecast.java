@@ -2,6 +2,7 @@ package hushcount.cli.plan;
 
 import static hushcount.privacy.Tree.MINUTES;
 
+import hushcount.generator.Model;
 import hushcount.privacy.Parameters;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -10,6 +11,7 @@ import java.util.stream.IntStream;
  * What one setting gives on one simulated day.
  *
  * @param usefulShare the useful share of rows' estimates, or of their counts where the setting has no estimates
+ * @param rightShare the share of listed rows whose same value is within 10%
  * @param usefulShareOfCounts the useful share of rows' counts
  * @param keysListed by the end of the day
  * @param cappedByHour the share of each UTC hour's events that the caps refuse
@@ -17,6 +19,7 @@ import java.util.stream.IntStream;
 public record Forecast(
         Parameters parameters,
         double usefulShare,
+        double rightShare,
         double usefulShareOfCounts,
         long keysListed,
         double cappedShare,
@@ -34,6 +37,19 @@ public record Forecast(
         return trials.stream().map(trial -> of(simulation, trial)).toList();
     }
 
+    /** Forecasts a day that is too large to simulate whole, from about so many of its events, as {@code plan} does. */
+    public static List<Forecast> projected(Model model, int sampleEvents, List<Parameters> settings) {
+        return Projection.of(Audience.generated(model, sampleEvents), settings).stream()
+                .map(Outlook::forecast)
+                .toList();
+    }
+
+    /** The settings of the day after the model's, from about so many of its events. */
+    public static Parameters dayAfter(Model model, int sampleEvents, Parameters today) {
+        Audience audience = Audience.generated(model, sampleEvents);
+        return Trial.dayAfter(today, audience.sample(), audience.scale(), 1);
+    }
+
     /** Scores a trial that was among the simulation's boundings. */
     public static Forecast of(Simulation simulation, Trial trial) {
         Score total = simulation.forEachKey(() -> new Score(new Releases(simulation, trial)), Score::add).stream()
@@ -48,6 +64,7 @@ public record Forecast(
         return new Forecast(
                 trial.plan().calibration().parameters(),
                 estimates.of(simulation),
+                estimates.rightShare(),
                 counts.of(simulation),
                 listed,
                 capped(raw, counted, 0, MINUTES),

@@ -1,13 +1,13 @@
 package hushcount.cli.plan;
 
 import hushcount.generator.EventType;
-import hushcount.privacy.KeySpec;
-import hushcount.privacy.Parameters;
-import java.util.Set;
-import java.util.List;
-import java.util.Optional;
 import hushcount.generator.ListenerDay;
 import hushcount.generator.Model;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** The generator's listeners, keyed by track and region and grouped by region. */
 public record GeneratedPopulation(Model model) implements Population {
@@ -36,7 +36,8 @@ public record GeneratedPopulation(Model model) implements Population {
     public Optional<Population> byRollup(Parameters parameters, int keyIndex) {
         KeySpec rollup = parameters.keys().get(keyIndex);
         return Set.of("track", "region", "type").containsAll(rollup.fields())
-                ? Optional.of(new ByRollup(this, keyIndex, rollup.fields(), parameters.estimation().groups(rollup)))
+                ? Optional.of(new ByRollup(
+                        this, keyIndex, rollup.fields(), parameters.estimation().groups(rollup)))
                 : Optional.empty();
     }
 
@@ -51,7 +52,8 @@ public record GeneratedPopulation(Model model) implements Population {
         };
     }
 
-    private record ByRollup(GeneratedPopulation main, int keyIndex, List<String> fields, boolean grouped) implements Population {
+    private record ByRollup(GeneratedPopulation main, int keyIndex, List<String> fields, boolean grouped)
+            implements Population {
         private static final int TYPES = EventType.values().length;
 
         @Override
@@ -80,8 +82,12 @@ public record GeneratedPopulation(Model model) implements Population {
                 int events = day.load(listener);
                 for (int event = 0; event < events; event++) {
                     int track = day.track(event);
-                    int trackAndType = (byTrack ? TYPES * track : 0) + (byType ? day.type(event).ordinal() : 0);
-                    diary.add(day.minuteOfDay(event), key(trackAndType, byRegion ? day.region() : 0), key(track, day.region()));
+                    int trackAndType = (byTrack ? TYPES * track : 0)
+                            + (byType ? day.type(event).ordinal() : 0);
+                    diary.add(
+                            day.minuteOfDay(event),
+                            key(trackAndType, byRegion ? day.region() : 0),
+                            key(track, day.region()));
                 }
             };
         }

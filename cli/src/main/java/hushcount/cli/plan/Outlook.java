@@ -1,8 +1,8 @@
 package hushcount.cli.plan;
 
-import hushcount.privacy.Parameters;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.Parameters;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -2,6 +2,7 @@ package hushcount.cli.plan;
 
 import hushcount.privacy.Parameters;
 import java.util.Optional;
+
 /** One day's listeners, which several threads can read, each more than once. */
 public interface Population {
     int listeners();

@@ -1,6 +1,5 @@
 package hushcount.cli.plan;
 
-import hushcount.privacy.Parameters;
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.privacy.Calibration;
@@ -8,6 +7,7 @@ import hushcount.privacy.Estimate;
 import hushcount.privacy.Estimator;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
+import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
 import hushcount.privacy.Tallies;
 import java.util.HashMap;
@@ -128,7 +128,8 @@ public final class Releases {
 
     private Estimator estimatorOf(KeyDay key) {
         Parameters parameters = calibration.parameters();
-        return estimatorOf(parameters.estimation().groups(parameters.keys().get(keyIndex)) ? key.group() : simulation.groups());
+        return estimatorOf(
+                parameters.estimation().groups(parameters.keys().get(keyIndex)) ? key.group() : simulation.groups());
     }
 
     private Estimator estimatorOf(int group) {

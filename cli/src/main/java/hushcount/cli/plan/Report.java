@@ -1,8 +1,5 @@
 package hushcount.cli.plan;
 
-import java.util.function.UnaryOperator;
-import java.util.Collection;
-import java.util.Optional;
 import static hushcount.cli.send.Totals.grouped;
 
 import hushcount.cli.api.Table;
@@ -12,11 +9,14 @@ import hushcount.privacy.Interval;
 import hushcount.privacy.Parameters;
 import hushcount.server.config.Minutes;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -40,7 +40,8 @@ record Report(Advice advice, List<RollupOutlooks> rollups, boolean fromRealEvent
 
     /** Simulates the rollups under the settings that are shown. */
     static Report of(Advice advice, boolean fromRealEvents) {
-        Collection<Outlook> shown = new Report(advice, List.of(), fromRealEvents).columns().values();
+        Collection<Outlook> shown =
+                new Report(advice, List.of(), fromRealEvents).columns().values();
         return new Report(advice, RollupOutlooks.of(advice.audience(), shown), fromRealEvents);
     }
 
@@ -133,24 +134,32 @@ record Report(Advice advice, List<RollupOutlooks> rollups, boolean fromRealEvent
         if (first == null) {
             return List.of();
         }
-        String course = "The caps set themselves, and would settle at %s if the nodes' memory allows. Recommended caps that differ are fixed ones."
-                .formatted(describe(settled.caps()));
+        String course =
+                "The caps set themselves, and would settle at %s if the nodes' memory allows. Recommended caps that differ are fixed ones."
+                        .formatted(describe(settled.caps()));
         return settled.caps().points() < 3 * first.caps().points()
                 ? List.of(course)
-                : List.of(course, "The first day's refuse %s. To start near the settled ones, give caps.expected_events = %d."
-                        .formatted(percent(first.forecast().cappedShare()), Advice.rounded((double) settled.events() / advice.audience().listeners())));
+                : List.of(
+                        course,
+                        "The first day's refuse %s. To start near the settled ones, give caps.expected_events = %d."
+                                .formatted(
+                                        percent(first.forecast().cappedShare()),
+                                        Advice.rounded((double) settled.events()
+                                                / advice.audience().listeners())));
     }
 
     private Optional<String> rollupFinding(RollupOutlooks rollup) {
         if (!rollup.wasSimulated()) {
-            return Optional.of("The rollup %s was not simulated: simulated listeners have only track, region and type. Give a file of events."
-                    .formatted(rollup.name()));
+            return Optional.of(
+                    "The rollup %s was not simulated: simulated listeners have only track, region and type. Give a file of events."
+                            .formatted(rollup.name()));
         }
         double capped = rollup.beside(advice.given()).forecast().cappedShare();
         double kept = (1 - capped) / (1 - advice.given().forecast().cappedShare());
-        return Optional.of(("The rollup %s leaves out %s of events, so its counts are far too low. Raise rollups.per_key and"
-                                + " rollups.points, or read its estimates.")
-                        .formatted(rollup.name(), percent(capped)))
+        return Optional.of(
+                        ("The rollup %s leaves out %s of events, so its counts are far too low. Raise rollups.per_key and"
+                                        + " rollups.points, or read its estimates.")
+                                .formatted(rollup.name(), percent(capped)))
                 .filter(_ -> 1 - kept > MUCH_OF_COUNTED);
     }
 
@@ -172,10 +181,14 @@ record Report(Advice advice, List<RollupOutlooks> rollups, boolean fromRealEvent
     private Section section(RollupOutlooks rollup) {
         int keyIndex = rollup.keyIndex();
         List<List<String>> rows = new ArrayList<>();
-        rows.add(row("points", each -> grouped(each.parameters().capsOf(keyIndex).points())));
-        rows.add(row("per_key", each -> grouped(each.parameters().capsOf(keyIndex).perKey())));
+        rows.add(
+                row("points", each -> grouped(each.parameters().capsOf(keyIndex).points())));
+        rows.add(row(
+                "per_key", each -> grouped(each.parameters().capsOf(keyIndex).perKey())));
         rows.addAll(usefulRows(rollup::beside));
-        rows.add(row("events capped, all day", each -> percent(rollup.beside(each).forecast().cappedShare())));
+        rows.add(row(
+                "events capped, all day",
+                each -> percent(rollup.beside(each).forecast().cappedShare())));
         if (hasEstimates()) {
             rows.add(row("bias of estimate", each -> signed(rollup.beside(each).estimateBias())));
         }
@@ -185,10 +198,17 @@ record Report(Advice advice, List<RollupOutlooks> rollups, boolean fromRealEvent
     private List<List<String>> usefulRows(UnaryOperator<Outlook> onKeys) {
         List<List<String>> rows = new ArrayList<>();
         if (hasEstimates()) {
-            rows.add(row("useful share, estimate", each -> percent(onKeys.apply(each).forecast().usefulShare())));
+            rows.add(row(
+                    "useful share, estimate",
+                    each -> percent(onKeys.apply(each).forecast().usefulShare())));
         }
-        rows.add(row("useful share, count", each -> percent(onKeys.apply(each).forecast().usefulShareOfCounts())));
-        rows.add(row("keys listed by midnight", each -> grouped(Advice.rounded((double) onKeys.apply(each).forecast().keysListed()))));
+        rows.add(row(
+                "useful share, count",
+                each -> percent(onKeys.apply(each).forecast().usefulShareOfCounts())));
+        rows.add(row(
+                "keys listed by midnight",
+                each -> grouped(
+                        Advice.rounded((double) onKeys.apply(each).forecast().keysListed()))));
         return rows;
     }
 
@@ -287,10 +307,12 @@ record Report(Advice advice, List<RollupOutlooks> rollups, boolean fromRealEvent
 
     private Map<String, Object> figuresWithRollups(Outlook outlook) {
         Map<String, Object> json = figures(outlook, 0);
-        json.put("rollups", rollups.stream()
-                .filter(RollupOutlooks::wasSimulated)
-                .map(rollup -> figures(rollup.beside(outlook), rollup.keyIndex()))
-                .toList());
+        json.put(
+                "rollups",
+                rollups.stream()
+                        .filter(RollupOutlooks::wasSimulated)
+                        .map(rollup -> figures(rollup.beside(outlook), rollup.keyIndex()))
+                        .toList());
         return json;
     }
 
@@ -305,6 +327,7 @@ record Report(Advice advice, List<RollupOutlooks> rollups, boolean fromRealEvent
         json.put("per_hour", caps.perHour());
         json.put("repeats", caps.repeats().name().toLowerCase(Locale.ROOT));
         json.put("useful_share", forecast.usefulShare());
+        json.put("right_share", forecast.rightShare());
         json.put("useful_share_of_counts", forecast.usefulShareOfCounts());
         json.put("keys_listed", forecast.keysListed());
         json.put("stddev", typicalStddev(outlook.calibration(), keyIndex));

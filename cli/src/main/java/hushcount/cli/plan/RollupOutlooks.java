@@ -16,11 +16,13 @@ import java.util.stream.IntStream;
 record RollupOutlooks(int keyIndex, List<String> fields, Map<Parameters, Outlook> bySetting) {
     /** For each rollup of settings that differ only in their caps, given by their outlooks on the main key. */
     static List<RollupOutlooks> of(Audience audience, Collection<Outlook> onMainKey) {
-        List<Parameters> settings = onMainKey.stream().map(Outlook::parameters).distinct().toList();
+        List<Parameters> settings =
+                onMainKey.stream().map(Outlook::parameters).distinct().toList();
         Parameters any = settings.getFirst();
         return IntStream.range(1, any.keys().size())
                 .mapToObj(keyIndex -> new RollupOutlooks(
-keyIndex, any.keys().get(keyIndex).fields(),
+                        keyIndex,
+                        any.keys().get(keyIndex).fields(),
                         audience.byRollup(any, keyIndex).stream()
                                 .flatMap(byRollup -> Projection.of(byRollup, settings).stream())
                                 .collect(Collectors.toMap(Outlook::parameters, outlook -> outlook))))

@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** The product's own caps under one setting, as a bounding of the keys that a {@link Population} follows. */
@@ -91,11 +90,12 @@ public final class Trial implements Bounding {
     public static Parameters dayAfter(Parameters today, Population population, double scale, long seed) {
         Trial trial = new Trial(today, population, seed);
         record Reading(Population.Reader reader, Diary diary) {}
-        Workers.run(population.listeners(), 256, () -> new Reading(population.reader(), new Diary()), (state, listener) -> {
-            state.diary.load(state.reader, listener);
-            state.diary.findRepeats();
-            trial.bound(state.diary, new int[state.diary.size()], new boolean[state.diary.size()]);
-        });
+        Workers.run(
+                population.listeners(), 256, () -> new Reading(population.reader(), new Diary()), (state, listener) -> {
+                    state.diary.load(state.reader, listener);
+                    state.diary.findRepeats();
+                    trial.bound(state.diary, new int[state.diary.size()], new boolean[state.diary.size()]);
+                });
         return trial.dayAfter(scale);
     }
 

@@ -2,9 +2,12 @@ package hushcount.cli.plan;
 
 import static hushcount.privacy.Tree.MINUTES;
 
-/** Sums, minute by minute, the raw events of the keys whose reported value is within 10% of their raw count. */
+/** Sums, minute by minute, the raw events of the keys whose reported value is within 10% of their raw count, and counts
+ * the rows that are. */
 public final class UsefulShare {
     private final double[] useful = new double[MINUTES];
+    private double rows;
+    private double rightRows;
 
     /** Adds a key that can be read from {@code firstMinute} on. */
     public void add(KeyDay key, int firstMinute, long[] reported) {
@@ -12,9 +15,12 @@ public final class UsefulShare {
     }
 
     void add(long[] raw, double weight, int firstMinute, long[] reported) {
+        rows += weight * (MINUTES - firstMinute);
         for (int minute = firstMinute; minute < MINUTES; minute++) {
-            useful[minute] +=
-                    10 * Math.abs(reported[minute] - raw[minute]) <= raw[minute] ? weight * (double) raw[minute] : 0;
+            if (10 * Math.abs(reported[minute] - raw[minute]) <= raw[minute]) {
+                useful[minute] += weight * (double) raw[minute];
+                rightRows += weight;
+            }
         }
     }
 
@@ -22,7 +28,14 @@ public final class UsefulShare {
         for (int minute = 0; minute < MINUTES; minute++) {
             useful[minute] += other.useful[minute];
         }
+        rows += other.rows;
+        rightRows += other.rightRows;
         return this;
+    }
+
+    /** The share of all the day's rows that are within 10%. */
+    public double rightShare() {
+        return rows == 0 ? 0 : rightRows / rows;
     }
 
     /** The mean over the minutes by which there has been an event. */

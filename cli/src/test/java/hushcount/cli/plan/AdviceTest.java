@@ -1,6 +1,5 @@
 package hushcount.cli.plan;
 
-import hushcount.server.config.SettingsToml;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import hushcount.generator.Shape;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
+import hushcount.server.config.SettingsToml;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +49,9 @@ class AdviceTest {
 
         Report report = Report.of(Advice.search(Audience.generated(shape, 60_000), Parameters.DEFAULT, _ -> {}), false);
 
-        assertThat(report.columns().values().stream().limit(2).map(each -> each.forecast().cappedShare()))
+        assertThat(report.columns().values().stream()
+                        .limit(2)
+                        .map(each -> each.forecast().cappedShare()))
                 .satisfiesExactly(
                         first -> assertThat(first).isGreaterThan(0.85),
                         settled -> assertThat(settled).isBetween(0.05, 0.35));
@@ -68,8 +70,10 @@ class AdviceTest {
         List<RollupOutlooks> rollups = RollupOutlooks.of(audience, main);
 
         assertThat(main.getFirst().forecast().cappedShare()).isLessThan(0.05);
-        assertThat(rollups.get(0).beside(main.getFirst()).forecast().cappedShare()).isCloseTo(1 - 4.0 / 30, within(0.03));
-        assertThat(rollups.get(1).beside(main.getFirst()).forecast().cappedShare()).isEqualTo(main.getFirst().forecast().cappedShare());
+        assertThat(rollups.get(0).beside(main.getFirst()).forecast().cappedShare())
+                .isCloseTo(1 - 4.0 / 30, within(0.03));
+        assertThat(rollups.get(1).beside(main.getFirst()).forecast().cappedShare())
+                .isEqualTo(main.getFirst().forecast().cappedShare());
         assertThat(rollups.get(2).wasSimulated()).isFalse();
     }
 }
