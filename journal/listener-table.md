@@ -1,5 +1,7 @@
 # The listener table
 
+The sheets described here were the first release's. [Flat slots](bounded-state.md) have replaced them.
+
 ## The problem
 
 Every copy of a ledger asks three things about every event: was this id counted, what has the listener spent, and how often

@@ -40,6 +40,7 @@ import picocli.CommandLine.ScopeType;
             GeneratorBenchmark.class,
             InterfacesBenchmark.class,
             LedgerBenchmark.class,
+            ListenersBenchmark.class,
             LookUpTiming.class,
             MainBenchmark.class,
             PeerBenchmark.class,

@@ -43,8 +43,9 @@ public final class Admission {
         keyStates = new int[parameters.keys().size()];
     }
 
-    public CapRule mainRule() {
-        return rules[0];
+    /** Sets a key's state from the listener's plays of it. Overstating either number only tightens the caps. */
+    public void setPlays(int keyIndex, int plays, int latestMinute) {
+        keyStates[keyIndex] = rules[Math.min(keyIndex, rules.length - 1)].keyState(plays, latestMinute);
     }
 
     /**

@@ -113,9 +113,17 @@ public final class CapRule {
         return perHour > 0 ? countInHour(charged, minute / 60) : charged;
     }
 
-    /** A key's state after an event that fits. Never 0. The ledger replays events in any order, so that must not matter. */
+    /** A key's state after an event that fits. Never 0. */
     public int nextKeyState(int keyState, int minute) {
-        return spaced ? (plays(keyState) + 1) << MINUTE_BITS | Math.max(keyState & MINUTE_MASK, minute) : keyState + 1;
+        return keyState(plays(keyState) + 1, Math.max(keyState & MINUTE_MASK, minute));
+    }
+
+    int keyState(int plays, int latestMinute) {
+        return spaced ? plays << MINUTE_BITS | latestMinute : plays;
+    }
+
+    public static double pointsSpent(long listener) {
+        return (double) spent(listener) / KeySpec.UNITS;
     }
 
     /** Moves the states of the keys that the rule covers past an event that fits, and returns a bit for each. */

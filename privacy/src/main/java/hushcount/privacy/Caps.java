@@ -18,6 +18,9 @@ public record Caps(
         Repeats repeats,
         @Nullable SelfSetting selfSetting) {
     public static final int MAX_POINTS = 1_000_000;
+    /** Up to this many points, a ledger remembers a listener's whole day exactly. */
+    public static final int MOST_EXACT_POINTS = 1_000;
+
     public static final int MAX_PER_KEY = 65_535;
     public static final int MAX_PER_KEY_SPACED = 31;
     public static final int MAX_PER_HOUR = 2_047;

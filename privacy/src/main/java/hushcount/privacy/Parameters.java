@@ -119,6 +119,14 @@ public record Parameters(
         return versions.rollupsHaveOwnCaps() ? keys.size() : 1;
     }
 
+    /**
+     * Whether ledgers bound what they keep of a listener for this key: a filter may overstate its plays, and the main
+     * key's ids are remembered for the lateness and not for the whole day.
+     */
+    public boolean hasLargeCaps(int keyIndex) {
+        return versions.boundsState() && capsOf(keyIndex).points() > Caps.MOST_EXACT_POINTS;
+    }
+
     /** Every field that some key needs, once, in the order of first use. */
     public List<String> fields() {
         return keys.stream().flatMap(key -> key.fields().stream()).distinct().toList();

@@ -36,6 +36,11 @@ public record RuleVersions(int capRule, int estimator) {
         return estimator >= 2;
     }
 
+    /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */
+    boolean boundsState() {
+        return capRule >= 2;
+    }
+
     private static void requireKnown(String rule, int version, int newest) {
         Require.that(
                 version >= 1 && version <= newest,

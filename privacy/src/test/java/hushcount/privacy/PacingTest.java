@@ -20,8 +20,9 @@ class PacingTest {
 
     /** Plays a new track, which is the listener's second on its key of any rollup. Returns the keys that count it. */
     private static int play(Admission admission, int minute, long id) {
-        Arrays.setAll(
-                admission.keyStates, key -> key == 0 ? 0 : admission.mainRule().nextKeyState(0, minute));
+        for (int key = 0; key < admission.keyStates.length; key++) {
+            admission.setPlays(key, key == 0 ? 0 : 1, key == 0 ? 0 : minute);
+        }
         boolean fits = admission.fit(minute, id) == Fit.FITS;
         admission.ask(minute, _ -> {});
         return fits ? admission.count(minute, id) : 0;

@@ -45,6 +45,11 @@ record Rules(
             double mostStddev,
             long leastThreshold,
             long mostThreshold) {
+        /** Whether ids expire, and a filter may overstate a heavy listener's plays. */
+        boolean hasLargeCaps() {
+            return points > Caps.MOST_EXACT_POINTS;
+        }
+
         static Kind of(JsonNode key) {
             return new Kind(
                     texts(key.required("key")),
@@ -109,6 +114,11 @@ record Rules(
     /** Whether the noise rounds to zero. */
     boolean exact() {
         return kinds.stream().allMatch(kind -> kind.mostStddev() < NEGLIGIBLE_STDDEV);
+    }
+
+    /** The share of a listener's events that fit large caps which a filter may refuse. */
+    double filterLoss() {
+        return overlaps.equals(SQUARED) ? 0.01 : 0.06;
     }
 
     double overlap(int minute, int other) {

@@ -12,12 +12,18 @@ import java.util.Map;
 final class Spending {
     private static final double ROUNDING = 1e-6;
 
+    /** A listener with fewer events has no filter, whatever tallies add. */
+    private static final int ALWAYS_EXACT_EVENTS = 120;
+    /** What a filter may have added to one listener's spending. Over many listeners it is far less. */
+    private static final double FILTER_MARGIN = 1.05;
+
     private final Rules rules;
     private final int kind;
     private final Map<Integer, List<Integer>> minutesByKey = new HashMap<>();
     private final Map<Integer, Integer> byHour = new HashMap<>();
     private double leastPoints;
     private double mostPoints;
+    private int events;
 
     Spending(Rules rules, int kind) {
         this.rules = rules;
@@ -25,6 +31,7 @@ final class Spending {
     }
 
     void add(int[] keys, int minute) {
+        events++;
         leastPoints += leastPrice(keys[kind], minute);
         mostPoints += mostPrice(keys[kind]);
         minutesByKey.computeIfAbsent(keys[kind], _ -> new ArrayList<>()).add(minute);
@@ -36,12 +43,23 @@ final class Spending {
     }
 
     boolean surelyHasRoomFor(int[] keys, int minute) {
-        return fits(mostPoints + mostPrice(keys[kind]), keys[kind], minute);
+        return fits(mostPoints * (mayHaveFilter() ? FILTER_MARGIN : 1) + mostPrice(keys[kind]), keys[kind], minute);
+    }
+
+    /** On how many keys a filter may have refused an event that surely had room, with room for chance. */
+    double mostFilterErrors() {
+        return mayHaveFilter() ? rules.filterLoss() * events + 3 * Math.sqrt(rules.filterLoss() * events) : 0;
+    }
+
+    private boolean mayHaveFilter() {
+        return caps().hasLargeCaps() && events > ALWAYS_EXACT_EVENTS;
     }
 
     /** Whether all the events that were added on a key fit, in whatever order the day's events came. */
     boolean surelyHolds(int key) {
-        return mostPoints <= caps().points() && minutesOf(key).size() <= caps().perKey();
+        return !mayHaveFilter()
+                && mostPoints <= caps().points()
+                && minutesOf(key).size() <= caps().perKey();
     }
 
     private boolean fits(double points, int key, int minute) {

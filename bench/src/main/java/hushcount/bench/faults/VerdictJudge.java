@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Judges the verdicts, one listener at a time, and works out which counts they allow. */
@@ -68,6 +70,11 @@ final class VerdictJudge {
         }
         fates.stream().filter(this::isInDoubt).forEach(this::allowFor);
         expectAcknowledged();
+        Set<Integer> overstatedKeys = new HashSet<>();
+        double mostFilterErrors = perhapsSpent.entrySet().stream()
+                .filter(account -> account.getKey().kind() == 0)
+                .mapToDouble(account -> account.getValue().mostFilterErrors())
+                .sum();
         for (Fate fate : fates) {
             if (fate.attempts().stream().allMatch(attempt -> attempt.status() == Status.RETRY)) {
                 findings.add(RECOVERY, "never got a verdict: " + fate);
@@ -75,7 +82,17 @@ final class VerdictJudge {
             if (wasForgotten(fate)) {
                 findings.add(P2_EXACTLY_ONCE, "acknowledged, then forgotten: " + fate);
             }
-            if (!fate.attempts().stream().allMatch(attempt -> isJustified(fate, attempt))) {
+            Set<Status> uncaused = fate.attempts().stream()
+                    .filter(attempt -> !isJustified(fate, attempt))
+                    .map(Attempt::status)
+                    .collect(Collectors.toCollection(HashSet::new));
+            if (uncaused.contains(Status.CAPPED)) {
+                overstatedKeys.add(keys.of(fate.play())[0]);
+                if (overstatedKeys.size() <= mostFilterErrors) {
+                    uncaused.remove(Status.CAPPED);
+                }
+            }
+            if (!uncaused.isEmpty()) {
                 findings.add(REFUSALS_ARE_JUSTIFIED, "refused without cause: " + fate);
             }
         }
@@ -124,7 +141,7 @@ final class VerdictJudge {
         }
     }
 
-    /** Once an event is acknowledged, it is a duplicate whatever its payload, and late only once its day is. */
+    /** Once an event is acknowledged, it is a duplicate whatever its payload, and late only once its id may be forgotten. */
     private boolean wasForgotten(Fate fate) {
         long acknowledged = fate.attempts().stream()
                 .filter(each -> each.status().acknowledges() || each.status() == Status.COMMITTED)

@@ -6,15 +6,14 @@ import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Twin;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The copying that a split needs, in steps between a shard's entries. The child's half is copied before the split. The
- * half that stays is copied after it, since the tables cannot delete. Neither changes what any entry leads to, so each
- * replica does this when it can. The machine's lock guards it.
+ * The copying that a split needs, in steps between a shard's entries: the child's slots are copied before the split, and
+ * the parent drops them at it. That changes nothing that an entry leads to, so each replica does it when it can. The
+ * machine's lock guards it.
  */
 final class Halves {
     enum Phase {
@@ -33,9 +32,7 @@ final class Halves {
     private final long mostHeapBytes;
 
     private @Nullable Seed leaving;
-    private @Nullable Twin staying;
     private boolean seedFailed;
-    private boolean holdsChildsListeners;
 
     Halves(Genesis genesis, Path seedDirectory, LedgerMachine.Surroundings surroundings, long mostHeapBytes) {
         this.genesis = genesis;
@@ -45,25 +42,19 @@ final class Halves {
     }
 
     Phase phase() {
-        if (staying != null || (leaving != null && !leaving.twin().hasImage())) {
+        if (leaving != null && !leaving.twin().hasImage()) {
             return Phase.COPYING;
         }
         return leaving != null || seedFailed ? Phase.READY : Phase.IDLE;
     }
 
     void beginLeaving(Ledger ledger) {
-        if (leaving == null && !seedFailed && !holdsChildsListeners) {
+        if (leaving == null && !seedFailed) {
             try {
                 leaving = newSeed(ledger.upperHalf());
             } catch (IOException e) {
                 giveUpSeed(e);
             }
-        }
-    }
-
-    void beginStaying(Ledger ledger) {
-        if (holdsChildsListeners && staying == null) {
-            staying = new Twin(genesis, ledger.image());
         }
     }
 
@@ -79,17 +70,6 @@ final class Halves {
         while (leaving != null && leaving.twin().isOvertaken(mostHeapBytes)) {
             stepLeaving();
         }
-        if (staying != null) {
-            staying.follow(entry, effects);
-            // Otherwise a shard whose entries never pause would stay behind for good, and block its node's other
-            // splits.
-            if (staying.hasImage()) {
-                staying.step();
-            }
-            while (staying.isOvertaken(mostHeapBytes)) {
-                staying.step();
-            }
-        }
     }
 
     /** Returns whether there was anything to do. */
@@ -102,40 +82,10 @@ final class Halves {
         }
     }
 
-    /** After the last step, returns the ledger that takes the present one's place. */
-    Optional<Ledger> stepStaying() {
-        Twin twin = staying;
-        if (twin == null) {
-            return Optional.empty();
-        }
-        // A twin that fails in the middle of a step must not be used again.
-        staying = null;
-        try {
-            if (twin.step() != null) {
-                staying = twin;
-                return Optional.empty();
-            }
-            holdsChildsListeners = false;
-            return Optional.of(twin.take());
-        } finally {
-            if (staying == null) {
-                twin.close();
-            }
-        }
-    }
-
     void dropLeaving() throws IOException {
         seedFailed = false;
         try (Seed _ = leaving) {
             leaving = null;
-        }
-    }
-
-    void clear() throws IOException {
-        holdsChildsListeners = false;
-        try (Twin _ = staying) {
-            staying = null;
-            dropLeaving();
         }
     }
 
@@ -144,13 +94,12 @@ final class Halves {
         while (stepLeaving()) {}
         Seed seed = leaving;
         if (seed == null || !seed.twin().canBecome(effects)) {
-            clear();
+            dropLeaving();
             seed = newSeed(split.image());
             leaving = seed;
         }
         surroundings.childBorn(split.child(), seedDirectory, seed.finish(split));
-        clear();
-        holdsChildsListeners = true;
+        dropLeaving();
     }
 
     private Seed newSeed(Image image) throws IOException {

@@ -12,7 +12,8 @@ import java.nio.file.Path;
 
 /** The file of a snapshot or a {@link Seed}: the records from which a {@link Rebuild} makes a ledger. */
 final class LedgerFile implements AutoCloseable {
-    private static final FileFormat FORMAT = new FileFormat("HCLI", 3);
+    private static final FileFormat FORMAT = new FileFormat("HCLI", 4);
+    private static final FileFormat IN_FORMAT_ONE = new FileFormat("HCLI", 3);
 
     private final Path file;
     private final ChecksummedOutput out;
@@ -24,8 +25,9 @@ final class LedgerFile implements AutoCloseable {
     }
 
     static Ledger read(Genesis genesis, Path file) throws IOException {
-        try (var in = new ChecksummedInput(file, FORMAT);
-                var rebuild = new Rebuild(genesis)) {
+        boolean formatOne = ChecksummedInput.formatOf(file, FORMAT).equals(IN_FORMAT_ONE);
+        try (var in = new ChecksummedInput(file, formatOne ? IN_FORMAT_ONE : FORMAT);
+                var rebuild = new Rebuild(genesis, formatOne)) {
             while (in.hasMore()) {
                 rebuild.add(in.readSized());
             }

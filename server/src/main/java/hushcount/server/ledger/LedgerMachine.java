@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Joins a {@link Ledger} to Raft and the disk. A snapshot is its image in one file, and links to the outbox's files. */
@@ -53,6 +52,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
 
     private @Nullable Ledger ledger;
     private @Nullable Image unfinished;
+    private boolean filesHaveChildsListeners;
     private volatile @Nullable Standing standing;
     private volatile long listenerBytes;
     private volatile long fenceFloor;
@@ -101,7 +101,11 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
 
     /** Begins to copy out the listeners of the next child, unless that is under way. */
     void prepareSplit() {
-        withLedger(halves::beginLeaving);
+        try (var _ = takeTurn()) {
+            if (ledger != null) {
+                halves.beginLeaving(ledger);
+            }
+        }
     }
 
     void callOffSplit() throws IOException {
@@ -110,17 +114,32 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         }
     }
 
-    /** Begins to free the memory of the last child's listeners, if that is still to do. */
-    void tidyAfterSplit() {
-        withLedger(halves::beginStaying);
+    /** Asks for a snapshot without the last child's listeners, if that is still to do. */
+    void forgetChildsListeners() {
+        try (var _ = takeTurn()) {
+            if (filesHaveChildsListeners) {
+                filesHaveChildsListeners = false;
+                surroundings.listenersDropped(shard);
+            }
+        }
     }
 
-    /** Takes one short step of what those began. Returns whether there may be more. */
+    /** Takes one short step of a split's copying. Returns whether there may be more. */
     boolean copySome() {
         try (var _ = takeTurn()) {
-            halves.stepStaying().ifPresent(this::replaceLedger);
-            boolean stepped = halves.stepLeaving();
-            return stepped || halves.phase() == Halves.Phase.COPYING;
+            return halves.stepLeaving() || halves.phase() == Halves.Phase.COPYING;
+        }
+    }
+
+    /** Takes one short step that frees memory, as entries do too. Returns whether there may be more. */
+    boolean tidySome() {
+        try (var _ = takeTurn()) {
+            if (ledger == null) {
+                return false;
+            }
+            boolean stepped = ledger.tidy();
+            publish(ledger);
+            return stepped;
         }
     }
 
@@ -138,6 +157,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
                 }
                 publish(current());
                 halves.follow(entry, effects);
+                filesHaveChildsListeners |= effects.split() != null;
             }
             if (effects.forgotDay()) {
                 surroundings.listenersDropped(shard);
@@ -190,7 +210,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
             standing = null;
             listenerBytes = 0;
             dropUnfinished();
-            halves.clear();
+            halves.dropLeaving();
             if (ledger != null) {
                 ledger.close();
                 ledger = null;
@@ -219,22 +239,6 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
             imageMoved.signalAll();
             unfinished = null;
         }
-    }
-
-    private void withLedger(Consumer<Ledger> action) {
-        try (var _ = takeTurn()) {
-            if (ledger != null) {
-                action.accept(ledger);
-            }
-        }
-    }
-
-    private void replaceLedger(Ledger slimmer) {
-        try (Ledger _ = ledger) {
-            ledger = slimmer;
-        }
-        publish(slimmer);
-        surroundings.listenersDropped(shard);
     }
 
     private Ledger load(Path snapshot) throws IOException {

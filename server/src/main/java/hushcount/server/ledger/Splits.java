@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * A node's work before and after splits, on a thread of its own and for one shard at a time. On a test clock nobody knows
+ * A node's work before and after splits, and the tidying of idle shards' tables, on a thread of its own and for one shard at a time. On a test clock nobody knows
  * when the minute will end, so nothing is prepared, and a shard pauses for its split.
  */
 final class Splits implements AutoCloseable {
@@ -79,6 +79,7 @@ final class Splits implements AutoCloseable {
         boolean busy = false;
         for (Copy copy : copies.values()) {
             busy |= copy.machine.splitPhase() != Phase.IDLE && copy.machine.copySome();
+            busy |= isPastRelease(copy) && copy.machine.tidySome();
         }
         for (Copy copy : copies.values()) {
             if (!anyIs(Phase.COPYING)) {
@@ -98,18 +99,25 @@ final class Splits implements AutoCloseable {
     private void beginWhatIsDue(Copy copy) throws IOException {
         LedgerShard shard = copy.shard;
         Standing standing = copy.machine.standing();
-        long intoMinute = clock.agreedMillis(shard.placement().members()).orElse(0) % Minutes.MILLIS;
-        if (onTestClock || intoMinute >= TIDY_FROM_MILLIS) {
-            copy.machine.tidyAfterSplit();
+        if (isPastRelease(copy)) {
+            copy.machine.forgetChildsListeners();
         }
         // Otherwise the view or the copy has passed a split that the other has yet to reach.
         if (standing != null && standing.range().equals(shard.range())) {
             if (shard.splitChild() == 0) {
                 copy.machine.callOffSplit();
-            } else if (!onTestClock && intoMinute >= PREPARE_FROM_MILLIS) {
+            } else if (!onTestClock && millisIntoMinute(copy) >= PREPARE_FROM_MILLIS) {
                 copy.machine.prepareSplit();
             }
         }
+    }
+
+    private boolean isPastRelease(Copy copy) {
+        return onTestClock || millisIntoMinute(copy) >= TIDY_FROM_MILLIS;
+    }
+
+    private long millisIntoMinute(Copy copy) {
+        return clock.agreedMillis(copy.shard.placement().members()).orElse(0) % Minutes.MILLIS;
     }
 
     /** A replay splits again, although the child runs already or has moved on. And an abandoned day's never starts. */

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerMachineTest implements LedgerMachine.Surroundings {
     private static final long T0 = Minutes.startMillis(NOON);
@@ -43,6 +42,7 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     Path root;
 
     private @Nullable Ledger firstState;
+    private boolean dropped;
 
     @Test
     void entriesWaitForASnapshotThatTheyHaveLeftTooFarBehind() throws Exception {
@@ -76,36 +76,29 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
             }
             long whole = machine.listenerBytes();
             split(machine);
-            machine.tidyAfterSplit();
-            int id = 60;
-            do {
-                play(machine, ++id);
-            } while (machine.copySome() && id < 63);
-            while (machine.copySome()) {}
+            while (machine.tidySome()) {}
+            assertThat(dropped).isFalse();
+            machine.forgetChildsListeners();
 
+            assertThat(dropped).isTrue();
             assertThat(machine.listenerBytes()).isLessThan(whole * 3 / 4);
-            assertRemembers(machine, id);
+            assertRemembers(machine, 60);
         }
     }
 
-    /** A saturated shard's fair lock gives the copying one step for each entry, at best. */
-    @ParameterizedTest(name = "{0} entries for each step")
-    @ValueSource(ints = {1, 4})
-    void aParentWhoseEntriesNeverPauseStillFinishesTidying(int entriesPerStep) throws Exception {
+    /** A saturated shard's fair lock may leave the background no turn. */
+    @Test
+    void entriesAloneFreeTheChildsHalf() throws Exception {
         try (var machine = machine(1)) {
             machine.reset();
-            play(machine, 1);
+            for (int id = 1; id <= 60; id++) {
+                play(machine, id);
+            }
+            long whole = machine.listenerBytes();
             split(machine);
-            machine.tidyAfterSplit();
-            int id = 1;
-            do {
-                for (int entry = 0; entry < entriesPerStep; entry++) {
-                    play(machine, ++id);
-                }
-            } while (machine.copySome() && id < 80);
+            assertRemembers(machine, 60);
 
-            assertThat(machine.splitPhase()).isEqualTo(Halves.Phase.IDLE);
-            assertRemembers(machine, id);
+            assertThat(machine.listenerBytes()).isLessThan(whole * 3 / 4);
         }
     }
 
@@ -223,7 +216,9 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     public void chunkAdded() {}
 
     @Override
-    public void listenersDropped(int shard) {}
+    public void listenersDropped(int shard) {
+        dropped = true;
+    }
 
     @Override
     public void childBorn(int child, Path snapshot, Ledger state) throws IOException {

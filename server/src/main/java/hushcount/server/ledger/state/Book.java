@@ -6,14 +6,12 @@ import hushcount.privacy.KeySpec;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
 import java.util.List;
-import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 
 /** A day's rules, made ready for the events of batches with given fields. */
 final class Book {
     final DayRules rules;
     final Admission admission;
-    final IntBinaryOperator nextMainState;
 
     private final List<KeySpec> keys;
     /** For each key, whether it has tallies by group. */
@@ -30,7 +28,6 @@ final class Book {
     Book(DayRules rules) {
         this.rules = rules;
         this.admission = new Admission(rules.calibration());
-        this.nextMainState = admission.mainRule()::nextKeyState;
         this.keys = rules.calibration().parameters().keys();
         this.grouped = new boolean[keys.size()];
         for (int key = 0; key < grouped.length; key++) {

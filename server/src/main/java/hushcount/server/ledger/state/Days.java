@@ -1,10 +1,14 @@
 package hushcount.server.ledger.state;
 
+import hushcount.privacy.Parameters;
+import hushcount.server.config.Minutes;
 import hushcount.server.ledger.table.ListenerDay;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.HashRange;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** The days whose listeners a shard still remembers: today, and around midnight its neighbours. */
 final class Days {
@@ -33,30 +37,60 @@ final class Days {
         return Arrays.stream(days).mapToLong(day -> day.table().bytes()).sum();
     }
 
-    /** That day's table, which is made if there is none. */
-    ListenerDay open(int number) {
-        for (int index = 0; index < days.length; index++) {
-            if (day(index) == number) {
-                return table(index);
-            }
-        }
-        days = Arrays.copyOf(days, days.length + 1);
-        days[days.length - 1] = new Day(number, new ListenerDay(salt));
-        return table(days.length - 1);
+    ListenerDay get(int number) {
+        return find(number).orElseThrow();
     }
 
-    /** All replicas of a child must agree on when a table is full, however each came by its listeners. */
-    void writeWeights(ByteWriter out) {
+    /** That day's table, which is made if there is none. */
+    ListenerDay open(int number, Parameters parameters, HashRange range) {
+        return find(number).orElseGet(() -> add(number, ListenerDay.empty(salt, parameters, range)));
+    }
+
+    private Optional<ListenerDay> find(int number) {
+        return Arrays.stream(days)
+                .filter(day -> day.number() == number)
+                .map(Day::table)
+                .findFirst();
+    }
+
+    private ListenerDay add(int number, ListenerDay table) {
+        days = Arrays.copyOf(days, days.length + 1);
+        days[days.length - 1] = new Day(number, table);
+        return table;
+    }
+
+    void writeLayouts(ByteWriter out) {
         out.writeVarint(days.length);
         for (Day day : days) {
-            out.writeInt(day.number()).writeLong(day.table().weight());
+            day.table().writeLayout(out.writeInt(day.number()));
         }
     }
 
-    void readWeights(ByteReader in) {
+    void readLayouts(ByteReader in) {
         for (int left = in.readCount(); left > 0; left--) {
-            open(in.readInt()).setWeight(in.readLong());
+            add(in.readInt(), ListenerDay.readLayout(salt, in));
         }
+    }
+
+    /**
+     * Lets go of what the shard's time has made needless. An id expires once the whole minute in which it was counted is
+     * behind the horizon, so the event itself is late by then.
+     */
+    void follow(Standing now) {
+        for (Day day : days) {
+            day.table().expireIdsBefore(Minutes.of(now.horizonMillis()) - Minutes.firstOf(day.number()));
+            if (day.number() < Minutes.day(now.openMinute())) {
+                day.table().keepOnlyIds();
+            }
+        }
+    }
+
+    void narrowTo(HashRange range) {
+        Arrays.stream(days).forEach(day -> day.table().narrowTo(range));
+    }
+
+    boolean tidy() {
+        return Arrays.stream(days).anyMatch(day -> day.table().tidy());
     }
 
     /** Returns whether there was anything to forget. */

@@ -4,14 +4,15 @@ import hushcount.server.ledger.table.Dump;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A ledger's state at one moment, handed out in pieces. The ledger may apply entries between two calls, though not
- * during one. The first piece holds all but the listeners; each later one is a day and some of its listeners.
+ * during one. The first piece holds all but the listeners; each later one is a day, one of its tables, and some pages of that.
  */
 public final class Image implements AutoCloseable {
-    private record DayDump(int day, Dump dump) {}
+    private record DayDump(int day, int table, Dump dump) {}
 
     private final Deque<DayDump> left = new ArrayDeque<>();
     private final ByteWriter piece = new ByteWriter();
@@ -23,8 +24,12 @@ public final class Image implements AutoCloseable {
         standing.writeTo(piece);
         outflow.writeTo(piece);
         fence.writeTo(piece);
+        days.writeLayouts(piece);
         for (int index = 0; index < days.size(); index++) {
-            left.add(new DayDump(days.day(index), days.table(index).dump(standing.range())));
+            List<Dump> dumps = days.table(index).dump(standing.range());
+            for (int table = 0; table < dumps.size(); table++) {
+                left.add(new DayDump(days.day(index), table, dumps.get(table)));
+            }
         }
         work = workLeft();
     }
@@ -50,7 +55,8 @@ public final class Image implements AutoCloseable {
                 return null;
             }
             piece.clear();
-            if (!left.getFirst().dump().step(piece.writeInt(left.getFirst().day()))) {
+            DayDump next = left.getFirst();
+            if (!next.dump().step(piece.writeInt(next.day()).writeByte(next.table()))) {
                 left.removeFirst().dump().close();
             }
         }

@@ -77,8 +77,8 @@ final class Judge {
             for (EventBatch.Cursor events = batch.cursor(); readBlock(events, now.range()); ) {
                 checkTimes(now, today);
                 keys.make(block, events.array(), eventBooks);
-                prefetch(today);
-                decideBlock(verdicts);
+                fetch();
+                decideBlock(now, verdicts);
                 addRows(today);
             }
         }
@@ -131,23 +131,23 @@ final class Judge {
         refusals[event] = refusal;
     }
 
-    private void prefetch(Book today) {
+    private void fetch() {
         for (int index = 0; index < days.size(); index++) {
-            days.table(index).prefetch(block, days.day(index) == today.rules.day() ? today.keyCount() : 0);
+            days.table(index).fetch(block);
         }
     }
 
-    private void decideBlock(Verdicts verdicts) {
+    private void decideBlock(Standing now, Verdicts verdicts) {
         for (int event = 0; event < block.size(); event++) {
-            decide(event, verdicts);
+            decide(now, event, verdicts);
         }
     }
 
-    private void decide(int event, Verdicts verdicts) {
+    private void decide(Standing now, int event, Verdicts verdicts) {
         int day = Minutes.day(minutes[event]);
         ListenerDay table = null;
         for (int index = 0; index < days.size(); index++) {
-            int counted = days.table(index).turnTo(block, event);
+            int counted = days.table(index).turnTo(event);
             if (counted >= 0) {
                 verdicts.set(indexes[event], Verdict.DUPLICATE, Minutes.firstOf(days.day(index)) + counted);
                 return;
@@ -156,13 +156,14 @@ final class Judge {
         }
         Book book = eventBooks[event];
         Verdict verdict =
-                book == null ? refusals[event] : charge(event, book, table == null ? begin(day, event) : table);
+                book == null ? refusals[event] : charge(event, book, table == null ? begin(now, book, event) : table);
         verdicts.set(indexes[event], verdict, minutes[event]);
     }
 
-    private ListenerDay begin(int day, int event) {
-        ListenerDay table = days.open(day);
-        table.turnTo(block, event);
+    private ListenerDay begin(Standing now, Book book, int event) {
+        ListenerDay table = days.open(book.rules.day(), book.rules.calibration().parameters(), now.range());
+        table.fetch(block);
+        table.turnTo(event);
         return table;
     }
 
@@ -170,21 +171,20 @@ final class Judge {
         int minuteOfDay = Minutes.ofDay(minutes[event]);
         Admission admission = book.admission;
         charging = event;
-        table.readStates(block, event, book.nextMainState, admission.capStates, admission.keyStates);
+        table.readStates(admission);
         CapRule.Fit fit = admission.fit(minuteOfDay, block.id(event));
         boolean fits = fit == CapRule.Fit.FITS;
-        boolean talliedRefusal = !fits && admission.talliesRefusal(block.id(event)) && !table.wasTallied(block, event);
-        if ((fits || talliedRefusal || admission.paces()) && !hasRoom(table, event)) {
+        boolean talliedRefusal = !fits && admission.talliesRefusal(block.id(event)) && !table.wasTallied();
+        if ((fits || talliedRefusal || admission.paces()) && !hasRoom(event)) {
             return Verdict.RETRY;
         }
         admission.ask(minuteOfDay, activity);
         if (!fits) {
             if (talliedRefusal) {
                 admission.tally(0, block.id(event), block.listenerHash(event), tallies);
-                table.noteTallied(block, event, book.nextMainState, admission.capStates);
-            } else if (admission.paces()) {
-                table.setCapState(block, event, admission.capStates[0]);
+                table.noteTallied(minuteOfDay);
             }
+            table.writeStates(admission, 0, minuteOfDay);
             return verdictFor(fit);
         }
         int countedKeys = admission.count(minuteOfDay, block.id(event));
@@ -197,7 +197,7 @@ final class Judge {
             }
         }
         admission.tally(countedKeys, block.id(event), block.listenerHash(event), tallies);
-        table.count(block, event, book.nextMainState, minuteOfDay, admission.capStates, admission.keyStates);
+        table.writeStates(admission, countedKeys, minuteOfDay);
         return Verdict.COUNTED;
     }
 
@@ -213,8 +213,8 @@ final class Judge {
     }
 
     /** Listeners share this room, so a lack of it may put an event off but never changes what the event adds. */
-    private boolean hasRoom(ListenerDay table, int event) {
-        if (table.isFull() || !outflow.hasRoomFor(minutes[event])) {
+    private boolean hasRoom(int event) {
+        if (!outflow.hasRoomFor(minutes[event])) {
             lackedRoom = true;
             return false;
         }

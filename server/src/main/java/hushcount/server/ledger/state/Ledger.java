@@ -1,10 +1,13 @@
 package hushcount.server.ledger.state;
 
+import hushcount.privacy.Caps;
+import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Origin;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.Minutes;
 import hushcount.server.ledger.outbox.Chunk;
 import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.ledger.table.FormatOne;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
@@ -79,20 +82,40 @@ public final class Ledger implements AutoCloseable {
     /** Starts from an {@link Image}'s first piece; {@link #load} must get the others. */
     public static Ledger restore(Genesis genesis, byte[] firstPiece) {
         ByteReader in = new ByteReader(firstPiece);
+        Ledger ledger = readHead(genesis, in);
+        ledger.days.readLayouts(in);
+        return ledger;
+    }
+
+    /** Starts from the first piece of a format-1 image; {@link #loadFormatOne} must get the others. */
+    static Ledger restoreFormatOne(Genesis genesis, byte[] firstPiece) {
+        return readHead(genesis, new ByteReader(firstPiece));
+    }
+
+    private static Ledger readHead(Genesis genesis, ByteReader in) {
         return new Ledger(genesis, Standing.readFrom(in), Outflow.readFrom(in, genesis), Fence.readFrom(in));
     }
 
     public void load(byte[] piece) {
         ByteReader in = new ByteReader(piece);
-        days.open(in.readInt()).load(in);
+        days.get(in.readInt()).load(in.readByte(), in);
+    }
+
+    void loadFormatOne(byte[] piece) {
+        ByteReader in = new ByteReader(piece);
+        int day = in.readInt();
+        // A day that is over has left no rules, and any exact table will do for its ids.
+        Parameters parameters = standing.rulesOf(day)
+                .map(rules -> rules.calibration().parameters())
+                .orElse(Parameters.DEFAULT.withCaps(new Caps(1, 1, 0)));
+        FormatOne.load(days.open(day, parameters, standing.range()), in);
+        tidy();
     }
 
     /** Passes the listeners on to a new ledger. This one must not be used or closed afterwards. */
     Ledger becomeChild(byte[] handover) {
         ByteReader in = new ByteReader(handover);
-        Ledger child = new Ledger(genesis, Standing.readFrom(in), Outflow.readFrom(in, genesis), new Fence(), days);
-        days.readWeights(in);
-        return child;
+        return new Ledger(genesis, Standing.readFrom(in), Outflow.readFrom(in, genesis), new Fence(), days);
     }
 
     public Standing standing() {
@@ -114,6 +137,11 @@ public final class Ledger implements AutoCloseable {
         return days.bytes();
     }
 
+    /** Takes a short step that frees memory, and says whether there was one. It changes nothing that entries lead to. */
+    public boolean tidy() {
+        return days.tidy();
+    }
+
     public Image image() {
         return new Image(standing, outflow, fence, days);
     }
@@ -130,9 +158,12 @@ public final class Ledger implements AutoCloseable {
         // Refused events are in the log too, though they leave nothing in a table.
         boolean forgotDay = days.forgetBefore(firstKept)
                 || (before.horizonMillis() > 0 && firstKept > Minutes.day(Minutes.of(before.horizonMillis())));
+        days.follow(standing);
         Split split = null;
         if (standing.openMinute() == before.openMinute()) {
             outflow.passTime(before.timeMillis(), standing.timeMillis());
+            // A seal must not wait for this.
+            tidy();
         } else if (entry.splitChild() == 0 || standing.children().contains(entry.splitChild())) {
             outflow.sealThrough(standing.openMinute() - 1, 0);
         } else {
@@ -154,12 +185,12 @@ public final class Ledger implements AutoCloseable {
         ByteWriter handover = new ByteWriter();
         upper.writeTo(handover);
         empty.writeTo(handover);
-        days.writeWeights(handover);
         // A try names its shard, so none that was sent to this one can reach the child.
         Image image = new Image(upper, empty, new Fence(), days);
         standing = standing.with(
                 halves.getFirst(),
                 Stream.concat(standing.children().stream(), Stream.of(child)).toList());
+        days.narrowTo(standing.range());
         return new Split(child, image, handover.toByteArray());
     }
 

@@ -21,22 +21,35 @@ public final class Rebuild implements AutoCloseable {
     }
 
     private final Genesis genesis;
+    private final boolean formatOne;
     private Part part = Part.IMAGE;
     private @Nullable Ledger ledger;
     private boolean lackedRoom;
 
     public Rebuild(Genesis genesis) {
+        this(genesis, false);
+    }
+
+    /** With {@code formatOne}, the image's pieces have the first stored format. */
+    public Rebuild(Genesis genesis, boolean formatOne) {
         this.genesis = genesis;
+        this.formatOne = formatOne;
     }
 
     public void add(byte[] record) {
         if (ledger == null) {
-            ledger = Ledger.restore(genesis, record);
+            ledger = formatOne ? Ledger.restoreFormatOne(genesis, record) : Ledger.restore(genesis, record);
         } else if (record.length == 0) {
             part = part == Part.IMAGE ? Part.ENTRIES : Part.HANDOVER;
         } else {
             switch (part) {
-                case IMAGE -> ledger.load(record);
+                case IMAGE -> {
+                    if (formatOne) {
+                        ledger.loadFormatOne(record);
+                    } else {
+                        ledger.load(record);
+                    }
+                }
                 case ENTRIES -> lackedRoom |= ledger.apply(Entry.decode(record)).lackedRoom();
                 case HANDOVER -> ledger = ledger.becomeChild(record);
             }

@@ -1,183 +1,158 @@
 package hushcount.server.ledger.table;
 
+import hushcount.privacy.Admission;
+import hushcount.privacy.Parameters;
 import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * What one shard's listeners had counted in one day: for each, its cap states, its event ids with their minutes, and a
- * state for each key. Nothing is shared between listeners, so none can change what another is told. Not thread-safe.
+ * What one shard's listeners had counted in one day: for each, its event ids with their minutes, and for the main key and
+ * each rollup its cap state and its plays by key. No listener can change what another is told. Not thread-safe.
  *
- * <p>{@link #turnTo} names the event that the calls after it are about. A rollup's cap state is kept as that of a
- * listener without events, who has the same hash and another tag.
+ * <p>After {@link #fetch} for a block, {@link #turnTo} names the event that the calls after it are about.
  */
 public final class ListenerDay implements AutoCloseable {
-    // A weight is about 10 bytes.
-    private static final long MOST_WEIGHT = 1_000_000_000;
-    private static final int LISTENER_WEIGHT = 16;
+    /** The main key's, and then the rollups'. Under the first cap rule all rollups share one. */
+    final List<Slots> tables;
+    /** By key index. */
+    private Lookup[] lookups;
 
-    private final Memory memory = new Memory();
-    private final SheetIndex index;
-    private final SheetPools pools;
-    private final Listener listener;
-    private final Listener ofRollup;
-    private final Prefetcher prefetcher;
-    private final List<Dump> dumps = new ArrayList<>();
-    /** What {@link #readStates} found, which a dump under way needs. */
-    private int[] keyStatesBefore = {};
+    private int event;
 
-    private long weight;
-    private boolean closed;
+    private ListenerDay(long salt, List<Layout> layouts, int keys) {
+        tables = new ArrayList<>(
+                layouts.stream().map(layout -> new Slots(layout, salt)).toList());
+        lookups = IntStream.range(0, keys)
+                .mapToObj(key -> new Lookup(tables.get(Math.min(key, tables.size() - 1)), key))
+                .toArray(Lookup[]::new);
+    }
 
-    /** @param salt unknown to producers, so that they cannot crowd one sheet; the same for all who share dumps */
-    public ListenerDay(long salt) {
-        index = new SheetIndex(memory, salt);
-        pools = new SheetPools(memory, index);
-        listener = new Listener(index, pools, salt);
-        ofRollup = new Listener(index, pools, salt);
-        prefetcher = new Prefetcher(index, listener.ids, listener.keys, listener.rollups);
+    /** The salt is unknown to producers, so that they cannot crowd one line, and the same for all who share dumps. */
+    public static ListenerDay empty(long salt, Parameters parameters, HashRange range) {
+        int keys = parameters.keys().size();
+        List<Layout> layouts = IntStream.range(0, Math.max(parameters.capRules(), Math.min(keys, 2)))
+                .mapToObj(key -> Layout.of(parameters, key))
+                .toList();
+        ListenerDay day = new ListenerDay(salt, layouts, keys);
+        day.tables.forEach(table -> table.append(range).begin());
+        return day;
+    }
+
+    /** Takes what {@link #writeLayout} wrote. It must then {@link #load} a dump of each table. */
+    public static ListenerDay readLayout(long salt, ByteReader in) {
+        int keys = in.readVarint();
+        List<Layout> layouts =
+                Stream.generate(() -> Layout.readFrom(in)).limit(in.readCount()).toList();
+        return new ListenerDay(salt, layouts, keys);
+    }
+
+    public void writeLayout(ByteWriter out) {
+        out.writeVarint(lookups.length).writeVarint(tables.size());
+        tables.forEach(table -> table.layout.writeTo(out));
     }
 
     public long bytes() {
-        return memory.bytes();
+        return tables.stream().mapToLong(Slots::bytes).sum();
     }
 
-    /** Whether nothing more may be recorded. It depends on what was recorded alone, so all replicas agree. */
-    public boolean isFull() {
-        return weight >= MOST_WEIGHT;
+    /** Finds the block's listeners, who must be in the range, and brings what their events will need into the cache. */
+    public void fetch(EventBlock block) {
+        for (Lookup lookup : lookups) {
+            lookup.fetch(block);
+        }
     }
 
-    /** What {@link #isFull} goes by. */
-    public long weight() {
-        return weight;
+    /** Returns the minute of the day in which the event's id was counted, or a negative number. */
+    public int turnTo(int eventInBlock) {
+        event = eventInBlock;
+        return lookups[0].turnTo(event);
     }
 
-    public void setWeight(long weight) {
-        this.weight = weight;
+    /** Gives the admission the states of the listener and of the event's keys, if it is no duplicate. */
+    public void readStates(Admission admission) {
+        read(admission, 0);
+        for (int key = 1; key < lookups.length; key++) {
+            lookups[key].turnTo(event);
+            read(admission, key);
+        }
     }
 
-    /** Brings what the block's events will need into the cache. */
-    public void prefetch(EventBlock block, int keyCount) {
-        prefetcher.fetch(block, keyCount);
-    }
-
-    /** Returns the minute of the day in which the event's id was counted, or -1. */
-    public int turnTo(EventBlock block, int event) {
-        listener.turnTo(block.hashes[event], block.tags[event], prefetcher.likelySlot(event));
-        int minute = listener.search(block.id(event), block.key(event, 0));
-        // Only a producer that makes up its fingerprints can meet a tallied event's complement.
-        return minute == Listener.UNCOUNTED ? 0 : minute;
+    private void read(Admission admission, int key) {
+        int plays = lookups[key].plays();
+        admission.setPlays(key, Plays.count(plays), Plays.latestMinute(plays));
+        if (key < admission.capStates.length) {
+            admission.capStates[key] = lookups[key].capState();
+        }
     }
 
     /**
-     * Fills the arrays with the states of the listener and of the event's keys, if it is no duplicate.
+     * Stores the admission's cap states, and records the event if it counted.
      *
-     * @param nextMainState the main key's state after an event, from its state before and the event's minute of the day;
-     *     the order of events must not matter to it, and it must be the same in all calls
+     * @param countedKeys a bit for each key index on which it counted
      */
-    public void readStates(
-            EventBlock block, int event, IntBinaryOperator nextMainState, long[] capStates, int[] keyStates) {
-        if (keyStatesBefore.length != keyStates.length) {
-            keyStatesBefore = new int[keyStates.length];
-        }
-        capStates[0] = listener.capState();
-        keyStates[0] = keyStatesBefore[0] = listener.mainState(block.key(event, 0), nextMainState);
-        for (int key = 1; key < keyStates.length; key++) {
-            keyStates[key] = keyStatesBefore[key] = listener.rollupState(block.key(event, key));
-        }
-        for (int rollup = 1; rollup < capStates.length; rollup++) {
-            ofRollup.turnTo(block.hashes[event], rollupTag(block, event, rollup), SheetIndex.ABSENT);
-            capStates[rollup] = ofRollup.capState();
-        }
-    }
-
-    /** Records a counted event, after {@link #readStates}, with the new states. The first cap state is not 0. */
-    public void count(
-            EventBlock block,
-            int event,
-            IntBinaryOperator nextMainState,
-            int minuteOfDay,
-            long[] capStates,
-            int[] keyStates) {
-        beforeChange(block, event, block.id(event));
-        weight += 1L + keyStates.length + (listener.capState() == 0 ? (long) LISTENER_WEIGHT * capStates.length : 0);
-        listener.setCapState(capStates[0]);
-        listener.add(block.id(event), minuteOfDay, block.key(event, 0), nextMainState);
-        for (int key = 1; key < keyStates.length; key++) {
-            listener.setRollupState(block.key(event, key), keyStates[key]);
-        }
-        setRollupCapStates(block, event, capStates);
-    }
-
-    /** Changes the main key's cap state of a listener who has one, and nothing else. */
-    public void setCapState(EventBlock block, int event, long capState) {
-        for (int dump = 0; dump < dumps.size(); dump++) {
-            dumps.get(dump).beforeCapStateChange(block.hashes[event], block.tags[event], listener.capState());
-        }
-        listener.setCapState(capState);
-    }
-
-    public boolean wasTallied(EventBlock block, int event) {
-        return listener.search(~block.id(event), 0) >= 0;
-    }
-
-    /** Records that a capped event was tallied, under the complement of its id: it is no duplicate if it comes again. */
-    public void noteTallied(EventBlock block, int event, IntBinaryOperator nextMainState, long[] capStates) {
-        beforeChange(block, event, ~block.id(event));
-        weight++;
-        listener.setCapState(capStates[0]);
-        listener.add(~block.id(event), Listener.UNCOUNTED, 0, nextMainState);
-        setRollupCapStates(block, event, capStates);
-    }
-
-    /** It may move the listener's sheets, so it comes last. */
-    private void setRollupCapStates(EventBlock block, int event, long[] capStates) {
-        for (int rollup = 1; rollup < capStates.length; rollup++) {
-            long hash = block.hashes[event];
-            int tag = rollupTag(block, event, rollup);
-            ofRollup.turnTo(hash, tag, SheetIndex.ABSENT);
-            for (int dump = 0; dump < dumps.size(); dump++) {
-                dumps.get(dump).beforeCapStateChange(hash, tag, ofRollup.capState());
+    public void writeStates(Admission admission, int countedKeys, int minuteOfDay) {
+        for (int key = 0; key < lookups.length; key++) {
+            Lookup lookup = lookups[key];
+            long capState = key < admission.capStates.length ? admission.capStates[key] : 0;
+            if ((countedKeys >>> key & 1) != 0) {
+                lookup.count(capState, minuteOfDay);
+            } else if (capState != lookup.capState()) {
+                lookup.setCapState(capState);
             }
-            ofRollup.setCapState(capStates[rollup]);
         }
     }
 
-    private static int rollupTag(EventBlock block, int event, int rollup) {
-        return block.tags[event] ^ (int) Scramble.of(rollup);
+    public boolean wasTallied() {
+        return lookups[0].wasTallied();
     }
 
-    private void beforeChange(EventBlock block, int event, long id) {
-        for (int dump = 0; dump < dumps.size(); dump++) {
-            dumps.get(dump).beforeChange(block, event, id, listener.capState(), keyStatesBefore);
+    /** Records that a capped event was tallied. It is no duplicate if it comes again. */
+    public void noteTallied(int minuteOfDay) {
+        lookups[0].noteTallied(minuteOfDay);
+    }
+
+    /** With large caps, ids that were counted before this minute of the day no longer match. */
+    public void expireIdsBefore(int minuteOfDay) {
+        tables.forEach(table -> table.expireIdsBefore(minuteOfDay));
+    }
+
+    /** Frees all that only the caps need, once no event can count in this day. */
+    public void keepOnlyIds() {
+        while (tables.size() > 1) {
+            tables.removeLast().close();
         }
+        lookups = new Lookup[] {lookups[0]};
+        tables.getFirst().forgetPlays();
     }
 
-    /** Starts to write out the listeners in a range as they are now. Events may be counted between its steps. */
-    public Dump dump(HashRange range) {
-        dumps.add(new Dump(index, range, weight, this::forget));
-        return dumps.getLast();
+    /** Drops the listeners outside a range. */
+    public void narrowTo(HashRange range) {
+        tables.forEach(table -> table.narrowTo(range));
     }
 
-    /** Takes in a piece of a dump. Pieces must come in their order. */
-    public void load(ByteReader piece) {
-        weight = Dump.load(piece, index, pools, listener);
+    /** Takes a short step that frees memory or keeps later steps short, and says whether there was one. */
+    public boolean tidy() {
+        return tables.stream().anyMatch(Slots::tidy);
+    }
+
+    /** Starts to write out each table's listeners in a range, as they are now. */
+    public List<Dump> dump(HashRange range) {
+        return tables.stream().map(table -> table.dump(range)).toList();
+    }
+
+    /** Takes in a piece of one table's dump. Pieces must come in their order. */
+    public void load(int table, ByteReader piece) {
+        Dump.load(piece, tables.get(table));
     }
 
     /** Frees the memory, as soon as no dump needs it. */
     @Override
     public void close() {
-        closed = true;
-        if (dumps.isEmpty()) {
-            memory.close();
-        }
-    }
-
-    private void forget(Dump dump) {
-        if (dumps.remove(dump) && closed) {
-            close();
-        }
+        tables.forEach(Slots::close);
     }
 }

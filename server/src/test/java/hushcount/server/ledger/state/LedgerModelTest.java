@@ -41,7 +41,19 @@ import org.junit.jupiter.api.Test;
 class LedgerModelTest {
     private static final List<Calibration> PLANS = Stream.of(
                     Parameters.DEFAULT.withCaps(new Caps(30, 3, 0)),
-                    Parameters.DEFAULT.withCaps(new Caps(2_000, 2, 150, Repeats.SPACED)),
+                    Parameters.DEFAULT.withCaps(new Caps(1_000, 2, 150, Repeats.SPACED)),
+                    Parameters.DEFAULT
+                            .withCaps(new Caps(2_000, 2, 150, Repeats.SPACED))
+                            .withVersions(RuleVersions.FIRST),
+                    // Ids expire. What a filter overstates cannot show under caps this loose, and tallies would show
+                    // it.
+                    Parameters.of(
+                            2,
+                            1e-9,
+                            Lookups.ANY,
+                            new Caps(Caps.MAX_POINTS, 1_000, 300),
+                            FIELDS,
+                            List.of(new KeySpec(List.of("track"), 0.3))),
                     Parameters.of(
                                     2,
                                     1e-9,

@@ -12,10 +12,8 @@ import hushcount.wire.Verdict;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The ledgers' rules in the plainest form: one shard, exact keys, and maps. */
@@ -33,7 +31,7 @@ final class ReferenceLedger {
     private final Map<Id, Integer> counted = new HashMap<>();
     private final Map<Holder, long[]> listenerStates = new HashMap<>();
     private final Map<Holder, Integer> keyStates = new HashMap<>();
-    private final Set<Holder> talliedAsCapped = new HashSet<>();
+    private final Map<Holder, Integer> talliedAsCapped = new HashMap<>();
     private final long startMillis;
     private long time;
     private long horizon;
@@ -49,7 +47,14 @@ final class ReferenceLedger {
         if (today != null) {
             horizon = Math.max(horizon, time - today.latenessMillis());
         }
-        counted.values().removeIf(minute -> Minutes.startMillis(Minutes.lastOf(Minutes.day(minute)) + 1) <= horizon);
+        counted.values().removeIf(this::isForgotten);
+        talliedAsCapped.values().removeIf(this::isForgotten);
+    }
+
+    private boolean isForgotten(int minute) {
+        int day = Minutes.day(minute);
+        boolean expires = rules.get(day).calibration().parameters().hasLargeCaps(0);
+        return Minutes.startMillis((expires ? minute : Minutes.lastOf(day)) + 1) <= horizon;
     }
 
     Ruling judge(Event event, List<String> fields) {
@@ -90,7 +95,8 @@ final class ReferenceLedger {
         int countedKeys = fits ? admission.count(Minutes.ofDay(minute), event.id()) : 0;
         if (fits
                 || (admission.talliesRefusal(event.id())
-                        && talliedAsCapped.add(new Holder(day.day(), event.user(), "" + event.id())))) {
+                        && talliedAsCapped.putIfAbsent(new Holder(day.day(), event.user(), "" + event.id()), minute)
+                                == null)) {
             admission.tally(
                     countedKeys,
                     event.id(),

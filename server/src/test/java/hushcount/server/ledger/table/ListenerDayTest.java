@@ -2,126 +2,214 @@ package hushcount.server.ledger.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.privacy.Admission;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.CapRule;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
+import hushcount.privacy.RuleVersions;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ListenerDayTest {
+    private static final Parameters LARGE = Parameters.DEFAULT.withCaps(new Caps(20_000, 9, 0, Repeats.SPACED));
+    private static final HashRange UPPER = HashRange.ALL.split(2).getLast();
+
     private final EventBlock block = new EventBlock(1);
+    private Parameters parameters = LARGE.withVersions(RuleVersions.FIRST);
+    private Admission admission = new Admission(Calibration.of(parameters));
 
-    @Test
-    void aDumpHoldsTheMomentOfItsStartWhileCountingGoesOn() {
-        int before = 300_000;
+    /** The original is cut into slots, expires ids and unpacks listeners while it is dumped; the copy does so later. */
+    @ParameterizedTest(name = "bounded: {0}")
+    @ValueSource(booleans = {false, true})
+    void aDumpHoldsTheMomentOfItsStartWhileCountingGoesOn(boolean bounded) {
+        use(bounded ? LARGE : parameters);
+        int before = 200_000;
         int after = before;
-        try (ListenerDay day = new ListenerDay(1);
-                ListenerDay restored = new ListenerDay(1)) {
-            for (int event = 0; event < before; event++) {
-                count(day, event);
-            }
-            try (Dump dump = day.dump(HashRange.ALL)) {
-                for (boolean more = true; more; ) {
-                    for (int stop = after + 1_000; after < stop; after++) {
-                        count(day, after);
-                    }
-                    ByteWriter piece = new ByteWriter();
-                    more = dump.step(piece);
-                    restored.load(new ByteReader(piece.toByteArray()));
+        try (ListenerDay day = empty();
+                ListenerDay undisturbed = empty();
+                ListenerDay restored = sameLayoutAs(day)) {
+            play(day, 0, before);
+            play(undisturbed, 0, before);
+            try (Dump dump = day.dump(HashRange.ALL).getFirst()) {
+                for (boolean more = true; more; after += 3_000) {
+                    play(day, after, after + 3_000);
+                    more = step(dump, restored);
                 }
             }
-            assertThat(after).isGreaterThan(before + 20_000);
-            for (int event = 0; event < after; event++) {
-                assertThat(minuteOf(restored, event)).isEqualTo(event < before ? event % 1440 : -1);
+            assertThat(after).isGreaterThan(before + 60_000);
+            restored.expireIdsBefore(firstLiveMinute(before - 1));
+            assertSame(restored, undisturbed, after);
+
+            play(restored, before, after);
+            assertSame(restored, day, after);
+            assertThat(minuteOf(day, 0) < 0).isEqualTo(bounded);
+        }
+    }
+
+    @ParameterizedTest(name = "bounded: {0}")
+    @ValueSource(booleans = {false, true})
+    void aSplitHandsOverTheUpperListenersAndFreesTheirMemory(boolean bounded) {
+        use(bounded ? LARGE : parameters);
+        int events = 300_000;
+        try (ListenerDay whole = empty();
+                ListenerDay parent = empty();
+                ListenerDay child = sameLayoutAs(parent)) {
+            play(whole, 0, events);
+            play(parent, 0, events);
+            try (Dump dump = parent.dump(UPPER).getFirst()) {
+                parent.narrowTo(HashRange.ALL.split(2).getFirst());
+                while (step(dump, child)) {}
             }
-            for (int event = before; event < after; event++) {
-                count(restored, event);
-            }
-            for (int event = 0; event < after; event++) {
-                assertThat(minuteOf(day, event)).isEqualTo(event % 1440).isEqualTo(minuteOf(restored, event));
-                assertThat(statesOf(restored, event)).isEqualTo(statesOf(day, event));
+            child.expireIdsBefore(firstLiveMinute(events - 1));
+            while (parent.tidy()) {}
+
+            assertThat(parent.bytes()).isLessThan(whole.bytes() * 3 / 4);
+            for (int event = 0; event < events; event += 7) {
+                ListenerDay half = UPPER.contains(load(event).hashes[0]) ? child : parent;
+                assertThat(answers(half, event)).isEqualTo(answers(whole, event));
             }
         }
     }
 
-    @Test
-    void everyBitOfAnIdCounts() {
-        try (ListenerDay day = new ListenerDay(1)) {
-            count(day, load(5, 0, 0), 9);
+    @ParameterizedTest(name = "after {0} other events")
+    @ValueSource(ints = {0, 30, 500})
+    void everyBitOfAnIdAndOfItsListenerCounts(int others) {
+        try (ListenerDay day = empty()) {
+            for (int listener = 0; listener < 2; listener++) {
+                for (int event = 1; event <= others; event++) {
+                    count(day, load(listener, 0, 3L * event, event), 1);
+                }
+            }
+            count(day, load(0, 0, 0, 0), 9);
             for (int bit = 0; bit < Long.SIZE; bit++) {
-                assertThat(day.turnTo(load(5, 1L << bit, 0), 0)).isEqualTo(-1);
+                assertThat(turnTo(day, load(0, 0, 1L << bit, 0))).isNegative();
+                assertThat(turnTo(day, load(1L << bit, 0, 0, 0))).isNegative();
+                assertThat(turnTo(day, load(0, 1 << bit, 0, 0))).isNegative();
             }
-            assertThat(day.turnTo(load(5, 0, 0), 0)).isEqualTo(9);
+            assertThat(turnTo(day, load(0, 0, 0, 0))).isEqualTo(9);
         }
     }
 
-    /** The hard case for memory: every event has a new key, and all listeners outgrow each size together. */
     @Test
-    void memoryFollowsTheEvents() {
-        int events = 1_500_000;
-        for (int each : new int[] {30, 3_000}) {
-            try (ListenerDay day = new ListenerDay(1)) {
-                for (int event = 0; event < events; event++) {
-                    count(day, load(event % (events / each), event, event), 0);
-                }
-                assertThat(day.bytes()).isLessThan(18L * events + 64L * events / each + (2 << 20));
+    void aListedEventTakesLittleMoreThanItsFourteenBytes() {
+        int listeners = 20_000;
+        int events = 50 * listeners;
+        try (ListenerDay day = empty()) {
+            for (int event = 0; event < events; event++) {
+                count(day, load(Scramble.of(event % listeners), 0, event, event), 0);
             }
+            while (day.tidy()) {}
+            assertThat(day.bytes()).isLessThan(16L * events + (2 << 20));
         }
     }
 
     @Test
     void aDumpOutlivesItsDay() {
-        ListenerDay day = new ListenerDay(1);
-        count(day, 1);
-        try (Dump dump = day.dump(HashRange.ALL);
-                ListenerDay restored = new ListenerDay(1)) {
+        ListenerDay day = empty();
+        play(day, 1, 2);
+        try (Dump dump = day.dump(HashRange.ALL).getFirst();
+                ListenerDay restored = sameLayoutAs(day)) {
             day.close();
-            ByteWriter piece = new ByteWriter();
-            assertThat(dump.step(piece)).isFalse();
-            restored.load(new ByteReader(piece.toByteArray()));
-            assertThat(minuteOf(restored, 1)).isEqualTo(1);
+            assertThat(step(dump, restored)).isFalse();
+            assertThat(minuteOf(restored, 1)).isZero();
+        }
+        assertThat(day.bytes()).isZero();
+    }
+
+    private void use(Parameters chosen) {
+        parameters = chosen;
+        admission = new Admission(Calibration.of(chosen));
+    }
+
+    private ListenerDay empty() {
+        return ListenerDay.empty(1, parameters, HashRange.ALL);
+    }
+
+    private static ListenerDay sameLayoutAs(ListenerDay day) {
+        ByteWriter layout = new ByteWriter();
+        day.writeLayout(layout);
+        return ListenerDay.readLayout(1, new ByteReader(layout.toByteArray()));
+    }
+
+    private static boolean step(Dump dump, ListenerDay into) {
+        ByteWriter piece = new ByteWriter();
+        boolean more = dump.step(piece);
+        into.load(0, new ByteReader(piece.toByteArray()));
+        return more;
+    }
+
+    private void assertSame(ListenerDay actual, ListenerDay expected, int events) {
+        assertThat(IntStream.range(0, events)
+                        .filter(event -> !answers(actual, event).equals(answers(expected, event))))
+                .isEmpty();
+    }
+
+    /** The id's minute, and the states that a new event on its key would meet. */
+    private List<Number> answers(ListenerDay day, int event) {
+        int minute = Math.max(-1, minuteOf(day, event));
+        block.ids[0]++;
+        turnTo(day, block);
+        day.readStates(admission);
+        return List.of(minute, admission.capStates[0], admission.keyStates[0]);
+    }
+
+    private static int minuteFor(int event) {
+        return event / 1_000;
+    }
+
+    private static int firstLiveMinute(int event) {
+        return minuteFor(event) - 60;
+    }
+
+    private void play(ListenerDay day, int from, int to) {
+        for (int event = from; event < to; event++) {
+            day.expireIdsBefore(firstLiveMinute(event));
+            count(day, load(event), minuteFor(event));
+            if (event % 1_000 == 0) {
+                day.tidy();
+            }
         }
     }
 
     /** Listeners have from one event to tens of thousands, and their ids are as regular as can be. */
     private EventBlock load(int event) {
         SplittableRandom random = new SplittableRandom(event);
-        return load(random.nextInt(1 << random.nextInt(16)), (long) event << 16, random.nextInt(2_000));
+        long listener = Scramble.of(random.nextInt(1 << random.nextInt(18)));
+        return load(listener, 0, (long) event << 16, random.nextInt(1 << random.nextInt(24)));
     }
 
-    private EventBlock load(long listener, long id, long key) {
+    private EventBlock load(long hash, int tag, long id, long key) {
         block.clear();
-        block.setKey(block.add(listener, 0, id), 0, Scramble.of(key));
+        block.setKey(block.add(hash, tag, id), 0, Scramble.of(key));
         return block;
     }
 
-    private void count(ListenerDay day, int event) {
-        count(day, load(event), event % 1440);
-    }
-
-    private static void count(ListenerDay day, EventBlock block, int minute) {
-        day.prefetch(block, 1);
-        day.turnTo(block, 0);
-        int[] states = new int[1];
-        long[] capStates = new long[1];
-        day.readStates(block, 0, ListenerDayTest::next, capStates, states);
-        capStates[0]++;
-        day.count(block, 0, ListenerDayTest::next, minute, capStates, states);
-    }
-
-    private static int next(int state, int minute) {
-        return state + 1 + minute % 3;
+    /** An event that does not fit is remembered as a tallied one is. */
+    private void count(ListenerDay day, EventBlock event, int minute) {
+        turnTo(day, event);
+        day.readStates(admission);
+        if (admission.fit(minute, 0) == CapRule.Fit.FITS) {
+            day.writeStates(admission, admission.count(minute, 0), minute);
+        } else {
+            day.noteTallied(minute);
+        }
     }
 
     private int minuteOf(ListenerDay day, int event) {
-        return day.turnTo(load(event), 0);
+        return turnTo(day, load(event));
     }
 
-    private long statesOf(ListenerDay day, int event) {
-        day.turnTo(load(event), 0);
-        int[] states = new int[1];
-        long[] capStates = new long[1];
-        day.readStates(block, 0, ListenerDayTest::next, capStates, states);
-        return (capStates[0] << Character.SIZE) + states[0];
+    private static int turnTo(ListenerDay day, EventBlock event) {
+        day.fetch(event);
+        return day.turnTo(0);
     }
 }

@@ -1,0 +1,186 @@
+package hushcount.bench;
+
+import hushcount.generator.ListenerDay;
+import hushcount.generator.Model;
+import hushcount.generator.Shape;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
+import hushcount.privacy.RuleVersions;
+import hushcount.privacy.Tree;
+import hushcount.server.cluster.Origin;
+import hushcount.server.config.Genesis;
+import hushcount.server.config.Minutes;
+import hushcount.server.config.Settings;
+import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Entry;
+import hushcount.server.ledger.state.Ledger;
+import hushcount.wire.EventBatch;
+import hushcount.wire.HashRange;
+import hushcount.wire.Verdict;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Generated listeners' whole day, and the two hours after it, through one ledger replica's state machine. Large caps are
+ * run again under the first cap rule, whose memory is exact, to find what the filters refuse.
+ */
+@Command(name = "listeners", description = "A listener's memory through a whole day, and what bounding it refuses.")
+final class ListenersBenchmark implements Runnable {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final int DAY = 20_517;
+    private static final int MINUTES_AFTER = 120;
+    private static final int EVENTS_PER_ENTRY = 5_000;
+
+    /** The shape's listeners whose day has from {@code fewest} to {@code most} events. */
+    private record Kind(Shape shape, int fewest, int most, Caps caps) {}
+
+    private static final Map<String, Kind> KINDS = new TreeMap<>(Map.of(
+            "ordinary", new Kind(Shape.REALISTIC, 1, Integer.MAX_VALUE, Caps.DEFAULT),
+            "heavy_squared", new Kind(Shape.FULL_RATE, 2_500, 3_500, new Caps(4_000, 4, 0)),
+            "heavy_spaced", new Kind(Shape.FULL_RATE, 2_500, 3_500, new Caps(3_500, 8, 0, Repeats.SPACED)),
+            "tidewell", new Kind(Shape.TIDEWELL, 1, Integer.MAX_VALUE, new Caps(8_000, 8, 0, Repeats.SPACED))));
+
+    /** For each minute, its events: the listener's number, 8 bits of its region and 27 of the track. */
+    private record Traffic(int listeners, List<long[]> byMinute) {}
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Outcome(long events, long counted, long nanos, long slowestNanos, long[] bytesByMinute) {}
+
+    @Option(names = "--events", description = "Events in the day of each kind of listener, roughly.")
+    private int events = 40_000_000;
+
+    @Option(names = "--kinds", split = ",", description = "The kinds of listener.")
+    private List<String> kinds = List.copyOf(KINDS.keySet());
+
+    private final Genesis genesis = Genesis.create(List.of(), Settings.DEFAULT, List.of(), null);
+
+    @Override
+    public void run() {
+        Figures figures = new Figures();
+        KINDS.forEach((name, kind) -> {
+            if (kinds.contains(name)) {
+                figures.put(name, measure(kind));
+            }
+        });
+        figures.print();
+    }
+
+    private Figures measure(Kind kind) {
+        Traffic traffic = generate(kind);
+        Parameters parameters = Parameters.DEFAULT.withCaps(kind.caps());
+        Outcome exact = play(traffic, parameters.withVersions(RuleVersions.FIRST));
+        Outcome outcome = play(traffic, parameters);
+        long[] bytes = outcome.bytesByMinute();
+        return new Figures()
+                .put("listeners", traffic.listeners())
+                .put("events_each", (double) outcome.events() / traffic.listeners())
+                .put("counted_share", (double) outcome.counted() / outcome.events())
+                .put("lost_share", 1 - (double) outcome.counted() / exact.counted())
+                .put("ns_per_event", (double) outcome.nanos() / outcome.events())
+                .put("exact_ns_per_event", (double) exact.nanos() / exact.events())
+                .put("slowest_entry_ms", outcome.slowestNanos() / 1e6)
+                .put("most_bytes_each", LongStream.of(bytes).max().orElseThrow() / traffic.listeners())
+                .put(
+                        "exact_bytes_each",
+                        LongStream.of(exact.bytesByMinute()).max().orElseThrow() / traffic.listeners())
+                .put(
+                        "bytes_each_every_2h",
+                        Stream.iterate(119, minute -> minute < bytes.length, minute -> minute + 120)
+                                .map(minute -> bytes[minute] / traffic.listeners())
+                                .toList());
+    }
+
+    private Traffic generate(Kind kind) {
+        ListenerDay day = new ListenerDay(new Model(kind.shape(), 1));
+        List<LongStream.Builder> byMinute =
+                Stream.generate(LongStream::builder).limit(Tree.MINUTES).toList();
+        SplittableRandom random = new SplittableRandom(1);
+        int listeners = 0;
+        for (long made = 0; made < events; ) {
+            int size = day.load(random.nextInt(kind.shape().listeners()));
+            if (size >= kind.fewest() && size <= kind.most()) {
+                long listener = (long) listeners++ << 8 | day.region();
+                for (int event = 0; event < size; event++) {
+                    byMinute.get(day.minuteOfDay(event)).add(listener << 27 | day.track(event));
+                }
+                made += size;
+            }
+        }
+        return new Traffic(
+                listeners,
+                byMinute.stream()
+                        .map(minute -> shuffle(minute.build().toArray(), random))
+                        .toList());
+    }
+
+    private static long[] shuffle(long[] values, SplittableRandom random) {
+        for (int last = values.length - 1; last > 0; last--) {
+            int other = random.nextInt(last + 1);
+            long value = values[other];
+            values[other] = values[last];
+            values[last] = value;
+        }
+        return values;
+    }
+
+    /** Only the first day's events are counted and timed. */
+    private Outcome play(Traffic traffic, Parameters parameters) {
+        Origin.Shard shard = new Origin.Shard(1, HashRange.ALL);
+        List<DayRules> rules = Stream.of(DAY, DAY + 1)
+                .map(day -> new DayRules(
+                        day, Calibration.of(parameters), Duration.ofHours(1).toMillis(), 0))
+                .toList();
+        SplittableRandom ids = new SplittableRandom(2);
+        long[] bytes = new long[Tree.MINUTES + MINUTES_AFTER];
+        long judged = 0;
+        long counted = 0;
+        long nanos = 0;
+        long slowest = 0;
+        try (Ledger ledger = Ledger.empty(genesis, new Origin(Minutes.firstOf(DAY), 0, List.of(shard)), shard)) {
+            ledger.apply(new Entry(rules, 0, 0, List.of()));
+            for (int minute = 0; minute < bytes.length; minute++) {
+                long time = Minutes.startMillis(Minutes.firstOf(DAY) + minute);
+                long[] plays = traffic.byMinute().get(minute % Tree.MINUTES);
+                for (int from = 0; from < plays.length; from += EVENTS_PER_ENTRY) {
+                    EventBatch batch = batch(plays, from, time, ids);
+                    long start = THREADS.getCurrentThreadCpuTime();
+                    Ledger.Effects effects = ledger.apply(new Entry(List.of(), time, 0, List.of(batch)));
+                    long took = THREADS.getCurrentThreadCpuTime() - start;
+                    slowest = Math.max(slowest, took);
+                    if (minute < Tree.MINUTES) {
+                        nanos += took;
+                        judged += batch.count();
+                        counted += effects.verdicts().getFirst().count(Verdict.COUNTED);
+                    }
+                }
+                long start = THREADS.getCurrentThreadCpuTime();
+                while (ledger.tidy()) {}
+                nanos += minute < Tree.MINUTES ? THREADS.getCurrentThreadCpuTime() - start : 0;
+                bytes[minute] = ledger.listenerBytes();
+            }
+        }
+        return new Outcome(judged, counted, nanos, slowest, bytes);
+    }
+
+    private static EventBatch batch(long[] plays, int from, long time, SplittableRandom ids) {
+        EventBatch.Writer writer = new EventBatch.Writer(Parameters.DEFAULT.fields());
+        for (int event = from; event < Math.min(plays.length, from + EVENTS_PER_ENTRY); event++) {
+            int listener = (int) (plays[event] >>> 35);
+            writer.add(new SplittableRandom(listener).nextLong(), listener, ids.nextLong(), time)
+                    .value("4uLU6hMCjMI75" + (100_000_000 + (plays[event] & (1 << 27) - 1)))
+                    .value("R" + (plays[event] >>> 27 & 0xff));
+        }
+        return writer.finish();
+    }
+}

@@ -1,0 +1,157 @@
+package hushcount.server.ledger.table;
+
+/**
+ * A slot's records, numbered in order of arrival, and an index that finds them by the listener's 96 bits. A record never
+ * moves within its slot. The index follows from the records, so it is not stored.
+ *
+ * <pre>
+ * bucket: eight listeners' numbers (3 each), eight marks (1 each); a full one spills into the next
+ * </pre>
+ */
+final class Listeners {
+    /** The first record stays empty and stands for every listener who is not here, which spares readers a branch. */
+    static final int NONE = 0;
+
+    private static final int MOST = 1 << 24;
+
+    private static final int BUCKET_BYTES = 32;
+    private static final int NUMBER_BYTES = 3;
+    private static final int NUMBER_MASK = (1 << (Byte.SIZE * NUMBER_BYTES)) - 1;
+    private static final int MARKS = 24;
+    private static final int FEWEST_BUCKETS = PagePool.PAGE_BYTES / BUCKET_BYTES;
+    /** Of eight, on average. */
+    private static final int MOST_IN_BUCKET = 5;
+
+    private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+    private static final long ALL_IN_USE = EACH_BYTE << 7;
+
+    final Region records;
+    final int recordBytes;
+    private final Region buckets;
+    private final long salt;
+
+    Listeners(PagePool pool, int recordBytes, long salt) {
+        this.records = new Region(pool, recordBytes);
+        this.recordBytes = recordBytes;
+        this.buckets = new Region(pool, BUCKET_BYTES);
+        this.salt = salt;
+        buckets.add(FEWEST_BUCKETS);
+    }
+
+    int size() {
+        return records.size();
+    }
+
+    int pages() {
+        return records.pages() + buckets.pages();
+    }
+
+    long head(int number) {
+        return records.address(number);
+    }
+
+    /** Producers choose both hash and tag, but lack the salt. The top bit is set, so that no mark is 0. */
+    long code(long hash, int tag) {
+        return Scramble.of((hash ^ salt) + tag * 0x9e3779b97f4a7c15L) | Long.MIN_VALUE;
+    }
+
+    /** The bucket at which a search starts. */
+    long home(long code) {
+        return bucket(code, 0);
+    }
+
+    /** What {@link #find} most likely answers, without a look at any record. */
+    static int guess(long home, long code) {
+        long matches = compare(Memory.getLong(home, MARKS), code);
+        return numberAt(home, matches) & (int) ((matches | -matches) >> (Long.SIZE - 1));
+    }
+
+    private static boolean isFull(long bucket) {
+        return Memory.getLong(bucket, MARKS) < 0;
+    }
+
+    int find(long hash, int tag) {
+        long code = code(hash, tag);
+        for (int step = 0; ; step++) {
+            long bucket = bucket(code, step);
+            for (long matches = compare(Memory.getLong(bucket, MARKS), code); matches != 0; matches &= matches - 1) {
+                if (Head.is(records.address(numberAt(bucket, matches)), hash, tag)) {
+                    return numberAt(bucket, matches);
+                }
+            }
+            if (!isFull(bucket)) {
+                return NONE;
+            }
+        }
+    }
+
+    /** Makes the first record, unless the records are to be loaded. */
+    void begin(int listed) {
+        Head.setListed(head(records.add(1)), listed);
+    }
+
+    /** Enters a listener who is not there yet. */
+    int add(long hash, int tag, int listed) {
+        if (size() == MOST) {
+            throw new IllegalStateException("too many listeners have the same hash");
+        }
+        int number = records.add(1);
+        Head.begin(records.address(number), hash, tag, listed);
+        if (size() > MOST_IN_BUCKET * buckets.size()) {
+            reindex();
+        } else {
+            index(code(hash, tag), number);
+        }
+        return number;
+    }
+
+    /** Makes the index anew, with room for the records. */
+    void reindex() {
+        buckets.clear();
+        buckets.add(Math.max(FEWEST_BUCKETS, 2 * Integer.highestOneBit(size() / MOST_IN_BUCKET)));
+        long[] codes = new long[size()];
+        // A loop this short keeps many records' cache misses under way at once.
+        for (int number = 0; number < codes.length; number++) {
+            long head = records.address(number);
+            codes[number] = code(Head.hash(head), Head.tag(head));
+        }
+        for (int number = NONE + 1; number < codes.length; number++) {
+            index(codes[number], number);
+        }
+    }
+
+    void clear() {
+        records.clear();
+        buckets.clear();
+    }
+
+    private void index(long code, int number) {
+        long bucket = home(code);
+        for (int step = 1; isFull(bucket); step++) {
+            bucket = bucket(code, step);
+        }
+        long marks = Memory.getLong(bucket, MARKS);
+        int place = Long.bitCount(marks & ALL_IN_USE);
+        // The fourth byte lands on the next place, which is free, or on a mark, which is written again.
+        Memory.putInt(bucket, NUMBER_BYTES * place, number);
+        Memory.putLong(bucket, MARKS, marks | markOf(code) << (place * Byte.SIZE));
+    }
+
+    private long bucket(long code, int step) {
+        return buckets.address((int) (code >>> Integer.SIZE) + step & buckets.size() - 1);
+    }
+
+    private static long markOf(long code) {
+        return code >>> (Long.SIZE - Byte.SIZE);
+    }
+
+    /** The top bit of each mark that is the code's, and of no other. */
+    private static long compare(long marks, long code) {
+        long differences = marks ^ markOf(code) * EACH_BYTE;
+        return ~((differences & ~ALL_IN_USE) + ~ALL_IN_USE | differences) & ALL_IN_USE;
+    }
+
+    private static int numberAt(long bucket, long matches) {
+        return Memory.getInt(bucket, NUMBER_BYTES * (Long.numberOfTrailingZeros(matches) >>> 3)) & NUMBER_MASK;
+    }
+}

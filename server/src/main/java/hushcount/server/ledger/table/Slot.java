@@ -1,0 +1,246 @@
+package hushcount.server.ledger.table;
+
+import static hushcount.server.ledger.table.EventLists.UNCOUNTED;
+import static hushcount.server.ledger.table.FingerprintTable.NOWHERE;
+
+import hushcount.privacy.Tree;
+import hushcount.wire.HashRange;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * All that a table holds of the listeners in one range of hashes, in flat regions. A listener's first events are in a
+ * list. When that is full the listener is unpacked for good: its ids go into one table for the whole slot, and its keys into
+ * another or, if the layout is bounded, into a filter.
+ */
+final class Slot {
+    private static final long KEY_BITS = -1L << Integer.SIZE;
+
+    final HashRange range;
+    final Listeners listeners;
+    final FingerprintTable ids;
+    final FingerprintTable keys;
+    final PlayFilter filter;
+    EventLists lists;
+
+    private final PagePool pool;
+    private final Layout layout;
+    private final long salt;
+    private int firstLiveMinute;
+
+    Slot(PagePool pool, Layout layout, long salt, HashRange range) {
+        this.pool = pool;
+        this.layout = layout;
+        this.salt = salt;
+        this.range = range;
+        listeners = new Listeners(pool, layout.hasLists() ? Head.RECORD_BYTES : Head.BYTES, salt);
+        lists = new EventLists(pool);
+        ids = new FingerprintTable(pool, -1, salt);
+        keys = new FingerprintTable(pool, KEY_BITS, salt);
+        filter = new PlayFilter(pool, layout);
+    }
+
+    /** For a slot that is not to be loaded. */
+    void begin() {
+        listeners.begin(listedAtFirst());
+    }
+
+    /** What a dump holds, in its order. */
+    List<Region> regions() {
+        return List.of(listeners.records, lists.chunks, ids.lines, keys.lines, filter.lines);
+    }
+
+    void finishLoading() {
+        listeners.reindex();
+        lists.countDead(listeners);
+        ids.recount();
+        keys.recount();
+    }
+
+    long bytes() {
+        return (long) PagePool.PAGE_BYTES
+                * (listeners.pages()
+                        + lists.chunks.pages()
+                        + ids.lines.pages()
+                        + keys.lines.pages()
+                        + filter.lines.pages());
+    }
+
+    static long keyWord(int key, int plays) {
+        return (long) key << Integer.SIZE | plays;
+    }
+
+    /** Returns the listener's number, after entering it if need be. */
+    int enter(long hash, int tag) {
+        int listener = listeners.find(hash, tag);
+        return listener != Listeners.NONE ? listener : listeners.add(hash, tag, listedAtFirst());
+    }
+
+    private int listedAtFirst() {
+        return layout.hasLists() ? 0 : Head.UNPACKED;
+    }
+
+    /** It covers a dump's need to know of the head's other changes for the same event, so it comes before them. */
+    void setCapState(long head, long state) {
+        pool.beforeWrite(head, Head.BYTES);
+        Head.setCapState(head, state);
+    }
+
+    /** Returns the complement of the minute of a live id, or else the key's {@link Plays}. */
+    int search(int listener, long head, long id, int key) {
+        if (Head.listed(head) != Head.UNPACKED) {
+            return lists.search(head, id, key, firstLiveMinute);
+        }
+        long entry = ids.find(listener, id);
+        if (entry != NOWHERE) {
+            return ~FingerprintTable.minute(entry);
+        }
+        return plays(listener, head, key);
+    }
+
+    /** A filter holds only a key's first plays. The few keys with more are in the table too. */
+    private int plays(int listener, long head, int key) {
+        if (filter.lines.size() == 0) {
+            return exactPlays(listener, key);
+        }
+        int plays = filter.get(head, key);
+        return Plays.count(plays) < PlayFilter.MOST_PLAYS ? plays : Math.max(plays, exactPlays(listener, key));
+    }
+
+    private boolean goesInFilter(int playsBefore) {
+        return layout.bounded() && Plays.count(playsBefore) < PlayFilter.MOST_PLAYS;
+    }
+
+    /** Adds an event that was not found. With {@link EventLists#UNCOUNTED} in its minute, it adds the id alone. */
+    void add(int listener, long head, long id, int key, int playsBefore, int minute) {
+        if (Head.listed(head) == Head.UNPACKED) {
+            addId(listener, id, minute);
+            if (minute < UNCOUNTED && goesInFilter(playsBefore)) {
+                filter.add(head, key, Plays.count(playsBefore), minute);
+            } else if (minute < UNCOUNTED) {
+                setExactPlays(listener, key, Plays.after(playsBefore, minute));
+            }
+        } else {
+            lists.append(head, id, key, minute);
+            if (Head.listed(head) == EventLists.MOST_EVENTS) {
+                unpack(listener, head, minute & ~UNCOUNTED);
+            }
+        }
+    }
+
+    void setExactPlays(int listener, int key, int plays) {
+        long word = keyWord(key, Plays.count(plays));
+        long entry = keys.find(listener, word);
+        if (entry == NOWHERE) {
+            keys.add(listener, word, Plays.latestMinute(plays));
+        } else {
+            keys.change(entry, listener, word, Plays.latestMinute(plays));
+        }
+    }
+
+    private int exactPlays(int listener, int key) {
+        long entry = keys.find(listener, keyWord(key, 0));
+        return entry == NOWHERE ? 0 : Plays.of((int) FingerprintTable.word(entry), FingerprintTable.minute(entry));
+    }
+
+    private void addId(int listener, long id, int minute) {
+        if (layout.ids()) {
+            ids.add(listener, id, minute & ~UNCOUNTED);
+        }
+    }
+
+    private void unpack(int listener, long head, int now) {
+        int[] playedKeys = new int[EventLists.MOST_EVENTS];
+        int[] minutes = new int[EventLists.MOST_EVENTS];
+        int[] played = {0};
+        lists.forEach(head, (id, key, minute) -> {
+            addId(listener, id, minute);
+            if (minute < UNCOUNTED) {
+                playedKeys[played[0]] = key;
+                minutes[played[0]++] = minute;
+            }
+        });
+        pool.beforeWrite(head, Head.RECORD_BYTES);
+        lists.drop(head);
+        if (layout.bounded()) {
+            int first = Arrays.stream(minutes, 0, played[0]).min().orElse(Tree.MINUTES);
+            filter.begin(head, played[0], first, now);
+        }
+        for (int play = 0; play < played[0]; play++) {
+            int key = playedKeys[play];
+            int before = plays(listener, head, key);
+            if (goesInFilter(before)) {
+                filter.restore(head, key, Plays.count(before), minutes[play]);
+            } else {
+                setExactPlays(listener, key, Plays.after(before, minutes[play]));
+            }
+        }
+    }
+
+    void expireIdsBefore(int minute) {
+        firstLiveMinute = minute;
+        ids.expireBefore(minute);
+    }
+
+    /** Afterwards only the ids are right, and nothing may be added. */
+    void forgetPlays() {
+        keys.clear();
+        filter.lines.clear();
+    }
+
+    /** Frees the memory of expired ids or unpacked lists if that is worth the work, and says whether it did. */
+    boolean compact() {
+        if (lists.deadBytes() < Math.max(PagePool.PAGE_BYTES, bytes() / 32)) {
+            return ids.shrink() || keys.shrink();
+        }
+        EventLists old = lists;
+        lists = new EventLists(pool);
+        for (int listener = 0; listener < listeners.size(); listener++) {
+            lists.adopt(listeners.head(listener), old);
+        }
+        old.chunks.clear();
+        return true;
+    }
+
+    /** A new slot with copies of the listeners in a part of the range. */
+    Slot copyOf(HashRange part) {
+        Slot copy = new Slot(pool, layout, salt, part);
+        copy.begin();
+        copy.expireIdsBefore(firstLiveMinute);
+        int[] numbers = new int[listeners.size()];
+        for (int listener = Listeners.NONE + 1; listener < numbers.length; listener++) {
+            long head = listeners.head(listener);
+            numbers[listener] = part.contains(Head.hash(head)) ? copy.adopt(head, this) : Listeners.NONE;
+        }
+        copy.listeners.reindex();
+        copyEntries(ids, copy.ids, numbers);
+        copyEntries(keys, copy.keys, numbers);
+        return copy;
+    }
+
+    private int adopt(long original, Slot from) {
+        int listener = listeners.records.add(1);
+        long head = listeners.head(listener);
+        Memory.copy(original, head, listeners.recordBytes);
+        if (Head.listed(head) != Head.UNPACKED) {
+            lists.adopt(head, from.lists);
+        } else if (from.filter.lines.size() > 0) {
+            filter.adopt(head, from.filter);
+        }
+        return listener;
+    }
+
+    private static void copyEntries(FingerprintTable from, FingerprintTable to, int[] numbers) {
+        to.reserve(from.size() / 2);
+        from.forEach((owner, word, minute) -> {
+            if (numbers[owner] != Listeners.NONE) {
+                to.add(numbers[owner], word, minute);
+            }
+        });
+    }
+
+    void clear() {
+        listeners.clear();
+        regions().forEach(Region::clear);
+    }
+}

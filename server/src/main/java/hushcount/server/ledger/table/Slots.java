@@ -1,0 +1,155 @@
+package hushcount.server.ledger.table;
+
+import hushcount.wire.HashRange;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One table: slots that tile a shard's range of hashes. A slot that grows large is halved where the shard would be, so no
+ * step on a slot takes long, and a split of the shard hands whole slots over. How a replica has cut its slots changes no
+ * answer.
+ */
+final class Slots implements AutoCloseable {
+    // A table is cut while that is cheap, and then seldom.
+    private static final int USUAL_SLOTS = 32;
+    private static final long MOST_BYTES_AT_FIRST = 6 << 20;
+    private static final long MOST_BYTES = 32 << 20;
+    /** Halving would not make one very heavy listener smaller. */
+    private static final int FEWEST_TO_HALVE = 16;
+
+    private static final int GUIDE_BITS = 11;
+
+    final Layout layout;
+    private final PagePool pool = new PagePool();
+    private final long salt;
+    private final List<Slot> slots = new ArrayList<>();
+    /** For each equal step of hashes from the first, the place of the slot in which it begins. */
+    private final int[] guide = new int[1 << GUIDE_BITS];
+
+    private int guideShift;
+    private long firstHash;
+    private int firstLiveMinute;
+
+    /** @param salt unknown to producers, so that they cannot crowd one line; the same for all who share dumps */
+    Slots(Layout layout, long salt) {
+        this.layout = layout;
+        this.salt = salt;
+    }
+
+    /** Adds a slot, to be begun or loaded, whose range follows the last one's. */
+    Slot append(HashRange range) {
+        slots.add(new Slot(pool, layout, salt, range));
+        drawGuide();
+        return last();
+    }
+
+    Slot last() {
+        return slots.getLast();
+    }
+
+    /** The hash must be in the table's range. */
+    Slot of(long hash) {
+        return slots.get(placeOf(hash));
+    }
+
+    private int placeOf(long hash) {
+        int place = guide[(int) ((hash - firstHash) >>> guideShift)];
+        while (!slots.get(place).range.contains(hash)) {
+            place++;
+        }
+        return place;
+    }
+
+    long bytes() {
+        return pool.bytes();
+    }
+
+    /** In a bounded table, ids of earlier minutes of the day no longer match. The minute never goes back. */
+    void expireIdsBefore(int minute) {
+        if (layout.bounded() && minute > firstLiveMinute) {
+            firstLiveMinute = minute;
+            slots.forEach(slot -> slot.expireIdsBefore(minute));
+        }
+    }
+
+    void forgetPlays() {
+        slots.forEach(Slot::forgetPlays);
+    }
+
+    /** Takes one short step that keeps slots small or frees memory, and says whether there was one. It moves pages. */
+    boolean tidy() {
+        if (pool.isBeingDumped()) {
+            return false;
+        }
+        for (int place = 0; place < slots.size(); place++) {
+            Slot slot = slots.get(place);
+            if (slot.bytes() > (slots.size() < USUAL_SLOTS ? MOST_BYTES_AT_FIRST : MOST_BYTES) && canHalve(slot)) {
+                halve(place);
+                return true;
+            }
+            if (slot.compact()) {
+                var _ = pool.shrink();
+                return true;
+            }
+        }
+        return pool.shrink();
+    }
+
+    /** Starts to write out the listeners in a range as they are now. Events may be counted between its steps. */
+    Dump dump(HashRange range) {
+        cutAround(range);
+        return new Dump(
+                pool,
+                slots.stream()
+                        .filter(slot -> range.contains(slot.range.first()))
+                        .toList());
+    }
+
+    /** Drops the listeners outside a range. */
+    void narrowTo(HashRange range) {
+        cutAround(range);
+        List<Slot> outside = slots.stream()
+                .filter(slot -> !range.contains(slot.range.first()))
+                .toList();
+        outside.forEach(Slot::clear);
+        slots.removeAll(outside);
+        drawGuide();
+    }
+
+    @Override
+    public void close() {
+        pool.close();
+    }
+
+    private void cutAround(HashRange range) {
+        while (of(range.first()).range.first() != range.first()) {
+            halve(placeOf(range.first()));
+        }
+        while (of(range.last()).range.last() != range.last()) {
+            halve(placeOf(range.last()));
+        }
+    }
+
+    private static boolean canHalve(Slot slot) {
+        return slot.listeners.size() >= FEWEST_TO_HALVE && slot.range.first() != slot.range.last();
+    }
+
+    private void halve(int place) {
+        Slot whole = slots.remove(place);
+        slots.addAll(place, whole.range.split(2).stream().map(whole::copyOf).toList());
+        whole.clear();
+        drawGuide();
+    }
+
+    private void drawGuide() {
+        firstHash = slots.getFirst().range.first();
+        long span = last().range.last() - firstHash;
+        guideShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(span) - GUIDE_BITS);
+        for (int step = 0, place = 0; step <= span >>> guideShift; step++) {
+            while (!slots.get(place).range.contains(firstHash + ((long) step << guideShift))) {
+                place++;
+            }
+            guide[step] = place;
+        }
+    }
+}
