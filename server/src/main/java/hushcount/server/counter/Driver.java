@@ -73,7 +73,8 @@ final class Driver implements AutoCloseable {
     }
 
     private Duration step() {
-        if (woken.getAndSet(false)) {
+        boolean wasWoken = woken.getAndSet(false);
+        if (wasWoken) {
             pulls.doubt();
         }
         View view = views.current();
@@ -82,14 +83,22 @@ final class Driver implements AutoCloseable {
         }
         Collection<ShardCopy> held = copies.all();
         List<Arrival> arrivals = pulls.takeArrivals();
+        if (!wasWoken && !arrivals.isEmpty() && arrivals.stream().allMatch(Arrival::isMidMinute)) {
+            lanes.forEachUnhurried(held, copy -> feed(copy, arrivals, view));
+        } else {
+            feedAndAdvance(held, arrivals, view);
+        }
+        Lull lull = new Lull(env.currentTimeMillis());
+        pulls.renew(awake(held, lull), arrivals);
+        held.forEach(this::recoverIfOrdered);
+        return inLull ? Collections.min(List.of(REST, lull.left())) : REST;
+    }
+
+    private void feedAndAdvance(Collection<ShardCopy> held, List<Arrival> arrivals, View view) {
         long mostUnsavedBytes = copies.mostUnsavedBytes();
         AtomicBoolean closedAny = new AtomicBoolean();
         lanes.forEach(held, copy -> {
-            for (Arrival arrival : arrivals) {
-                if (arrival.shards().get(copy.store().shard())) {
-                    copy.accept(view, arrival.from(), arrival.outcome());
-                }
-            }
+            feed(copy, arrivals, view);
             if (copy.advance(view, mostUnsavedBytes)) {
                 closedAny.set(true);
             }
@@ -99,10 +108,14 @@ final class Driver implements AutoCloseable {
             pulls.doubt();
             views.reportSoon();
         }
-        Lull lull = new Lull(env.currentTimeMillis());
-        pulls.renew(awake(held, lull), arrivals);
-        held.forEach(this::recoverIfOrdered);
-        return inLull ? Collections.min(List.of(REST, lull.left())) : REST;
+    }
+
+    private static void feed(ShardCopy copy, List<Arrival> arrivals, View view) {
+        for (Arrival arrival : arrivals) {
+            if (arrival.shards().get(copy.store().shard())) {
+                copy.accept(view, arrival.from(), arrival.outcome());
+            }
+        }
     }
 
     private Collection<ShardCopy> awake(Collection<ShardCopy> held, Lull lull) {

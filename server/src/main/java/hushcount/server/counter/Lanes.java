@@ -19,6 +19,8 @@ final class Lanes implements AutoCloseable {
     /** Waking a thread costs tens of microseconds, so short work is not shared. */
     private static final long ALONE_NANOS = 3_000_000;
 
+    private static final long UNHURRIED_ALONE_NANOS = 40_000_000;
+
     private final Environment env;
     private final int count;
     private final ExecutorService threads;
@@ -35,9 +37,18 @@ final class Lanes implements AutoCloseable {
 
     /** Returns when all are done. */
     <T> void forEach(Collection<T> items, Consumer<T> action) {
+        forEach(items, ALONE_NANOS, action);
+    }
+
+    /** The same for work that nobody waits for, which costs less on one core, with what it needs in that core's cache. */
+    <T> void forEachUnhurried(Collection<T> items, Consumer<T> action) {
+        forEach(items, UNHURRIED_ALONE_NANOS, action);
+    }
+
+    private <T> void forEach(Collection<T> items, long aloneNanos, Consumer<T> action) {
         Queue<T> left = new ConcurrentLinkedQueue<>(items);
         long started = env.nanoTime();
-        while (!left.isEmpty() && env.nanoTime() - started < ALONE_NANOS) {
+        while (!left.isEmpty() && env.nanoTime() - started < aloneNanos) {
             action.accept(left.remove());
         }
         Runnable lane = () -> {

@@ -29,7 +29,12 @@ final class Pulls {
 
     private boolean doubted = true;
 
-    record Arrival(Cursor from, BitSet shards, Outcome outcome) {}
+    record Arrival(Cursor from, BitSet shards, Outcome outcome) {
+        /** Such rows close no minute, and change nothing that a copy reports. */
+        boolean isMidMinute() {
+            return outcome instanceof Deltas deltas && !seals(from, deltas);
+        }
+    }
 
     private record Pull(BitSet shards, CompletableFuture<Outcome> outcome) {}
 
