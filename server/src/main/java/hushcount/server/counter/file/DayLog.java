@@ -65,7 +65,9 @@ public final class DayLog implements AutoCloseable {
     public DayContents append(Checkpoint checkpoint) throws IOException {
         DayContents before = contents;
         long start = before == null ? 0 : before.file().byteSize();
-        Directories.create(Objects.requireNonNull(path.getParent()));
+        if (before == null) {
+            Directories.create(Objects.requireNonNull(path.getParent()));
+        }
         try (FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE)) {
             if (channel.size() < start) {
                 throw new DamageException(path + " was cut short or removed");

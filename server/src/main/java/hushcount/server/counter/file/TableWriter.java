@@ -24,6 +24,8 @@ final class TableWriter {
     static final int BLOCK_HEADER_BYTES = 3 * Integer.BYTES;
     static final int BLOCK_BYTES = 256;
 
+    private static final int SHORT_BYTES = 2 * Long.BYTES;
+
     private final Sink sink;
     private final ByteWriter index = new ByteWriter();
     private byte[] block = new byte[2 * BLOCK_BYTES];
@@ -40,10 +42,28 @@ final class TableWriter {
     void add(int id, byte[] value, int from, int length) {
         int at = Varint.write(block, beginEntry(id), length);
         size = at + length;
+        if (length <= SHORT_BYTES && from + SHORT_BYTES <= value.length) {
+            // The block has room to spare, and a copy of fixed length is two moves.
+            LittleEndian.putLong(block, at, LittleEndian.getLong(value, from));
+            LittleEndian.putLong(block, at + Long.BYTES, LittleEndian.getLong(value, from + Long.BYTES));
+            return;
+        }
         if (size > block.length) {
             block = Arrays.copyOf(block, 2 * size);
         }
         System.arraycopy(value, from, block, at, length);
+    }
+
+    /** Writes a varint, and perhaps a byte of nonsense after it. Returns its end. */
+    static int putNumber(byte[] bytes, int at, long number) {
+        if (number >= 1 << 14) {
+            return Varint.write(bytes, at, number);
+        }
+        // Whether it takes a second byte is hard to predict, so it is not a branch.
+        int more = (0x7f - (int) number) >>> 31;
+        bytes[at] = (byte) (number & 0x7f | more << 7);
+        bytes[at + 1] = (byte) (number >>> 7);
+        return at + 1 + more;
     }
 
     /** Adds values that are one varint each. */
