@@ -12,6 +12,7 @@ public final class SipLanes {
     private final long[] v2;
     private final long[] v3;
     private final long[] words;
+    private final long[] halves = new long[2];
 
     public SipLanes(int mostTexts) {
         v0 = new long[mostTexts];
@@ -24,8 +25,9 @@ public final class SipLanes {
     public void hash64(long k0, long k1, byte[] bytes, int[] offsets, int[] lengths, int count, long[] out) {
         int wholeWords = lengths[count / 2] / Long.BYTES;
         if (wholeWords > 0) {
-            absorb(k0, k1, bytes, offsets, lengths, count, wholeWords);
-            squeeze(count, out);
+            start(k0, k1, count);
+            absorb(bytes, offsets, lengths, count, wholeWords);
+            finish64(count, out);
         }
         for (int text = 0; text < count; text++) {
             if (wholeWords == 0 || lengths[text] / Long.BYTES != wholeWords) {
@@ -34,18 +36,31 @@ public final class SipLanes {
         }
     }
 
+    public void hash128(
+            long k0, long k1, byte[] bytes, int[] offsets, int[] lengths, int count, long[] first, long[] second) {
+        int wholeWords = lengths[count / 2] / Long.BYTES;
+        if (wholeWords > 0) {
+            start128(k0, k1, count);
+            absorb(bytes, offsets, lengths, count, wholeWords);
+            finish128(count, first, second);
+        }
+        for (int text = 0; text < count; text++) {
+            if (wholeWords == 0 || lengths[text] / Long.BYTES != wholeWords) {
+                SipHash.hash128(k0, k1, bytes, offsets[text], lengths[text], halves);
+                first[text] = halves[0];
+                second[text] = halves[1];
+            }
+        }
+    }
+
     /** A text of another length gets nonsense, from within the array. */
-    private void absorb(long k0, long k1, byte[] bytes, int[] offsets, int[] lengths, int count, int wholeWords) {
-        Arrays.fill(v0, k0 ^ SipHash.START0);
-        Arrays.fill(v1, k1 ^ SipHash.START1);
-        Arrays.fill(v2, k0 ^ SipHash.START2);
-        Arrays.fill(v3, k1 ^ SipHash.START3);
+    private void absorb(byte[] bytes, int[] offsets, int[] lengths, int count, int wholeWords) {
         for (int word = 0; word < wholeWords; word++) {
             gather(bytes, offsets, word * Long.BYTES, count);
-            compress(count);
+            compress(words, count);
         }
         gatherLast(bytes, offsets, lengths, count);
-        compress(count);
+        compress(words, count);
     }
 
     private void gather(byte[] bytes, int[] offsets, int skipped, int count) {
@@ -63,20 +78,56 @@ public final class SipLanes {
         }
     }
 
-    private void squeeze(int count, long[] out) {
+    void start(long k0, long k1, int count) {
+        Arrays.fill(v0, 0, count, k0 ^ SipHash.START0);
+        Arrays.fill(v1, 0, count, k1 ^ SipHash.START1);
+        Arrays.fill(v2, 0, count, k0 ^ SipHash.START2);
+        Arrays.fill(v3, 0, count, k1 ^ SipHash.START3);
+    }
+
+    /** Each text's key is (k0, k1), with its own bits flipped. */
+    void start(long k0, long[] flips0, long k1, long[] flips1, int count) {
+        flip(flips0, k0 ^ SipHash.START0, v0, count);
+        flip(flips1, k1 ^ SipHash.START1, v1, count);
+        flip(flips0, k0 ^ SipHash.START2, v2, count);
+        flip(flips1, k1 ^ SipHash.START3, v3, count);
+    }
+
+    void start128(long k0, long k1, int count) {
+        start(k0, k1, count);
+        flip(v1, 0xee, v1, count);
+    }
+
+    void finish64(int count, long[] out) {
+        flip(v2, 0xff, v2, count);
+        squeeze(count, out);
+    }
+
+    void finish128(int count, long[] first, long[] second) {
+        flip(v2, 0xee, v2, count);
+        squeeze(count, first);
+        flip(v1, 0xdd, v1, count);
+        squeeze(count, second);
+    }
+
+    private static void flip(long[] from, long bits, long[] to, int count) {
         for (int text = 0; text < count; text++) {
-            v2[text] ^= 0xff;
+            to[text] = from[text] ^ bits;
         }
-        Arrays.fill(words, 0);
+    }
+
+    private void squeeze(int count, long[] out) {
+        Arrays.fill(words, 0, count, 0);
         for (int round = 0; round < 3; round++) {
-            compress(count);
+            compress(words, count);
         }
         for (int text = 0; text < count; text++) {
             out[text] = v0[text] ^ v1[text] ^ v2[text] ^ v3[text];
         }
     }
 
-    private void compress(int count) {
+    /** Takes one word of each text. */
+    void compress(long[] words, int count) {
         for (int text = 0; text < count; text++) {
             long word = words[text];
             long b = v1[text];

@@ -14,14 +14,9 @@ public record KeyHasher(HashKey key) {
         return hash(bytes, 0, bytes.length);
     }
 
-    /** Puts a {@link KeyId}'s fingerprint in {@code out[0]}, and its tag in the low half of {@code out[1]}. */
-    public void id(byte[] bytes, int offset, int length, long[] out) {
-        SipHash.hash128(key.k0(), key.k1(), bytes, offset, length, out);
-    }
-
     public KeyId id(byte[] bytes) {
         long[] halves = new long[2];
-        id(bytes, 0, bytes.length, halves);
+        SipHash.hash128(key.k0(), key.k1(), bytes, 0, bytes.length, halves);
         return new KeyId((int) halves[1], halves[0]);
     }
 }

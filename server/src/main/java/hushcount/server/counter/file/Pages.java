@@ -1,7 +1,5 @@
 package hushcount.server.counter.file;
 
-import static hushcount.server.store.NativeMemory.ALL;
-
 import hushcount.server.store.HugePages;
 import hushcount.server.store.MemoryShares;
 import java.lang.foreign.MemorySegment;
@@ -14,7 +12,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * The memory of a node's open days, as equal pages that never move. Pages that may be paged out come from a
+ * The memory of a node's open days, as equal pages that never move and may hold anything at first. Pages that may be paged out come from a
  * scratch file once memory is short, and the others are refused at last: see {@link MemoryShares}.
  */
 public final class Pages {
@@ -149,23 +147,20 @@ public final class Pages {
 
         private Lease() {}
 
-        /** Returns the address of a page of zeros that stays in memory. */
+        /** Returns the address of a page that stays in memory. Write it first: a read makes a fresh page fault twice. */
         public long resident() {
             synchronized (Pages.this) {
                 if (memoryWithRoom.isEmpty()) {
                     requireMemory();
                 }
-                long page = take(
+                return take(
                         memoryWithRoom.isEmpty()
                                 ? new MemoryRegion(new HugePages(MEMORY_REGION_BYTES))
                                 : memoryWithRoom.getFirst());
-                // Read before it is written, a fresh page faults twice, and interrupts every core.
-                ALL.asSlice(page, BYTES).fill((byte) 0);
-                return page;
             }
         }
 
-        /** Returns the address of a page, perhaps a used one, that may lie on the disk, where it may be damaged. */
+        /** Returns the address of a page that may lie on the disk, where it may be damaged. */
         public long pageable() {
             synchronized (Pages.this) {
                 if (residentBytes < shares.countersBeforeSpilling()) {

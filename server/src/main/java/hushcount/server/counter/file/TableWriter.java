@@ -61,7 +61,7 @@ final class TableWriter {
         }
         // Whether it takes a second byte is hard to predict, so it is not a branch.
         int more = (0x7f - (int) number) >>> 31;
-        bytes[at] = (byte) (number & 0x7f | more << 7);
+        bytes[at] = (byte) ((number & 0x7f) | more << 7);
         bytes[at + 1] = (byte) (number >>> 7);
         return at + 1 + more;
     }

@@ -42,6 +42,7 @@ final class Candidates {
     private final long[] gathered = new long[KeyBatch.MOST];
     private long nextKeyAddress;
     private int keyRoom;
+    private int withoutBar;
 
     /** The minute through which every bar holds. */
     private int renewedFor;
@@ -70,7 +71,14 @@ final class Candidates {
         ALL.set(JAVA_LONG_UNALIGNED, record + KEY, nextKeyAddress << Short.SIZE | (saved ? 0 : UNSAVED) | length);
         nextKeyAddress += length;
         keyRoom -= length;
-        setBar(record);
+        withoutBar++;
+    }
+
+    /** To be called after {@link #add}, before anything else. It is apart so that the rows' loop is compiled without it. */
+    void setNewBars() {
+        for (; withoutBar > 0; withoutBar--) {
+            setBar(records.address(records.size() - withoutBar));
+        }
     }
 
     /** Gives new bars to the keys whose window starts with this minute. No minute may be left out. */
@@ -92,13 +100,13 @@ final class Candidates {
      *
      * @param changed a bit for each ordinal, set if its count rose in this minute
      */
-    void select(int minute, long[] changed, KeyBatch batch, Visitor listed, Visitor toSave) {
+    void select(int minute, long[] changed, RowBatch scratch, Visitor listed, Visitor toSave) {
         renew(minute);
         for (int end = records.size(); end > 0; ) {
-            end = gather(end, changed, batch);
-            entries.fetch(batch);
-            for (int i = 0; i < batch.size; i++) {
-                test(gathered[i], entries.count(batch.addresses[i]), minute, listed, toSave);
+            end = gather(end, changed, scratch.keys);
+            entries.counts(scratch.keys, scratch.counts);
+            for (int i = 0; i < scratch.keys.size; i++) {
+                test(gathered[i], scratch.counts[i], minute, listed, toSave);
             }
         }
     }

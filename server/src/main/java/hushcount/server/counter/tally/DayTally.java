@@ -14,7 +14,6 @@ import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.ledger.feed.DeltaFeed.Deltas;
 import hushcount.server.ledger.outbox.Cursor;
-import hushcount.server.ledger.outbox.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -128,11 +127,7 @@ public final class DayTally implements AutoCloseable {
     public void accept(Cursor from, Deltas deltas) {
         if (isCounting() && streams.unsealed().contains(from)) {
             writeRun();
-            for (Slice slice : deltas.slices()) {
-                if (slice.counterShard() == identity.shard()) {
-                    open.add(slice);
-                }
-            }
+            open.add(deltas.slicesOf(identity.shard()));
             streams.advance(from, deltas.next(), deltas.child());
         }
     }

@@ -7,6 +7,8 @@ import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyId;
 import hushcount.server.counter.file.Pages;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.LittleEndian;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -45,10 +47,30 @@ final class Entries {
         return records.address(ordinal);
     }
 
-    /** Sets the batch's addresses from its ordinals, and brings those entries into the cache. */
-    void fetch(KeyBatch batch) {
-        records.addresses(batch.ordinals, batch.size, batch.addresses);
-        batch.warm();
+    /**
+     * Sets the batch's addresses from its ordinals. Returns how many of those entries are damaged or of another key, which
+     * are {@link KeyBatch#left}.
+     */
+    int match(KeyBatch batch) {
+        fetch(batch);
+        return compare(batch);
+    }
+
+    /** Sets the batch's addresses from its ordinals, and gives their counts. */
+    void counts(KeyBatch batch, long[] counts) {
+        fetch(batch);
+        for (int i = 0; i < batch.size; i++) {
+            counts[i] = countOf(batch.addresses[i], batch.words[i]);
+        }
+    }
+
+    /** The same, and it sets the batch's ids too. */
+    void read(KeyBatch batch, long[] counts) {
+        counts(batch, counts);
+        KeyBatch.load(batch.addresses, 0, batch.size, batch.fingerprints);
+        for (int i = 0; i < batch.size; i++) {
+            batch.tags[i] = tagOf(batch.fingerprints[i], batch.words[i]);
+        }
     }
 
     /** Before a pass over the entries from this ordinal on. */
@@ -61,8 +83,7 @@ final class Entries {
     }
 
     static int tag(long entry) {
-        long word = word(entry);
-        return (int) (word >>> Integer.SIZE) ^ mask(fingerprint(entry), word & LARGE);
+        return tagOf(fingerprint(entry), word(entry));
     }
 
     /** Whether an entry that has this tag is of this key. Any thread may ask. */
@@ -74,8 +95,7 @@ final class Entries {
     }
 
     long count(long entry) {
-        long count = word(entry) & LARGE;
-        return count == LARGE ? largeCounts.getOrDefault(entry, LARGE) : count;
+        return countOf(entry, word(entry));
     }
 
     /** One aligned store, so a reader sees the old entry or the new. */
@@ -91,11 +111,50 @@ final class Entries {
     /** The {@link KeyId}s of a range of ordinals. */
     ByteWriter ids(int from, int to) {
         ByteWriter out = new ByteWriter(Math.multiplyExact(to - from, KeyId.BYTES));
-        for (int ordinal = from; ordinal < to; ordinal++) {
-            long entry = at(ordinal);
-            out.writeInt(tag(entry)).writeLong(fingerprint(entry));
+        KeyBatch batch = new KeyBatch();
+        long[] counts = new long[KeyBatch.MOST];
+        for (int first = from; first < to; first += KeyBatch.MOST) {
+            int start = first;
+            batch.size = Math.min(KeyBatch.MOST, to - first);
+            Arrays.setAll(batch.ordinals, i -> start + i);
+            read(batch, counts);
+            writeIds(batch, out);
         }
         return out;
+    }
+
+    private static void writeIds(KeyBatch batch, ByteWriter out) {
+        int at = out.reserve(batch.size * KeyId.BYTES);
+        byte[] bytes = out.array();
+        for (int i = 0; i < batch.size; i++) {
+            LittleEndian.putInt(bytes, at + i * KeyId.BYTES, batch.tags[i]);
+            LittleEndian.putLong(bytes, at + i * KeyId.BYTES + Integer.BYTES, batch.fingerprints[i]);
+        }
+    }
+
+    private void fetch(KeyBatch batch) {
+        records.addresses(batch.ordinals, batch.size, batch.addresses);
+        KeyBatch.load(batch.addresses, Long.BYTES, batch.size, batch.words);
+    }
+
+    private static int compare(KeyBatch batch) {
+        int left = 0;
+        for (int i = 0; i < batch.size; i++) {
+            long fingerprint = fingerprint(batch.addresses[i]);
+            long other = (fingerprint ^ batch.fingerprints[i]) | (tagOf(fingerprint, batch.words[i]) ^ batch.tags[i]);
+            batch.left[left] = i;
+            left += (int) ((other | -other) >>> (Long.SIZE - 1));
+        }
+        return left;
+    }
+
+    private long countOf(long entry, long word) {
+        long count = word & LARGE;
+        return count == LARGE ? largeCounts.getOrDefault(entry, LARGE) : count;
+    }
+
+    private static int tagOf(long fingerprint, long word) {
+        return (int) (word >>> Integer.SIZE) ^ mask(fingerprint, word & LARGE);
     }
 
     private static long word(long entry) {

@@ -1,10 +1,9 @@
 package hushcount.server.counter.tally;
 
+import static hushcount.server.store.NativeMemory.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
-import hushcount.server.store.NativeMemory;
-
-/** Keys that are looked for together, so that their cache misses overlap. */
+/** Keys that are looked for together, a step at a time for all, so that their cache misses overlap. */
 final class KeyBatch {
     static final int MOST = 256;
 
@@ -12,21 +11,28 @@ final class KeyBatch {
     final long[] fingerprints = new long[MOST];
     final int[] ordinals = new int[MOST];
 
-    /** Of the keys' first slots, and then of their entries. */
+    /** Of the keys' slots, and then of their entries. */
     final long[] addresses = new long[MOST];
+
+    /** What the last step read. */
+    final long[] words = new long[MOST];
+
+    /** Of the keys' first lines: see {@link Slots}. */
+    final long[] marks = new long[MOST];
+
+    /** The places of the few keys that a step left for a slower one. */
+    final int[] left = new int[MOST];
 
     int size;
 
-    /** The sum of reads that were made only to fill the cache. Keeping it keeps the compiler from dropping them. */
-    long warmed;
-
-    /** Reads every address, in a loop so short that many reads are under way at once. */
-    void warm() {
-        long sum = 0;
-        for (int i = 0; i < size; i++) {
-            sum += NativeMemory.ALL.get(JAVA_LONG_UNALIGNED, addresses[i]);
+    /**
+     * Reads a word from each address. The loop is so short that many reads are under way at once. All steps share it, since
+     * code that reads native memory is slow to compile, and very slow until then.
+     */
+    static void load(long[] addresses, int offset, int count, long[] out) {
+        for (int i = 0; i < count; i++) {
+            out[i] = ALL.get(JAVA_LONG_UNALIGNED, addresses[i] + offset);
         }
-        warmed += sum;
     }
 
     void add(int tag, long fingerprint) {

@@ -37,18 +37,12 @@ final class KeyTable implements AutoCloseable {
     /** Sets the batch's ordinals and the addresses of its entries. New keys get the next ordinals, and a count of 0. */
     void intern(KeyBatch batch) {
         int firstNew = entries.size();
-        findHomes(batch, 0);
-        batch.warm();
-        for (int next = 0; next < batch.size; ) {
-            next = findTags(batch, next);
-        }
-        entries.fetch(batch);
-        for (int i = 0; i < batch.size; i++) {
-            // The search stopped at the first slot with the tag, which is rarely that of another key.
-            if (!Entries.holds(batch.addresses[i], batch.tags[i], batch.fingerprints[i])) {
-                batch.ordinals[i] = intern(batch.tags[i], batch.fingerprints[i]);
-                batch.addresses[i] = entries.at(batch.ordinals[i]);
-            }
+        findOrAddTags(batch, slots.find(batch));
+        // A search stopped at the first slot with the tag, which is rarely that of another key.
+        for (int next = entries.match(batch) - 1; next >= 0; next--) {
+            int i = batch.left[next];
+            batch.ordinals[i] = intern(batch.tags[i], batch.fingerprints[i]);
+            batch.addresses[i] = entries.at(batch.ordinals[i]);
         }
         noteSpilled(firstNew, 0);
     }
@@ -56,8 +50,7 @@ final class KeyTable implements AutoCloseable {
     /** Takes in a log's next keys, with their counts. Nobody may look up until all {@code keyCount} have come. */
     void restore(KeyBatch batch, long[] counts, int keyCount) {
         int firstNew = entries.size();
-        findHomes(batch, 0);
-        batch.warm();
+        slots.find(batch);
         for (int i = 0; i < batch.size; i++) {
             int ordinal = entries.size();
             if (intern(batch.tags[i], batch.fingerprints[i]) != ordinal) {
@@ -107,27 +100,14 @@ final class KeyTable implements AutoCloseable {
         }
     }
 
-    /** Goes on until a page splits, and returns how far it came. */
-    private int findTags(KeyBatch batch, int from) {
-        for (int i = from; i < batch.size; i++) {
+    private void findOrAddTags(KeyBatch batch, int left) {
+        for (int next = 0; next < left; next++) {
+            int i = batch.left[next];
             int tag = batch.tags[i];
-            long at = Slots.search(batch.addresses[i], tag);
-            batch.ordinals[i] = Slots.ordinal(at);
-            if (batch.ordinals[i] < 0) {
-                batch.ordinals[i] = entries.append(tag, batch.fingerprints[i]);
-                if (Slots.fill(batch.addresses[i], at, tag, batch.ordinals[i])) {
-                    split(tag);
-                    findHomes(batch, i);
-                    return i + 1;
-                }
-            }
-        }
-        return batch.size;
-    }
-
-    private void findHomes(KeyBatch batch, int from) {
-        for (int i = from; i < batch.size; i++) {
-            batch.addresses[i] = slots.home(batch.tags[i]);
+            long home = slots.home(tag);
+            long at = Slots.search(home, tag);
+            int ordinal = Slots.ordinal(at);
+            batch.ordinals[i] = ordinal < 0 ? add(home, at, tag, batch.fingerprints[i]) : ordinal;
         }
     }
 
@@ -139,6 +119,10 @@ final class KeyTable implements AutoCloseable {
                 return Slots.ordinal(at);
             }
         }
+        return add(home, at, tag, fingerprint);
+    }
+
+    private int add(long home, long at, int tag, long fingerprint) {
         int ordinal = entries.append(tag, fingerprint);
         if (Slots.fill(home, at, tag, ordinal)) {
             split(tag);

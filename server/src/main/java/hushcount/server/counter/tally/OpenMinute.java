@@ -19,7 +19,7 @@ import java.util.List;
 
 /** Adds rows to the counts, lists keys at the minute's end, and then writes down what changed. */
 final class OpenMinute {
-    private static final ThreadLocal<Rows> ROWS = ThreadLocal.withInitial(Rows::new);
+    private static final ThreadLocal<RowBatch> ROWS = ThreadLocal.withInitial(RowBatch::new);
 
     private final Plan plan;
     private final KeyHasher hasher;
@@ -47,35 +47,6 @@ final class OpenMinute {
      */
     record Changes(long content, List<Section> sections, NewestMinute unwritten) {}
 
-    private static final class Rows {
-        final KeyBatch keys = new KeyBatch();
-        final int[] offsets = new int[KeyBatch.MOST];
-        final int[] lengths = new int[KeyBatch.MOST];
-        final long[] deltas = new long[KeyBatch.MOST];
-
-        /** The rows that may have reached their floor, and the counts that they left. */
-        final int[] nearFloor = new int[KeyBatch.MOST];
-
-        final long[] counts = new long[KeyBatch.MOST];
-        private final long[] id = new long[2];
-
-        /** Returns whether there were any more. */
-        boolean fill(Slice slice, KeyHasher hasher) {
-            int count = 0;
-            for (; count < KeyBatch.MOST && slice.next(); count++) {
-                offsets[count] = slice.keyOffset();
-                lengths[count] = slice.keyLength();
-                deltas[count] = slice.delta();
-            }
-            keys.size = 0;
-            for (int i = 0; i < count; i++) {
-                hasher.id(slice.array(), offsets[i], lengths[i], id);
-                keys.add((int) id[1], id[0]);
-            }
-            return count > 0;
-        }
-    }
-
     OpenMinute(Plan plan, KeyHasher hasher, KeyTable keys, Candidates candidates, int minute) {
         this.plan = plan;
         this.hasher = hasher;
@@ -102,15 +73,22 @@ final class OpenMinute {
                 }
             });
         }
+        candidates.setNewBars();
     }
 
-    void add(Slice slice) {
+    void add(List<Slice> slices) {
         candidates.renew(minute);
-        for (Rows rows = ROWS.get(); rows.fill(slice, hasher); ) {
-            keys.intern(rows.keys);
-            makeRoomForBits();
-            count(rows, slice.array());
+        RowBatch rows = ROWS.get();
+        rows.clear();
+        for (Slice slice : slices) {
+            for (rows.fill(slice); slice.hasRows(); rows.fill(slice)) {
+                count(rows);
+            }
         }
+        if (rows.keys.size > 0) {
+            count(rows);
+        }
+        candidates.setNewBars();
     }
 
     /** Ends this minute, and opens the next. Its run must be written and cleared before that takes rows or ends. */
@@ -122,7 +100,7 @@ final class OpenMinute {
         candidates.select(
                 minute,
                 changed,
-                ROWS.get().keys,
+                ROWS.get(),
                 (ordinal, key) -> {
                     Listings.write(listings, minute, ordinal, key);
                     long entry = entries.at(ordinal);
@@ -155,7 +133,7 @@ final class OpenMinute {
             index = gatherChanged(index, batch);
             sum += writePoints(batch, ROWS.get().counts, run);
         }
-        if (sum != changedSum) {
+        if (keys.mayBePagedOut() && sum != changedSum) {
             throw new DamageException("a count that was paged out is damaged");
         }
         return run.finish();
@@ -171,41 +149,52 @@ final class OpenMinute {
         changedSum = 0;
     }
 
-    private void count(Rows rows, byte[] bytes) {
-        KeyBatch batch = rows.keys;
-        long warmed = 0;
-        for (int i = 0; i < batch.size; i++) {
-            warmed += changed[batch.ordinals[i] >>> 6];
+    private void count(RowBatch rows) {
+        rows.hash(hasher);
+        keys.intern(rows.keys);
+        makeRoomForBits();
+        fetchBits(rows.keys);
+        for (int next = addDeltas(rows.keys, rows.deltas, rows.counts) - 1; next >= 0; next--) {
+            int i = rows.keys.left[next];
+            long floor = plan.calibration().floor(KeyCodec.keyIndex(rows.bytes, rows.offsets[i]));
+            if (rows.counts[i] < floor && rows.counts[i] + rows.deltas[i] >= floor) {
+                candidates.add(rows.keys.ordinals[i], rows.bytes, rows.offsets[i], rows.lengths[i], false);
+            }
         }
-        batch.warmed += warmed;
+        rows.clear();
+    }
+
+    /** Only brings them into the cache. */
+    private void fetchBits(KeyBatch batch) {
+        for (int i = 0; i < batch.size; i++) {
+            batch.words[i] = changed[batch.ordinals[i] >>> 6];
+        }
+    }
+
+    /** Gives each row's count before it. Returns how many rows may have reached their floor, which are {@link KeyBatch#left}. */
+    private int addDeltas(KeyBatch batch, long[] deltas, long[] befores) {
         long added = 0;
         long earlier = 0;
         int firsts = 0;
         int nearFloor = 0;
         for (int i = 0; i < batch.size; i++) {
             long before = entries.count(batch.addresses[i]);
-            long after = before + rows.deltas[i];
+            long after = before + deltas[i];
             entries.setCount(batch.addresses[i], batch.tags[i], batch.fingerprints[i], after);
             long weight = Digests.weight(batch.tags[i], batch.fingerprints[i]);
             int isFirst = noteChange(batch.ordinals[i]);
-            added += weight * rows.deltas[i];
+            added += weight * deltas[i];
             earlier += isFirst * weight * before;
             firsts += isFirst;
             // No branch and no call: both comparisons end up in a sign.
-            rows.counts[nearFloor] = after;
-            rows.nearFloor[nearFloor] = i;
+            befores[i] = before;
+            batch.left[nearFloor] = i;
             nearFloor += (int) (((before - highestFloor) & (lowestFloor - 1 - after)) >>> 63);
         }
         content += added;
         changedSum += added + earlier;
         changedCount += firsts;
-        for (int near = 0; near < nearFloor; near++) {
-            int i = rows.nearFloor[near];
-            long floor = plan.calibration().floor(KeyCodec.keyIndex(bytes, rows.offsets[i]));
-            if (rows.counts[near] >= floor && rows.counts[near] - rows.deltas[i] < floor) {
-                candidates.add(batch.ordinals[i], bytes, rows.offsets[i], rows.lengths[i], false);
-            }
-        }
+        return nearFloor;
     }
 
     /** Returns 1 if it is the key's first change in this minute, and else 0. */
@@ -234,13 +223,16 @@ final class OpenMinute {
         return index;
     }
 
-    /** Returns the weighted sum of the counts. */
+    /** Returns the weighted sum of the counts, if they may have been paged out. */
     private long writePoints(KeyBatch batch, long[] counts, Run.OfMinute run) {
-        entries.fetch(batch);
         long sum = 0;
-        for (int i = 0; i < batch.size; i++) {
-            counts[i] = entries.count(batch.addresses[i]);
-            sum += weight(batch.addresses[i]) * counts[i];
+        if (keys.mayBePagedOut()) {
+            entries.read(batch, counts);
+            for (int i = 0; i < batch.size; i++) {
+                sum += Digests.weight(batch.tags[i], batch.fingerprints[i]) * counts[i];
+            }
+        } else {
+            entries.counts(batch, counts);
         }
         run.add(batch.ordinals, counts, batch.size);
         return sum;

@@ -8,18 +8,28 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
- * An extendible hash table from tags to ordinals. A slot holds a tag above its ordinal plus one, or is 0. A tag's high
- * bits choose a page, its low bits a cache line there, and its search goes on from that line to the first empty slot.
- * A crowded page splits in two, so the table grows without a pause and never gives up memory that it has touched.
+ * An extendible hash table from tags to ordinals. A tag's high bits choose a page, its low bits a cache line there, and
+ * its search goes on from that line to the first with room. A crowded page splits in two, so the table grows without a
+ * pause and never gives up memory that it has touched.
+ *
+ * <p>A line is a word of marks, and seven slots that fill in order. A slot holds a tag above its ordinal plus one, or is
+ * 0. Its mark is one byte of the tag, never 0, so one word shows without a branch which slot may have a tag.
  */
 final class Slots {
     private static final int LINE_BYTES = 64;
+    private static final int LINE_WORDS = LINE_BYTES / Long.BYTES;
+    private static final int PER_LINE = LINE_WORDS - 1;
     private static final int LINES = Pages.BYTES / LINE_BYTES;
-    private static final int PER_LINE = LINE_BYTES / Long.BYTES;
+    private static final int LINE_BITS = Integer.numberOfTrailingZeros(LINES);
+    private static final int PAGE_WORDS = LINES * LINE_WORDS;
     private static final long IN_PAGE = Pages.BYTES - 1;
+    private static final long LOW_BITS = 0x01_0101_0101_0101L;
+    private static final long HIGH_BITS = LOW_BITS << 7;
 
-    /** A search this long first happens in a page that is about three quarters full. */
-    private static final int CROWDED_BYTES = 8 * LINE_BYTES;
+    /** A search this long first happens in a page that is nearly four fifths full. */
+    private static final int CROWDED_BYTES = 14 * LINE_BYTES;
+
+    private static final ThreadLocal<Split> SPLITS = ThreadLocal.withInitial(Split::new);
 
     private final Pages.Lease source;
 
@@ -31,34 +41,62 @@ final class Slots {
     Slots(Pages.Lease source) {
         this.source = source;
         directory = new long[] {source.resident()};
+        ALL.asSlice(directory[0], Pages.BYTES).fill((byte) 0);
     }
 
-    /** The address of the first slot to search. A split changes it. */
+    /** The address of the first line to search. A split changes it. */
     long home(int tag) {
         return (directory[index(tag)] & ~IN_PAGE) + (long) (tag & (LINES - 1)) * LINE_BYTES;
     }
 
-    /** The address of the first slot from this one on that is empty or has the tag. */
+    /**
+     * Sets the ordinals of the keys whose tag has the first slot with its mark, in its first line. Returns the number of
+     * the others, which are {@link KeyBatch#left}, with their lines in the cache.
+     */
+    int find(KeyBatch batch) {
+        findHomes(batch);
+        KeyBatch.load(batch.addresses, 0, batch.size, batch.marks);
+        pointAtMarked(batch);
+        KeyBatch.load(batch.addresses, 0, batch.size, batch.words);
+        int left = takeOrdinals(batch);
+        KeyBatch.load(batch.addresses, 0, pointAtOverflows(batch, left), batch.words);
+        return left;
+    }
+
+    /** The address of the first slot from this address on that is free or has the tag. */
     static long search(long from, int tag) {
-        long at = from;
-        for (long slot = read(at); slot != 0 && (int) (slot >>> Integer.SIZE) != tag; slot = read(at)) {
-            at = next(at);
+        long line = from & -LINE_BYTES;
+        long wanted = -1L << Math.max(0, from - line - Long.BYTES);
+        while (true) {
+            long marks = read(line);
+            for (long hits = matches(marks, tag) & wanted; hits != 0; hits &= hits - 1) {
+                long at = firstOf(hits, line);
+                if ((int) (read(at) >>> Integer.SIZE) == tag) {
+                    return at;
+                }
+            }
+            if (used(marks) < PER_LINE) {
+                return line + (1L + used(marks)) * Long.BYTES;
+            }
+            line = nextLine(line);
+            wanted = -1;
         }
-        return at;
     }
 
     static long next(long at) {
         return (at & ~IN_PAGE) | ((at + Long.BYTES) & IN_PAGE);
     }
 
-    /** Negative for an empty slot. */
+    /** Negative for a free slot. */
     static int ordinal(long at) {
         return (int) read(at) - 1;
     }
 
-    /** Fills the empty slot at which a search ended, and returns whether its page should now be split. */
+    /** Fills the free slot at which a search ended, and returns whether its page should now be split. */
     static boolean fill(long home, long at, int tag, int ordinal) {
+        long line = at & -LINE_BYTES;
         ALL.set(JAVA_LONG_UNALIGNED, at, (long) tag << Integer.SIZE | (ordinal + 1L));
+        ALL.set(JAVA_LONG_UNALIGNED, line, read(line) | mark(tag) << (at - line - Long.BYTES));
         return ((at - home) & IN_PAGE) >= CROWDED_BYTES;
     }
 
@@ -77,26 +115,66 @@ final class Slots {
         int first = index(tag) & (-2 * half);
         Arrays.fill(directory, first, first + half, low + shared);
         Arrays.fill(directory, first + half, first + 2 * half, high + shared);
+        SPLITS.get().divide(low, high, shared);
+    }
 
-        MemorySegment page = ALL.asSlice(low, Pages.BYTES);
-        long[] slots = page.toArray(JAVA_LONG_UNALIGNED);
-        page.fill((byte) 0);
-        int count = 0;
-        for (long slot : slots) {
-            slots[count] = slot;
-            count += (int) -(slot & 0xffff_ffffL) >>> (Integer.SIZE - 1);
+    private void findHomes(KeyBatch batch) {
+        for (int i = 0; i < batch.size; i++) {
+            batch.addresses[i] = home(batch.tags[i]);
         }
-        byte[] filled = new byte[2 * LINES];
-        for (int i = 0; i < count; i++) {
-            int moved = (int) (slots[i] >>> Integer.SIZE);
-            int side = (int) (place(moved) >>> (Integer.SIZE - shared)) & 1;
-            int line = moved & (LINES - 1);
-            while (filled[side * LINES + line] == PER_LINE) {
-                line = (line + 1) & (LINES - 1);
-            }
-            long offset = (long) line * LINE_BYTES + (long) filled[side * LINES + line]++ * Long.BYTES;
-            ALL.set(JAVA_LONG_UNALIGNED, low + side * (high - low) + offset, slots[i]);
+    }
+
+    /** Without a mark it points at the last slot, which is then free or has another tag. */
+    private static void pointAtMarked(KeyBatch batch) {
+        for (int i = 0; i < batch.size; i++) {
+            long hits = matches(batch.marks[i], batch.tags[i]) | Long.highestOneBit(HIGH_BITS);
+            batch.addresses[i] = firstOf(hits, batch.addresses[i]);
         }
+    }
+
+    private static int takeOrdinals(KeyBatch batch) {
+        int left = 0;
+        for (int i = 0; i < batch.size; i++) {
+            int ordinal = (int) batch.words[i] - 1;
+            int other = (int) (batch.words[i] >>> Integer.SIZE) ^ batch.tags[i];
+            batch.ordinals[i] = ordinal;
+            batch.left[left] = i;
+            left += (ordinal | other | -other) >>> (Integer.SIZE - 1);
+        }
+        return left;
+    }
+
+    /** Lists the second lines of those keys whose first is full, and returns their number. */
+    private static int pointAtOverflows(KeyBatch batch, int left) {
+        int full = 0;
+        for (int next = 0; next < left; next++) {
+            int i = batch.left[next];
+            batch.addresses[full] = nextLine(batch.addresses[i] & -LINE_BYTES);
+            full += (used(batch.marks[i]) + 1) / LINE_WORDS;
+        }
+        return full;
+    }
+
+    /** The high bit of each byte that equals the tag's mark, and perhaps of bytes above the first that does. */
+    private static long matches(long marks, int tag) {
+        long other = marks ^ mark(tag) * LOW_BITS;
+        return (other - LOW_BITS) & ~other & HIGH_BITS;
+    }
+
+    private static long firstOf(long hits, long line) {
+        return line + Long.numberOfTrailingZeros(hits) + 1;
+    }
+
+    private static long mark(int tag) {
+        return Math.max(1, tag >>> LINE_BITS & 0xff);
+    }
+
+    private static int used(long marks) {
+        return (Long.SIZE + 7 - Long.numberOfLeadingZeros(marks)) >>> 3;
+    }
+
+    private static long nextLine(long line) {
+        return (line & ~IN_PAGE) | ((line + LINE_BYTES) & IN_PAGE);
     }
 
     private int index(int tag) {
@@ -111,5 +189,45 @@ final class Slots {
 
     private static long read(long at) {
         return ALL.get(JAVA_LONG_UNALIGNED, at);
+    }
+
+    /** Lays out a page's two halves on the heap, where they stay in the cache. */
+    private static final class Split {
+        private final long[] slots = new long[PAGE_WORDS];
+        private final long[] halves = new long[2 * PAGE_WORDS];
+
+        void divide(long low, long high, int shared) {
+            MemorySegment.copy(ALL, JAVA_LONG_UNALIGNED, low, slots, 0, PAGE_WORDS);
+            Arrays.fill(halves, 0);
+            spread(compact(), shared);
+            MemorySegment.copy(halves, 0, ALL, JAVA_LONG_UNALIGNED, low, PAGE_WORDS);
+            MemorySegment.copy(halves, PAGE_WORDS, ALL, JAVA_LONG_UNALIGNED, high, PAGE_WORDS);
+        }
+
+        private int compact() {
+            int count = 0;
+            for (int line = 0; line < PAGE_WORDS; line += LINE_WORDS) {
+                int used = used(slots[line]);
+                for (int slot = 0; slot < PER_LINE; slot++) {
+                    slots[count + slot] = slots[line + 1 + slot];
+                }
+                count += used;
+            }
+            return count;
+        }
+
+        private void spread(int count, int shared) {
+            for (int i = 0; i < count; i++) {
+                int tag = (int) (slots[i] >>> Integer.SIZE);
+                int half = ((int) (place(tag) >>> (Integer.SIZE - shared)) & 1) * PAGE_WORDS;
+                int line = (tag & (LINES - 1)) * LINE_WORDS;
+                while (used(halves[half + line]) == PER_LINE) {
+                    line = (line + LINE_WORDS) & (PAGE_WORDS - 1);
+                }
+                int used = used(halves[half + line]);
+                halves[half + line] |= mark(tag) << (used * Byte.SIZE);
+                halves[half + line + 1 + used] = slots[i];
+            }
+        }
     }
 }

@@ -2,6 +2,7 @@ package hushcount.server.ledger.feed;
 
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Slice;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,30 @@ public interface DeltaFeed {
      * @param slices a counter shard may have none or several, and a key may be in several
      * @param child the start of a shard that this seal split off; later minutes need its rows too
      */
-    record Deltas(List<Slice> slices, Cursor next, @Nullable Cursor child) implements Outcome {}
+    record Deltas(List<Slice> slices, Cursor next, @Nullable Cursor child) implements Outcome {
+        public Deltas {
+            slices = slices.stream()
+                    .sorted(Comparator.comparingInt(Slice::counterShard))
+                    .toList();
+        }
+
+        public List<Slice> slicesOf(int counterShard) {
+            return slices.subList(firstFrom(counterShard), firstFrom(counterShard + 1));
+        }
+
+        private int firstFrom(int counterShard) {
+            int low = 0;
+            for (int high = slices.size(); low < high; ) {
+                int middle = (low + high) >>> 1;
+                if (slices.get(middle).counterShard() < counterShard) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            return low;
+        }
+    }
 
     /** Why nothing will ever follow a cursor. */
     enum DeadEnd implements Outcome {

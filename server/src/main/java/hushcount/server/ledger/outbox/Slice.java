@@ -40,6 +40,43 @@ public final class Slice {
         return counterShard;
     }
 
+    public boolean hasRows() {
+        return rows.hasRemaining();
+    }
+
+    /** Reads the next rows into columns, from a place on and as far as they go. Returns the place after the last. */
+    public int read(int[] keyOffsets, int[] keyLengths, long[] deltas, int from) {
+        int row = readShort(keyOffsets, keyLengths, deltas, from);
+        while (row < deltas.length && next()) {
+            keyOffsets[row] = keyOffset;
+            keyLengths[row] = keyLength;
+            deltas[row] = delta;
+            row = readShort(keyOffsets, keyLengths, deltas, row + 1);
+        }
+        return row;
+    }
+
+    /** Stops before a row with a number of more than one byte. */
+    private int readShort(int[] keyOffsets, int[] keyLengths, long[] deltas, int from) {
+        byte[] bytes = rows.array();
+        int at = rows.position();
+        int end = at + rows.remaining();
+        int row = from;
+        for (; row < deltas.length && at < end; row++) {
+            int length = bytes[at];
+            int events = bytes[at + 1 + (length & 0x7f)];
+            if ((length | events) < 0) {
+                break;
+            }
+            keyOffsets[row] = at + 1;
+            keyLengths[row] = length;
+            deltas[row] = events;
+            at += length + 2;
+        }
+        rows.skip(at - rows.position());
+        return row;
+    }
+
     /** Moves to the next row, at first to the first. */
     public boolean next() {
         if (!rows.hasRemaining()) {

@@ -43,9 +43,7 @@ class PagesTest {
                                     .cardinality()
                             == Pages.BYTES / MappedFiles.PAGE_BYTES);
 
-            assertThat(Stream.generate(arriving::resident).limit(PAGES))
-                    .containsExactlyInAnyOrderElementsOf(left)
-                    .allMatch(page -> ALL.get(JAVA_LONG, page) == 0);
+            assertThat(Stream.generate(arriving::resident).limit(PAGES)).containsExactlyInAnyOrderElementsOf(left);
             assertThat(pages.residentBytes()).isEqualTo(2 * SHARD_BYTES);
             assertThat(kept).allMatch(page -> ALL.get(JAVA_LONG, page) == page);
         }

@@ -106,6 +106,41 @@ class StoredDayTest {
     }
 
     @Test
+    void rowsOfAnyLengthCountTheSameInSlicesOfAnySize() {
+        Random random = new Random(1);
+        List<byte[]> keys = IntStream.range(0, 300)
+                .mapToObj(number ->
+                        KeyCodec.encode(0, List.of("t".repeat(number % 3 == 0 ? number : 20) + number, "US")))
+                .toList();
+        long[] counts = new long[keys.size()];
+        List<Slice> slices = new ArrayList<>();
+        for (int answer = 0; answer < 8; answer++) {
+            ByteWriter rows = new ByteWriter(1 << 20);
+            for (int size : new int[] {0, 1, 255, 256, 257, random.nextInt(600)}) {
+                int start = rows.size();
+                for (int row = 0; row < size; row++) {
+                    int key = random.nextInt(keys.size());
+                    long events = random.nextInt(20) == 0 ? 1 + random.nextInt(300) : 1;
+                    counts[key] += events;
+                    Slice.writeRow(rows, keys.get(key), 0, keys.get(key).length, events);
+                }
+                slices.add(new Slice(0, rows.array(), start, rows.size() - start));
+                slices.add(new Slice(1, rows.array(), start, rows.size() - start));
+            }
+        }
+        try (DayTally tally = empty()) {
+            Cursor from = tally.wanted().iterator().next();
+            tally.accept(from, new Deltas(slices, new Cursor(from.shard(), 1, 1, from.sealedMinute()), null));
+            countOneMinute(tally, List.of(), 0);
+            for (int number = 0; number < keys.size(); number++) {
+                byte[] key = keys.get(number);
+                assertThat(LookUps.one(tally.history(), HASHER, key, MIDNIGHT))
+                        .isEqualTo(PLAN.publisher().publish(key, 0, key.length, 0, counts[number]));
+            }
+        }
+    }
+
+    @Test
     void aDayWithoutKeysReadsAsNoise() {
         try (DayTally tally = empty()) {
             countOneMinute(tally, List.of(), 0);

@@ -11,6 +11,8 @@ import hushcount.server.counter.file.Pages;
 import hushcount.server.store.Mappings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +51,27 @@ class KeyTableTest {
             assertThat(pages.residentBytes()).isLessThan(table.bytes());
         }
         assertThat(pages.residentBytes()).isZero();
+    }
+
+    @Test
+    void tagsThatShareALineAndAMarkOrLookLikeAFreeSlotAreAllFound() {
+        try (KeyTable table = new KeyTable(new Pages(root, SMALL_MACHINE).lease(), 0)) {
+            List<KeyId> ids = new ArrayList<>();
+            for (int number = 0; number < 60; number++) {
+                // The first line and the last, whose search wraps around; marks of 0 and 1; and each tag twice.
+                int tag = (number / 8) << 20 | (number & 2) << 8 | (number & 4) / 4 * 511;
+                ids.add(new KeyId(tag, number));
+                KeyBatch batch = new KeyBatch();
+                ids.forEach(id -> batch.add(id.tag(), id.fingerprint()));
+                batch.add(tag, number);
+                table.intern(batch);
+                assertThat(Arrays.copyOf(batch.ordinals, number + 1))
+                        .isEqualTo(IntStream.rangeClosed(0, number).toArray());
+                assertThat(batch.ordinals[number + 1]).isEqualTo(number);
+                assertThat(ids).allMatch(id -> table.index().ordinalOf(id) == id.fingerprint());
+                assertThat(table.index().ordinalOf(new KeyId(0, -1))).isEqualTo(KeyIndex.ABSENT);
+            }
+        }
     }
 
     @Test
