@@ -35,6 +35,9 @@ public final class Estimator {
     /** From this {@link TallyReader#overflow} on, the tallies are. */
     private static final double MOST_OVERFLOW = 0.4;
 
+    /** An estimate that is surely this many times too low is no estimate: its audience is too small to measure a ratio. */
+    private static final double MOST_SHORTFALL = 1.5;
+
     /** The least standard deviation, between a group's keys, of the logarithm of their ratios. */
     private static final double TASTE_SPREAD = 0.15;
 
@@ -78,7 +81,7 @@ public final class Estimator {
     }
 
     /** All that the estimates of a minute's running totals need. */
-    private record Day(Trend trend, Belief kept, Belief keptLately, Scaling scaling, double anchorVariance) {}
+    private record Day(Trend trend, Belief kept, Belief keptLately, Scaling scaling, double anchorVariance, boolean fallsShort) {}
 
     private final Calibration calibration;
     private final int keyIndex;
@@ -174,18 +177,20 @@ public final class Estimator {
             double usedShare = 1 / (1 + trend.ratio());
             Belief prior = loosened(everyones == null ? new Belief(usedShare, kept.variance()) : everyones.keptLately);
             Belief lately = keptShare(halfway(minute), minute, prior);
-            boolean frozen = isFrozen(kept, kept) || isFrozen(lately, kept);
+            boolean fallsShort = (everyones != null && everyones.fallsShort)
+                    || tallies.surelyExceeds(MOST_SHORTFALL * (1 + trend.ratio()) - 1, minute);
+            boolean frozen = fallsShort || isFrozen(kept, kept) || isFrozen(lately, kept);
             double anchorVariance = square(calibration.stddev(keyIndex, anchor(minute))
                     * (1 + trend.growth().mean()));
             Scaling scaling = scaling(trend.ratio(), kept, tallies.overflow(minute, 1 / kept.mean() - 1), frozen);
-            return new Day(trend, kept, lately, scaling, anchorVariance);
+            return new Day(trend, kept, lately, scaling, anchorVariance, fallsShort);
         });
     }
 
     private Scaling scalingBetween(int since, int minute) {
         Belief kept = keptBetween(since, minute);
         double overflow = tallies.overflow(minute, 1 / day(minute).kept.mean() - 1);
-        return scaling(1 / kept.mean() - 1, kept, overflow, isFrozen(kept, day(minute).kept));
+        return scaling(1 / kept.mean() - 1, kept, overflow, day(minute).fallsShort || isFrozen(kept, day(minute).kept));
     }
 
     private Belief keptBetween(int since, int minute) {

@@ -143,6 +143,26 @@ final class TallyReader {
                         / through(minute).capped();
     }
 
+    /**
+     * Whether the first few tiers of capped events show more of them for each counted one than this. That can be sure while
+     * the measured ratio is lost in the noise of the counted events or of the sparser tiers.
+     */
+    boolean surelyExceeds(double ratio, int minute) {
+        double noise = square(calibration.stddev(tallyIndex, minute));
+        double excess = 0;
+        double variance = 0;
+        for (int tier = COUNTED_TIER; tier < rule.tiers(); tier++) {
+            double weight = tier == COUNTED_TIER ? -ratio : weight(tier);
+            double sampled = (double) value(tier, minute);
+            excess += weight * sampled;
+            variance += square(weight) * (noise + Math.max(1, sampled));
+            if (tier != COUNTED_TIER && excess > Trend.TALLY_SURPRISE * Math.sqrt(variance)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private Belief[] tiersAt(int minute) {
         return tiersByMinute.computeIfAbsent(minute, _ -> {
             double noise = square(calibration.stddev(tallyIndex, minute));

@@ -103,6 +103,16 @@ class EstimatorTest {
         assertThat(day.change(1379, 1439).saturated()).isEqualTo(frozen);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2016, 4000, true", "2016, 15000, true", "92, 4000, false", "92, 10000, false"})
+    void aSmallAudiencesEstimateIsFlaggedIfItsTalliesShowItFarTooLow(int events, int listeners, boolean flagged) {
+        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT), events, listeners);
+        Estimate total = day.total(MINUTES - 1);
+        assertThat(total.high() < day.raw(MINUTES - 1)).isEqualTo(flagged);
+        assertThat(total.saturated()).isEqualTo(flagged);
+        assertThat(day.change(1379, 1439).saturated()).isEqualTo(flagged);
+    }
+
     @Test
     void pacedCountsAreNotSaturatedHoweverFewAreCounted() {
         SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT), 3240, 1e7);
