@@ -81,7 +81,8 @@ public final class Estimator {
     }
 
     /** All that the estimates of a minute's running totals need. */
-    private record Day(Trend trend, Belief kept, Belief keptLately, Scaling scaling, double anchorVariance, boolean fallsShort) {}
+    private record Day(
+            Trend trend, Belief kept, Belief keptLately, Scaling scaling, double anchorVariance, boolean fallsShort) {}
 
     private final Calibration calibration;
     private final int keyIndex;
