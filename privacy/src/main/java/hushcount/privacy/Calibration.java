@@ -26,6 +26,9 @@ public record Calibration(
     /** Estimates start from the anchor minutes, whose noise has none of the finest levels, so those get less. */
     private static final double FINE_LEVELS_WITH_ESTIMATES = 0.2;
 
+    /** Self-set caps serve readers of both columns: this takes 13% off a count's noise, and adds 4% at the anchors. */
+    private static final double FINE_LEVELS_SELF_SET = 0.325;
+
     /** Nearly all keys are then listed at an anchor minute, so those minutes get most of listing's delta. */
     private static final double ANCHOR_DELTA_WITH_ESTIMATES = 0.9;
 
@@ -60,11 +63,12 @@ public record Calibration(
         List<Double> scales = Budget.of(parameters).scales();
         boolean estimates = parameters.estimation().enabled();
         double deltaPerKey = Budget.LISTING_DELTA * parameters.delta() / keysAtRisk;
+        double fineLevels = parameters.caps().selfSet() ? FINE_LEVELS_SELF_SET : FINE_LEVELS_WITH_ESTIMATES;
         int anchors = Tree.MINUTES / Tree.ANCHOR_SPAN;
         double onAnchors = estimates ? ANCHOR_DELTA_WITH_ESTIMATES : 1.0 / Tree.ANCHOR_SPAN;
         return new Calibration(
                 parameters,
-                Tree.bestShares(estimates ? FINE_LEVELS_WITH_ESTIMATES : 1),
+                Tree.bestShares(estimates ? fineLevels : 1),
                 Normal.inverseTail(deltaPerKey * (1 - onAnchors) / (Tree.MINUTES - anchors)),
                 Normal.inverseTail(deltaPerKey * onAnchors / anchors),
                 scales,

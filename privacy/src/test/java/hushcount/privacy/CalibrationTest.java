@@ -1,5 +1,6 @@
 package hushcount.privacy;
 
+import java.util.stream.IntStream;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -86,5 +87,15 @@ class CalibrationTest {
             }
             assertThat(rebuilt).isEqualTo(total);
         }
+    }
+
+    @Test
+    void aCountsNoiseAtTheDefaultsIsUnderThatOfFourPointThreeSingleReleases() {
+        Calibration calibration = Calibration.of(Parameters.DEFAULT);
+        double meanSquare = IntStream.range(0, Tree.MINUTES)
+                .mapToDouble(minute -> Math.pow(calibration.stddev(0, minute) / calibration.scale(0), 2))
+                .average()
+                .orElseThrow();
+        assertThat(Math.sqrt(meanSquare)).isBetween(4.2, 4.3);
     }
 }

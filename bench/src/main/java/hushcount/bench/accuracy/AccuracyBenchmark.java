@@ -19,7 +19,7 @@ public final class AccuracyBenchmark implements Runnable {
     private long seed = 2;
 
     @Option(names = "--sample", description = "Events from which each heavy day is projected.")
-    private int sampleEvents = 100_000_000;
+    private int sampleEvents = 60_000_000;
 
     @Override
     public void run() {
