@@ -8,6 +8,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | Privacy | [noise-shape.md](noise-shape.md) | Why the noise is a Haar tree and not a square-root factorization, and how it is derived |
 | | [repeats-and-threshold.md](repeats-and-threshold.md) | What a repeat costs, and where the listing threshold and floor lie |
 | | [estimates.md](estimates.md) | Estimating raw counts, and how the default caps were chosen |
+| | [self-set-caps.md](self-set-caps.md) | Choosing each day's caps, pacing heavy listeners, and rollups' own caps |
 | | [plan.md](plan.md) | Forecasting a large day from a small sample |
 | Ingest | [client.md](client.md) | Hashing in the producer, batching without a fixed delay, and finding a silent leader |
 | | [event-parsing.md](event-parsing.md) | Why JSON and CSV have parsers of their own |

@@ -19,7 +19,10 @@ record Trend(Belief growth, double ratio, double varianceOfChange) {
     /** How far a group's pace and its share of capped events are expected to be from everyone's, relative to those. */
     static final double SPREAD = 0.5;
 
-    /** The same for the change of a ratio between anchors, where a false alarm is no larger than that change. */
+    /** From version 2 on, a group's pace stays closer to everyone's, or its noise would make large keys swing more than their counts. */
+    private static final double PACE_SPREAD = 0.4;
+
+    /** As {@link #TALLY_SURPRISE}, for the change of a ratio between anchors, where a false alarm is no larger than that change. */
     private static final double RISE_SURPRISE = 2;
 
     /** How far everyone's capped events for each counted one are expected to be from none. */
@@ -33,7 +36,8 @@ record Trend(Belief growth, double ratio, double varianceOfChange) {
         long before = tallies.counted(anchor);
         Belief measured = TallyReader.quotient(
                 (double) (tallies.counted(minute) - before), before, square(tallies.scale()) * varianceOfChange, 1);
-        Belief growth = new Belief(usual.mean(), usual.variance() + square(SPREAD * usual.mean()))
+        double paceSpread = calibration.versions().estimator() == 1 ? SPREAD : PACE_SPREAD;
+        Belief growth = new Belief(usual.mean(), usual.variance() + square(paceSpread * usual.mean()))
                 .given(measured, TALLY_SURPRISE)
                 .within(0, Double.POSITIVE_INFINITY);
         Belief prior = ofAll == null

@@ -1,0 +1,84 @@
+# Caps that set themselves, pacing, and rollups' own caps
+
+## The problem
+
+The default caps, 120 points and 4 per key, refused 46% of the albums day and 97% of Tidewell's. There, 0.1% of the events
+after 16:00 were counted. And rollups shared the main key's account, so a listener's fifth track by one artist counted nowhere.
+
+Unless a row says otherwise, figures are useful shares from whole simulated days, seed 1. *Albums* has a million listeners in four
+regions, or two million in ten. *Tidewell* is one region of 50,000 or 60,000 listeners at epsilon 12, which stands in for a larger one.
+
+## Rollups
+
+Each rollup has its own account, and its share of the tallies' budget. With the same points, the noise is what it was, so
+only the tallies pay: the main key's get 1/√share noisier. The cap rule's version moved from the calibration into the
+parameters, because the budget of a deleted day is computed again from those alone. Stored settings with rollups and an
+epsilon near 0.1 cannot pay the sampler's reserve for the further tallies, and stay on the first rule.
+
+## What to measure
+
+| Statistic | Why not, or why |
+|---|---|
+| The refused share, from the tallies | It costs nothing, but 97% says little about how far to go, it has no number of listeners for the memory bound, and estimates can be off. |
+| Listeners by their number of events | It misses repeats. The full-rate day's best points are five times its mean events. |
+| **Listeners by the points that they asked for** | Sixteen levels at 0.4% of the budget have a noise of 570 listeners. Chosen. |
+
+Demand counts refused events too, so a resend counts again. Estimating it from counted events alone, each weighted by its
+chance, would be idempotent, but it stops when the points are gone, just where the next day needs it.
+
+## Where to put the caps
+
+| Points, per key | 120, 4 | 160, 4 | 220, 3 | 220, 5 | 220, 8 | 300, 8 |
+|---|---|---|---|---|---|---|
+| Albums: events refused | 45% | 36% | 27% | 28% | 29% | 21% |
+| `estimate`, and its right share | 11.65 (72) | 11.64 (74) | 10.71 (72) | 11.53 (77) | 11.63 (79) | 11.19 (80) |
+| `count` | 0.3 | 0.8 | 1.8 | 1.9 | 1.7 | 3.5 |
+
+The optimum for `estimate` is flat, so the caps aim at its upper end, where rows are right more often. A `count` within 10%
+needs 500 to 1,000 points, where `estimate` has lost 12 to 25% (projected). No caps serve both.
+
+I expected a small `per_key` to pay, since repeats are dear. It does not: what it refuses differs from key to key, and no ratio
+corrects that. On Tidewell at 7,000 points, 8, 16 and 31 per key gave 15.1, 18.5 and 19.3. So it grows with the root of the points.
+
+The first chooser moved to its aim from both sides. Where everyone had exactly 30 events, a level's width made it fall to 16
+points, and pacing then refused 47% of a day that had been counted whole. Caps now fall only while they refuse next to nothing.
+
+## Pacing
+
+A listener is thinned when `demand × minutes left / (minutes so far + patience)` passes `far` times the points left.
+
+| At 120 points: far, patience | Albums, two million | Tidewell | Tidewell's events counted at 20:00 |
+|---|---|---|---|
+| No pacing | 12.2 | 10.3 | 0.0% |
+| 4, 120 minutes | 11.2 | 11.2 | 2.0% |
+| 8, 360 minutes | 12.0 | 10.5 | 1.2% |
+
+Pacing costs ordinary days something, because a running count wants its events early, and a listener who goes to sleep
+leaves points unspent. It gains little useful share now that tallies follow a listener all day. What it buys is the evening:
+its hits, and its hourly figures. A large `far` starved listeners with two to three times the points, who were caught with a
+tenth of them left. `far` 2 with 900 minutes catches those in time, and costs albums 3.5% (12.07 to 11.65, one million).
+
+With a constant silent spell in the pace, very heavy listeners faded: by 22:00 under one event an hour counted. The spell now shrinks
+as the demand grows.
+
+## When the plan waits
+
+A plan is frozen at 23:00 from the release of 22:55. A test clock may jump over both, so the controller waits while releases
+advance, and gives up after ten seconds without one. Days that were over before they had a plan are not waited for.
+
+## A count's noise
+
+| Weight of the tree's fine levels | 0.1 | 0.2 | 0.33 | 0.5 |
+|---|---|---|---|---|
+| RMS of a count, in single releases | | 4.93 | 4.27 | 3.92 |
+| Albums, `estimate` | 11.79 | 11.65 | 11.48 | 11.28 |
+| DP-SQLP's benchmark, keys listed | | 65,961 | 64,757 | |
+
+Self-set caps take 0.325. Fixed caps keep 0.2, since other points and shares did not win back both the keys and the errors
+on DP-SQLP's benchmark. The steadier count made large keys' estimates swing a little more than their counts. A tighter prior for a
+group's pace mended that at no cost (9.49 before and after, six regions).
+
+## A projection flatters frozen counts
+
+`plan` draws each key towards its group, so it cannot see that keys are capped differently. It gave the full-rate day 53% under
+fixed default caps and 49% with pacing. I tuned on whole days for that reason.
