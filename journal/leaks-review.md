@@ -10,7 +10,7 @@ A model that had written none of the fixes checked them for release 2.0.0, as a 
 | A restore could put the first epsilon back | Settings that 1.0.0 had changed carry no date. A successor's own backup has none either, was merged last, and won. | Changed settings outrank the first ones. |
 | A title could become a CSV header | A refused row was split at every separator, quotes or not. One well-formed cell swapped `user` and `track` for all later rows, or stopped the file. In `replay`, that is one listener changing the others' counts. | A header is judged by whole cells, never inside a quoted one, and never in a row that has a time. |
 | Heavy listeners' estimates were still misleading in a small audience | 2,000 listeners of 2,016 plays each, at the defaults: keys of 24,000 had an estimate of 1,200, an interval up to 7,900, 1% refused and no flag. The fix had been tested on ten million listeners. | The estimate is flagged when the first tiers alone show it to be 1.5 times too low. |
-| Two rollups could undo each other's charge | All rollups share one map of 32-bit fingerprints, and every state is written back. If two keys of one event collide, an unchanged state can replace a raised one. The chance is about 3e-8 a listener and day with two rollups, which is above delta. Found by reading. | Handed to the rewrite of the ledger's tables. |
+| Two rollups could undo each other's charge | All rollups shared one map of 32-bit fingerprints, and every state was written back. If two keys of one event collided, an unchanged state could replace a raised one. The chance was about 3e-8 a listener and day with two rollups, which is above delta. Found by reading. | The rewritten tables give each rollup its own, and write only what counted. |
 | Step 3 of the proof was out of date | It allowed 32 tallied events, where the tiers take 64. The bound held: 992 ≤ 32². | Rewritten, and checked against `TallyRule`. |
 
 ## Choices
@@ -19,7 +19,7 @@ For the lost days, an upper bound would charge each at epsilon 20 and delta 0.1,
 useless, and it would stay in every later total. Naming the days lets an operator who knows the settings finish the sum.
 
 For the estimate, raising the ratio to its lower confidence bound would also have moved values where they are tuned to be steady. A
-flag moves none. Of 90 simulated readings (1,000 to a million listeners, three activities, three minutes), 14 had an interval below the raw count
+flag moves none. Of 90 simulated readings (1,000 to a million listeners, three activities, three minutes), 16 had an interval below the raw count
 and no flag. Seven remain, all with 2,016 plays a listener and at most 15,000 listeners.
 
 ## What held
