@@ -76,6 +76,20 @@ It was not kept. By the cost of replaying it saves 1 to 3 s, only at a peak, and
 crosses the bound also starts a snapshot. Meeting the aim in the slow spells takes a bound near 0.5 GB, which would about double the
 snapshots just when a spike leaves [no CPU to spare](../docs/performance.md#on-separate-machines). Only a node without peers would serve sooner for it.
 
+## The lists were deleted
+
+The lists of hot packages had grown to 49 compiler commands, and would have kept any new hot class unoptimized without a word. Three clusters of
+three nodes ran side by side on a heavily loaded machine, once, with `bench/run main --quick --rate 80k --minutes 10`:
+
+| Compiler commands | Servers' cores, first minute | Over ten minutes | Events per CPU-second |
+|---|---|---|---|
+| The lists | 1.83 | 1.79 | 42,400 |
+| Only a limit for five libraries | 2.27 | 1.60 | 47,100 |
+| **None** | 2.48 | 1.50 | 50,100 |
+
+They saved about 13 CPU-seconds a node in the first minute, and cost more than that ever after. So a benchmark of one minute now shows
+more of the compiler, and a restart on one core does too.
+
 ## The AOT cache
 
 JDK 25 can save loaded classes and method profiles from a training run. Each cache here was trained on the very work that it was then
