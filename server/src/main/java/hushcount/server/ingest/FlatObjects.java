@@ -15,17 +15,61 @@ final class FlatObjects {
     private static final int MOST_NAME_BYTES = 256;
     private static final int GIVE_UP = Integer.MAX_VALUE - 1;
 
+    private static final int MOST_REMEMBERED_MEMBERS = 32;
+
     private final byte[][] names;
+    /** Records mostly have the same members in the same order, so each place remembers how its last one began. */
+    private final Opening[] openings = new Opening[MOST_REMEMBERED_MEMBERS];
+
+    /** A member's bytes from its name's first quote to its colon, if two words hold them, and the source that it names. */
+    private static final class Opening {
+        static final int MOST_BYTES = 2 * Long.BYTES;
+
+        int length;
+        int source;
+        private long firstMask;
+        private long secondMask;
+        private long first = -1; // matches nothing under an empty mask
+        private long second;
+
+        boolean isAt(byte[] bytes, int from, int to) {
+            return from + length <= to
+                    && from <= bytes.length - MOST_BYTES
+                    && (LittleEndian.getLong(bytes, from) & firstMask) == first
+                    && (LittleEndian.getLong(bytes, from + Long.BYTES) & secondMask) == second;
+        }
+
+        void remember(byte[] bytes, int from, int to, int named) {
+            if (to - from <= MOST_BYTES && from <= bytes.length - MOST_BYTES) {
+                length = to - from;
+                source = named;
+                firstMask = lowBytes(length);
+                secondMask = lowBytes(length - Long.BYTES);
+                first = LittleEndian.getLong(bytes, from) & firstMask;
+                second = LittleEndian.getLong(bytes, from + Long.BYTES) & secondMask;
+            }
+        }
+
+        private static long lowBytes(int count) {
+            return count <= 0 ? 0 : -1L >>> (Byte.SIZE * Math.max(0, Long.BYTES - count));
+        }
+    }
 
     FlatObjects(EventLayout layout) {
         names = layout.sources().stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
+        Arrays.setAll(openings, _ -> new Opening());
     }
 
     /** Takes well-formed UTF-8. After false the event must be begun again. */
     boolean read(byte[] bytes, int from, int to, ParsedEvent event) {
         int at = pastBlanks(bytes, from, to);
-        for (int opening = '{'; at < to && bytes[at] == opening; opening = ',') {
-            at = pastBlanks(bytes, member(bytes, pastBlanks(bytes, at + 1, to), to, event), to);
+        for (int place = 0; at < to && bytes[at] == (place == 0 ? '{' : ','); place++) {
+            Opening usual = openings[place % MOST_REMEMBERED_MEMBERS];
+            at = pastBlanks(bytes, at + 1, to);
+            at = usual.isAt(bytes, at, to)
+                    ? value(bytes, at + usual.length, to, usual.source, event)
+                    : member(bytes, at, to, usual, event);
+            at = pastBlanks(bytes, at, to);
             if (at < to && bytes[at] == '}') {
                 return pastBlanks(bytes, at + 1, to) == to;
             }
@@ -34,27 +78,39 @@ final class FlatObjects {
     }
 
     /** Returns where the member ends. */
-    private int member(byte[] bytes, int from, int to, ParsedEvent event) {
+    private int member(byte[] bytes, int from, int to, Opening opening, ParsedEvent event) {
         int nameEnd = closingQuote(bytes, from, to);
         int colon = pastBlanks(bytes, nameEnd + 1, to);
         if (colon >= to || bytes[colon] != ':' || nameEnd - from > MOST_NAME_BYTES) {
             return GIVE_UP;
         }
-        int start = pastBlanks(bytes, colon + 1, to);
+        int source = sourceNamed(bytes, from + 1, nameEnd);
+        opening.remember(bytes, from, colon + 1, source);
+        return value(bytes, colon + 1, to, source, event);
+    }
+
+    private int sourceNamed(byte[] bytes, int from, int to) {
+        for (int source = 0; source < names.length; source++) {
+            if (Arrays.equals(names[source], 0, names[source].length, bytes, from, to)) {
+                return source;
+            }
+        }
+        return EventLayout.UNREAD;
+    }
+
+    /** Returns where the value ends. */
+    private static int value(byte[] bytes, int from, int to, int source, ParsedEvent event) {
+        int start = pastBlanks(bytes, from, to);
         int quote = start < to && bytes[start] == '"' ? 1 : 0;
         int end = quote == 1 ? closingQuote(bytes, start, to) : pastDigits(bytes, start, to);
         int length = end - start - quote;
         if (length > ParsedEvent.MOST_VALUE_BYTES) {
             return GIVE_UP;
         }
-        for (int source = 0; source < names.length; source++) {
-            byte[] name = names[source];
-            if (name.length == nameEnd - from - 1 && Arrays.equals(name, 0, name.length, bytes, from + 1, nameEnd)) {
-                Value value = event.open(source);
-                System.arraycopy(bytes, start + quote, value.bytes, 0, length);
-                value.length = length;
-                break;
-            }
+        if (source != EventLayout.UNREAD) {
+            Value value = event.open(source);
+            System.arraycopy(bytes, start + quote, value.bytes, 0, length);
+            value.length = length;
         }
         return end + quote;
     }
