@@ -58,9 +58,8 @@ The first guess was that hashing would dominate. It was the gathering: each shar
 that another core had written, and over 40% of the profile sat on those reads. Reading each buffer once, in order, costs a
 second copy in memory (130 bytes an event instead of 80).
 
-What remains is flat: 0.14 µs on the caller's thread (checks, two SipHashes, and the benchmark's own reading), 0.18 on
-the engine's (routing, encoding, TLS, verdicts), and 0.10 in other threads and the compiler. Encoding on the caller's
-thread, while its cache is warm, and reusing batch buffers are the next things to try.
+That left 0.14 µs on the caller's thread, 0.18 on the engine's, and 0.10 in other threads and the compiler.
+[client-runs.md](client-runs.md) goes on from there.
 
 At low rates the cost follows time, not events: 7,500 events a second to 48 nodes took 15% of a core, 20 µs an event.
 

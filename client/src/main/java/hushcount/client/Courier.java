@@ -4,10 +4,12 @@ import hushcount.client.ShardLane.Attempt;
 import hushcount.wire.EventBatch;
 import hushcount.wire.Ingest;
 import hushcount.wire.Ingest.Outcome;
-import hushcount.wire.Ingest.Part;
+import hushcount.wire.Ingest.OutgoingPart;
 import hushcount.wire.MalformedException;
+import hushcount.wire.Payload;
 import hushcount.wire.RouteTable.Node;
 import hushcount.wire.RpcException;
+import hushcount.wire.Stamp;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -88,7 +90,7 @@ final class Courier {
 
     private void send(List<ShardLane> group, boolean holdsNode, long now) {
         Node node = group.get(0).leader();
-        List<Part> parts = new ArrayList<>();
+        List<OutgoingPart> parts = new ArrayList<>();
         List<Attempt> attempts = new ArrayList<>();
         int bytes = 0;
         for (ShardLane lane : group) {
@@ -97,8 +99,9 @@ final class Courier {
             }
             Attempt attempt = lane.begin(now);
             attempts.add(attempt);
-            parts.add(new Part(lane.shard().id(), attempt.batch.encoded(attempt.stamp)));
-            bytes += parts.get(parts.size() - 1).batch().size();
+            Payload batch = attempt.batch.encode(lane.fields(), attempt.stamp);
+            parts.add(new OutgoingPart(lane.shard().id(), batch));
+            bytes += batch.size();
         }
         if (holdsNode) {
             heldSinceMillis.put(node, now);
@@ -119,10 +122,13 @@ final class Courier {
     }
 
     private void call(
-            Node node, List<Part> parts, Duration timeout, BiConsumer<List<Outcome>, @Nullable Throwable> then) {
+            Node node,
+            List<OutgoingPart> parts,
+            Duration timeout,
+            BiConsumer<List<Outcome>, @Nullable Throwable> then) {
         int expected = parts.size();
         var unused = transport
-                .ingest(node, Ingest.encodeRequest(parts), timeout)
+                .ingest(node, Ingest.joinRequest(parts), timeout)
                 .thenApply(answer -> {
                     List<Outcome> outcomes = Ingest.decodeAnswer(answer);
                     if (outcomes.size() != expected) {
@@ -182,9 +188,9 @@ final class Courier {
     }
 
     private void probe(Node node, List<Attempt> attempts, List<String> fields) {
-        EventBatch empty = new EventBatch.Writer(fields).finish();
-        List<Part> parts = attempts.stream()
-                .map(attempt -> new Part(attempt.lane.shard().id(), empty))
+        Payload empty = new EventBatch.Joiner(fields, 0, Stamp.NONE).finish();
+        List<OutgoingPart> parts = attempts.stream()
+                .map(attempt -> new OutgoingPart(attempt.lane.shard().id(), empty))
                 .toList();
         call(node, parts, PROBE_TIMEOUT, (outcomes, failure) -> {
             for (int i = 0; failure == null && i < attempts.size(); i++) {

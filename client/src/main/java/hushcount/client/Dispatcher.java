@@ -4,6 +4,7 @@ import hushcount.client.ShardLane.Attempt;
 import hushcount.wire.RouteTable;
 import hushcount.wire.RouteTable.Node;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -28,12 +29,13 @@ final class Dispatcher {
 
     private final LongSupplier clockMillis;
     private final long deadlineMillis;
+    private final long stuckAfterMillis;
     private final RouteKeeper routes;
     private final Lanes lanes;
     private final Pacer pacer;
     private final Courier courier;
     private final Set<Submission> unfinished = new LinkedHashSet<>();
-    private RouteTable route;
+    private ShardIndex shards;
     private long nextScanMillis;
     private long expiredMillis;
     private long warnedMillis;
@@ -46,20 +48,24 @@ final class Dispatcher {
             long producer,
             Executor inbox,
             LongSupplier clockMillis) {
-        this.route = route;
         this.clockMillis = clockMillis;
-        deadlineMillis =
-                limits.deadline() == null ? Long.MAX_VALUE : limits.deadline().toMillis();
+        deadlineMillis = millisOf(limits.deadline());
+        stuckAfterMillis = millisOf(limits.stuckAfter());
         routes = new RouteKeeper(transport, inbox, route);
+        shards = routes.shards();
         Stamper stamper = new Stamper(producer);
         courier = new Courier(transport, inbox, clockMillis, routes, stamper);
-        lanes = new Lanes(route, stamper);
+        lanes = new Lanes(shards, stamper);
         pacer = new Pacer(route.nodes().size());
     }
 
+    private static long millisOf(@Nullable Duration limit) {
+        return limit == null ? Long.MAX_VALUE : limit.toMillis();
+    }
+
     /** Any thread may ask. */
-    RouteTable route() {
-        return routes.route();
+    ShardIndex shards() {
+        return routes.shards();
     }
 
     /** Any thread may call this. */
@@ -71,11 +77,11 @@ final class Dispatcher {
         return unfinished.isEmpty();
     }
 
-    void accept(Submission submission) {
+    void accept(Submission submission, List<EventRun> runs) {
         followRoute();
         unfinished.add(submission);
         var unused = submission.result.whenComplete((verdicts, failure) -> unfinished.remove(submission));
-        lanes.add(submission);
+        runs.forEach(run -> lanes.add(new PendingRun(submission, run)));
     }
 
     /**
@@ -99,6 +105,7 @@ final class Dispatcher {
         List<Attempt> silent = new ArrayList<>();
         Map<Node, List<ShardLane>> ready = new LinkedHashMap<>();
         for (ShardLane lane : lanes.all()) {
+            lane.shedIfStuck(stuckAfterMillis, now);
             Attempt attempt = lane.attempt();
             if (attempt != null) {
                 if (lane.isSilent(now) && lane.shard().replicas().size() > 1) {
@@ -112,7 +119,7 @@ final class Dispatcher {
             }
         }
         if (!silent.isEmpty()) {
-            courier.probeIfDue(silent, route.fields(), now);
+            courier.probeIfDue(silent, shards.route().fields(), now);
         }
         sendShared(ready, now);
     }
@@ -131,10 +138,10 @@ final class Dispatcher {
 
     @SuppressWarnings("ReferenceEquality") // comparing contents would walk every shard at every step
     private void followRoute() {
-        if (routes.route() != route) {
-            route = routes.route();
-            lanes.follow(route);
-            pacer.setNodes(route.nodes().size());
+        if (routes.shards() != shards) {
+            shards = routes.shards();
+            lanes.follow(shards);
+            pacer.setNodes(shards.route().nodes().size());
         }
     }
 
@@ -163,12 +170,12 @@ final class Dispatcher {
         record Group(List<ShardLane> lanes, int events, long sinceMillis) {}
         List<Group> groups = new ArrayList<>();
         for (List<ShardLane> group : ready.values()) {
-            group.sort(Comparator.comparingLong(lane -> lane.next().sinceMillis()));
+            group.sort(Comparator.comparingLong(lane -> lane.waiting().sinceMillis()));
             int events = 0;
             for (ShardLane lane : group) {
-                events += lane.next().count();
+                events += lane.waiting().events();
             }
-            groups.add(new Group(group, events, group.get(0).next().sinceMillis()));
+            groups.add(new Group(group, events, group.get(0).waiting().sinceMillis()));
         }
         groups.sort(Comparator.comparingLong(Group::sinceMillis));
         for (Group group : groups) {

@@ -106,6 +106,7 @@ public final class HushcountClient implements AutoCloseable {
         private @Nullable Path authorityFile;
         private int memoryBytes = Limits.DEFAULT_MEMORY_BYTES;
         private @Nullable Duration deadline;
+        private @Nullable Duration stuckAfter;
 
         private Builder() {}
 
@@ -143,9 +144,15 @@ public final class HushcountClient implements AutoCloseable {
             return this;
         }
 
+        /** See {@link Limits}. By default a stuck shard's events wait. */
+        public Builder stuckAfter(@Nullable Duration stuckAfter) {
+            this.stuckAfter = stuckAfter;
+            return this;
+        }
+
         /** Fetches the route. The exception says why each URL failed. */
         public HushcountClient connect() throws IOException, InterruptedException {
-            Limits limits = new Limits(memoryBytes, deadline);
+            Limits limits = new Limits(memoryBytes, deadline, stuckAfter);
             if (urls.isEmpty()) {
                 throw new IOException("no URL was given");
             }

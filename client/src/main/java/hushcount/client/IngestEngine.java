@@ -8,15 +8,11 @@ import hushcount.wire.Verdicts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +20,6 @@ import org.jspecify.annotations.Nullable;
  * outside the cluster use {@link HushcountClient}, which adds the network.
  */
 public final class IngestEngine implements AutoCloseable {
-    /** An event is held in its buffer and in its batch. */
-    private static final int COPIES = 2;
-    /** A verdict, and the way back to it from a batch. */
-    private static final int TRACKING_BYTES_PER_EVENT = 13;
-
-    private static final int TRACKING_BYTES_PER_BUFFER = 1024;
     /** While busy, the engine does not wake for each message: waking costs as much as hundreds of events. */
     static final long BUSY_STEP_MILLIS = 5;
 
@@ -40,8 +30,9 @@ public final class IngestEngine implements AutoCloseable {
     // Bounded by the memory limit, and by the one batch and few probes that each shard has in flight.
     private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
     private final Signal posted;
-    private final Set<CountDownLatch> deliveries = ConcurrentHashMap.newKeySet();
+    private final Deliveries deliveries;
     private final Dispatcher dispatcher;
+    private final BlockPool blocks;
     private final int memoryBytes;
     private final Semaphore memory;
     private final Thread thread;
@@ -54,6 +45,8 @@ public final class IngestEngine implements AutoCloseable {
         posted = new Signal(env);
         dispatcher =
                 new Dispatcher(transport, route, limits, env.secureRandom().nextLong(), this::post, this::nowMillis);
+        deliveries = new Deliveries(env);
+        blocks = new BlockPool(route.hasher());
         memoryBytes = limits.memoryBytes();
         memory = new Semaphore(memoryBytes, true);
         thread = env.threads("hushcount-client", Urgency.BULK).newThread(this::run);
@@ -67,22 +60,18 @@ public final class IngestEngine implements AutoCloseable {
 
     /** The fields that the cluster needs of every event, as far as the engine knows. */
     public List<String> fields() {
-        return dispatcher.route().fields();
+        return dispatcher.shards().route().fields();
     }
 
     /** A buffer for {@link #fields}. If the cluster needs another before they are judged, its events get retry. */
     public EventBuffer newBuffer(int expectedEvents) {
-        RouteTable route = dispatcher.route();
-        return new EventBuffer(route.hasher(), route.fields(), true, expectedEvents);
+        ShardIndex shards = dispatcher.shards();
+        return new EventBuffer(shards, blocks, shards.route().fields(), true, expectedEvents);
     }
 
     /** A buffer for all the fields that the caller has. Only those that the cluster needs are sent. */
     public EventBuffer newBuffer(List<String> fields, int expectedEvents) {
-        RouteTable route = dispatcher.route();
-        List<String> all = Stream.concat(fields.stream(), route.fields().stream())
-                .distinct()
-                .toList();
-        return new EventBuffer(route.hasher(), all, false, expectedEvents);
+        return new EventBuffer(dispatcher.shards(), blocks, List.copyOf(fields), false, expectedEvents);
     }
 
     /**
@@ -91,16 +80,16 @@ public final class IngestEngine implements AutoCloseable {
      * @throws IngestException if the engine has failed for good
      */
     public CompletableFuture<Verdicts> send(EventBuffer events) throws InterruptedException {
-        int charge = charge(events);
+        EventBuffer.Contents contents = events.contents();
+        // A buffer larger than the limit goes alone.
+        int charge = (int) Math.min(memoryBytes, Submission.memoryBytes(contents));
         memory.acquire(charge);
-        return submit(events, charge);
+        return submit(events, contents, charge);
     }
 
     /** Waits until all that was sent before has its verdicts, and the callbacks on them have returned. */
     public void flush() throws InterruptedException {
-        for (CountDownLatch delivery : List.copyOf(deliveries)) {
-            delivery.await();
-        }
+        deliveries.await();
     }
 
     /** Whether an {@link IngestException} has ended it. */
@@ -115,13 +104,8 @@ public final class IngestEngine implements AutoCloseable {
         thread.interrupt();
     }
 
-    /** A buffer larger than the limit goes alone. */
-    private int charge(EventBuffer events) {
-        long tracking = TRACKING_BYTES_PER_BUFFER + (long) TRACKING_BYTES_PER_EVENT * events.size();
-        return (int) Math.min(memoryBytes, COPIES * events.memoryBytes() + tracking);
-    }
-
-    private synchronized CompletableFuture<Verdicts> submit(EventBuffer events, int charge) {
+    private synchronized CompletableFuture<Verdicts> submit(
+            EventBuffer events, EventBuffer.Contents contents, int charge) {
         try {
             if (failure != null) {
                 throw new IngestException(String.valueOf(failure.getMessage()), failure);
@@ -134,27 +118,9 @@ public final class IngestEngine implements AutoCloseable {
             memory.release(charge);
             throw e;
         }
-        Submission submission = new Submission(events, nowMillis());
-        CompletableFuture<Verdicts> verdicts = deliver(submission.result, charge);
-        post(() -> dispatcher.accept(submission));
-        return verdicts;
-    }
-
-    /** Callbacks run on a thread of their own, where they may block, and may send more. */
-    private CompletableFuture<Verdicts> deliver(CompletableFuture<Verdicts> result, int charge) {
-        CompletableFuture<Verdicts> verdicts = new CompletableFuture<>();
-        CountDownLatch delivered = new CountDownLatch(1);
-        deliveries.add(delivered);
-        var unused = result.whenComplete((judged, error) -> env.spawn(() -> {
-            memory.release(charge);
-            if (error == null) {
-                verdicts.complete(judged);
-            } else {
-                verdicts.completeExceptionally(error);
-            }
-            deliveries.remove(delivered);
-            delivered.countDown();
-        }));
+        Submission submission = new Submission(contents, nowMillis(), charge, memory::release);
+        CompletableFuture<Verdicts> verdicts = deliveries.of(submission.result);
+        post(() -> dispatcher.accept(submission, contents.runs()));
         return verdicts;
     }
 
@@ -162,7 +128,7 @@ public final class IngestEngine implements AutoCloseable {
         try {
             while (true) {
                 if (dispatcher.isIdle()) {
-                    posted.await(Duration.ofMillis(IDLE_STEP_MILLIS));
+                    posted.await(Duration.ofMillis(deliveries.isBusy() ? BUSY_STEP_MILLIS : IDLE_STEP_MILLIS));
                 } else {
                     env.sleep(Duration.ofMillis(BUSY_STEP_MILLIS));
                 }
@@ -171,6 +137,7 @@ public final class IngestEngine implements AutoCloseable {
                     dispatcher.stopGathering();
                 }
                 dispatcher.step();
+                deliveries.step();
             }
         } catch (InterruptedException closed) {
             stop(null);
@@ -187,9 +154,10 @@ public final class IngestEngine implements AutoCloseable {
     }
 
     private void runInbox() {
-        List<Runnable> tasks = new ArrayList<>();
-        inbox.drainTo(tasks);
-        tasks.forEach(Runnable::run);
+        // One by one, so that a task that fails leaves the others for stop.
+        for (int left = inbox.size(); left > 0; left--) {
+            inbox.remove().run();
+        }
     }
 
     private void stop(@Nullable IngestException cause) {
@@ -199,6 +167,7 @@ public final class IngestEngine implements AutoCloseable {
         }
         runInbox();
         dispatcher.stop(cause);
+        deliveries.finish();
     }
 
     private long nowMillis() {

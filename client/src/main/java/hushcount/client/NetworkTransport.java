@@ -1,6 +1,7 @@
 package hushcount.client;
 
 import hushcount.wire.Ingest;
+import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import hushcount.wire.RouteTable.Node;
 import hushcount.wire.RpcConnection;
@@ -78,7 +79,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<byte[]> ingest(Node node, byte[] request, Duration timeout) {
+    public CompletableFuture<byte[]> ingest(Node node, Payload request, Duration timeout) {
         return connection(node).call(Ingest.METHOD, request, timeout);
     }
 

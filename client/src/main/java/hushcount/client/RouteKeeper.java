@@ -18,7 +18,7 @@ final class RouteKeeper {
 
     private final Transport transport;
     private final Executor inbox;
-    private volatile RouteTable route;
+    private volatile ShardIndex shards;
     private long askedMillis;
     private boolean fetching;
     private long gapMillis = LONGEST_GAP_MILLIS;
@@ -28,13 +28,13 @@ final class RouteKeeper {
     RouteKeeper(Transport transport, Executor inbox, RouteTable route) {
         this.transport = transport;
         this.inbox = inbox;
-        this.route = route;
+        shards = new ShardIndex(route);
         askedMillis = -DOUBTED_GAP_MILLIS;
     }
 
     /** Any thread may ask. */
-    RouteTable route() {
-        return route;
+    ShardIndex shards() {
+        return shards;
     }
 
     /** Why the client must stop, if it must. */
@@ -70,7 +70,7 @@ final class RouteKeeper {
             } else if (RpcException.is(Kind.INCOMPATIBLE, failure)) {
                 fatalProblem = RpcException.describe(failure);
             }
-        } else if (!fetched.hasher().equals(route.hasher())) {
+        } else if (!fetched.hasher().equals(shards.route().hasher())) {
             fatalProblem = "another cluster now answers at the same address; connect again";
         } else {
             refusals = 0;
@@ -79,9 +79,10 @@ final class RouteKeeper {
     }
 
     /** Any thread may call this. */
+    @SuppressWarnings("ReferenceEquality") // HTTP ingest offers the same table for every request
     synchronized void offer(RouteTable newer) {
-        if (newer.version() >= route.version()) {
-            route = newer;
+        if (newer != shards.route() && newer.version() >= shards.route().version()) {
+            shards = new ShardIndex(newer);
         }
     }
 }

@@ -3,10 +3,10 @@ package hushcount.client;
 import hushcount.wire.RouteTable.Node;
 import hushcount.wire.RouteTable.Shard;
 import hushcount.wire.Stamp;
+import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
-import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +17,7 @@ final class ShardLane {
     private static final int LARGE_TRY_EVENTS = 4_096;
     private static final int STREAM_EVENTS = 1_000;
     private static final long STREAM_GAP_MILLIS = 160;
+    private static final long STUCK_WAIT_MILLIS = 50;
 
     /** A batch in flight. An answer counts only while its attempt is the lane's current one. */
     static final class Attempt {
@@ -44,9 +45,10 @@ final class ShardLane {
 
     private final List<String> fields;
     private final Stamper stamper;
-    private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
+    private final RunQueue waiting = new RunQueue();
     private final Window window = new Window();
     private final Backoff backoff = new Backoff();
+    private final StallWatch stall = new StallWatch();
     private Shard shard;
     private Node leader;
     private int rotation;
@@ -78,9 +80,12 @@ final class ShardLane {
         return attempt;
     }
 
-    /** The batch that goes next. There must be one. */
-    Batch next() {
-        return waiting.getFirst();
+    List<String> fields() {
+        return fields;
+    }
+
+    RunQueue waiting() {
+        return waiting;
     }
 
     boolean isReady(long now) {
@@ -90,10 +95,9 @@ final class ShardLane {
                 && (now >= gatherUntilMillis || hasBacklog());
     }
 
-    /** Whether the next try is large, and waiting would not make it any larger. There must be a batch. */
+    /** Whether the next try is large, and waiting would not make it any larger. */
     boolean hasBacklog() {
-        return window.events() >= LARGE_TRY_EVENTS
-                && (waiting.size() > 1 || next().isFull() || next().count() > window.events());
+        return window.events() >= LARGE_TRY_EVENTS && (waiting.fillsBatch() || waiting.events() > window.events());
     }
 
     boolean isSilent(long now) {
@@ -104,18 +108,8 @@ final class ShardLane {
         gatherUntilMillis = 0;
     }
 
-    /** Encodes at once, while the submission is read in order: gathering later would miss the cache for each event. */
-    void add(Submission owner, int index) {
-        Batch last = waiting.peekLast();
-        if (last != null && !last.isFull()) {
-            last.add(owner, index);
-            return;
-        }
-        Batch fresh = new Batch(fields, last == null ? lastBatchEvents + lastBatchEvents / 4 : last.count());
-        fresh.add(owner, index);
-        if (fresh.count() > 0) {
-            waiting.add(fresh);
-        }
+    void add(PendingRun pending) {
+        waiting.addLast(pending.validFor(fields));
     }
 
     /** Whether the lane can go on under a newer route. */
@@ -133,16 +127,7 @@ final class ShardLane {
     }
 
     Attempt begin(long now) {
-        Batch batch = waiting.remove();
-        if (batch.count() > window.events()) {
-            List<Batch> pieces = batch.cut(window.events());
-            batch = pieces.remove(0);
-            Collections.reverse(pieces);
-            pieces.forEach(this::putFirst);
-        }
-        while (!waiting.isEmpty() && batch.absorb(next(), window.events())) {
-            waiting.remove();
-        }
+        Batch batch = waiting.takeBatch(window.events());
         lastBatchEvents = batch.count();
         attempt = new Attempt(this, batch, now);
         return attempt;
@@ -157,9 +142,11 @@ final class ShardLane {
             gatherUntilMillis =
                     Math.min(now + 2 * (now - finished.sentMillis), finished.sentMillis + STREAM_GAP_MILLIS);
         }
-        if (finished.batch.judge(verdicts, this::add)) {
+        finished.batch.judge(verdicts, waiting::addLast);
+        if (verdicts.count(Verdict.RETRY) < verdicts.size()) {
             window.judged();
             backoff.succeeded();
+            stall.noteVerdict();
         } else {
             backoff.failed(now);
         }
@@ -198,15 +185,27 @@ final class ShardLane {
                 .orElse(null);
     }
 
-    /** Retires the lane, and returns its batches in order. */
-    List<Batch> retire() {
+    /** Retires the lane, and returns its runs in order. */
+    List<PendingRun> retire() {
         takeBackAttempt();
-        return List.copyOf(waiting);
+        return waiting.takeAll();
     }
 
     void dropGivenUp() {
-        for (int left = waiting.size(); left > 0; left--) {
-            putFirst(waiting.removeLast());
+        waiting.addFirst(waiting.takeAll());
+    }
+
+    /**
+     * If the shard is stuck, gives up the events that have waited a moment. Newer ones are still tried, which is how the lane
+     * learns that the shard is back.
+     */
+    void shedIfStuck(long stuckAfterMillis, long now) {
+        if ((attempt != null || !waiting.isEmpty()) && stall.exceeds(stuckAfterMillis, now)) {
+            List<PendingRun> queued = waiting.takeAll();
+            Stream.concat(attempt == null ? Stream.empty() : attempt.batch.runs().stream(), queued.stream())
+                    .filter(pending -> now - pending.owner.sentMillis >= STUCK_WAIT_MILLIS)
+                    .forEach(PendingRun::settle);
+            waiting.addFirst(queued);
         }
     }
 
@@ -214,17 +213,10 @@ final class ShardLane {
         if (attempt != null) {
             if (!attempt.turnedAway) {
                 stamper.outrank(attempt.stamp);
-                attempt.batch.forEach(Submission::doubt);
+                attempt.batch.runs().forEach(PendingRun::doubt);
             }
-            putFirst(attempt.batch);
+            waiting.addFirst(attempt.batch.runs());
             attempt = null;
-        }
-    }
-
-    private void putFirst(Batch batch) {
-        Batch live = batch.live();
-        if (live.count() > 0) {
-            waiting.addFirst(live);
         }
     }
 }

@@ -1,83 +1,77 @@
 package hushcount.client;
 
-import hushcount.wire.EventBatch;
-import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
-import java.util.BitSet;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ObjIntConsumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A buffer that was sent, and its verdicts so far. */
+/**
+ * A buffer that was sent: its verdicts so far, and its share of the client's memory. It holds none of the events, so a
+ * shard that is stuck keeps only its own in memory.
+ */
 final class Submission {
-    final EventBuffer events;
+    private static final int VERDICT_BYTES = 5;
+    private static final int BYTES_PER_REASON = 160;
+    private static final int OVERHEAD_BYTES = 1024;
+
     final long sentMillis;
+    final boolean followsRoute;
+    final Verdicts verdicts;
     /** Completes on the dispatcher's thread, after which nothing changes the verdicts. */
     final CompletableFuture<Verdicts> result = new CompletableFuture<>();
 
-    private final Verdicts verdicts;
-    private final BitSet inDoubt = new BitSet(0);
+    private final long lastingBytes;
+    private final IntConsumer releaseMemory;
+    private long runBytes;
+    private int chargedBytes;
     private int unjudged;
-    private EventBuffer.@Nullable Projection projection;
 
-    Submission(EventBuffer events, long sentMillis) {
-        this.events = events;
+    /** It releases {@code chargedBytes} bit by bit, and the last of them when it is done. */
+    Submission(EventBuffer.Contents events, long sentMillis, int chargedBytes, IntConsumer releaseMemory) {
         this.sentMillis = sentMillis;
+        this.chargedBytes = chargedBytes;
+        this.releaseMemory = releaseMemory;
+        followsRoute = events.followsRoute();
+        lastingBytes = lastingBytes(events);
+        runBytes = runBytes(events);
         verdicts = new Verdicts(events.size());
         events.invalid().forEach(verdicts::setInvalid);
         unjudged = events.size();
-        settle(events.invalid().size());
+        settle(events.invalid().size(), 0);
+    }
+
+    static long memoryBytes(EventBuffer.Contents events) {
+        return lastingBytes(events) + runBytes(events);
+    }
+
+    private static long lastingBytes(EventBuffer.Contents events) {
+        return OVERHEAD_BYTES
+                + (long) VERDICT_BYTES * events.size()
+                + (long) BYTES_PER_REASON * events.invalid().size();
+    }
+
+    private static long runBytes(EventBuffer.Contents events) {
+        long bytes = 0;
+        for (EventRun run : events.runs()) {
+            bytes += run.memoryBytes();
+        }
+        return bytes;
     }
 
     boolean isDone() {
         return unjudged == 0;
     }
 
-    /** Notes that a try without an answer may have counted the event. */
-    void doubt(int index) {
-        inDoubt.set(index);
-    }
-
-    /** Appends an event to the batch, unless it turns out to need no sending. */
-    @SuppressWarnings("ReferenceEquality") // this runs for each event, and a needless new projection does no harm
-    boolean append(int index, List<String> fields, EventBatch.Writer batch) {
+    /** Notes that so many more events have their last word, and that their bytes are garbage. */
+    void settle(int events, int freedBytes) {
+        unjudged -= events;
+        runBytes = Math.max(0, runBytes - freedBytes);
+        int stillCharged = isDone() ? 0 : (int) Math.min(chargedBytes, lastingBytes + runBytes);
+        releaseMemory.accept(chargedBytes - stillCharged);
+        chargedBytes = stillCharged;
         if (isDone()) {
-            return false;
+            result.complete(verdicts);
         }
-        if (projection == null || projection.needed != fields) {
-            projection = events.projectOnto(fields);
-        }
-        if (!projection.isOutdated()) {
-            String reason = projection.append(index, batch);
-            if (reason == null) {
-                return true;
-            }
-            // A try under the earlier fields may have counted it, and only a ledger could tell.
-            if (!inDoubt.get(index)) {
-                verdicts.setInvalid(index, reason);
-            }
-        }
-        settle(1);
-        return false;
-    }
-
-    /** Takes a stretch of a batch's verdicts, and passes on the events without one. Returns whether any had one. */
-    boolean judge(int[] indexes, Verdicts answer, int from, int to, ObjIntConsumer<Submission> again) {
-        boolean wanted = !isDone();
-        int judged = 0;
-        for (int position = from; position < to; position++) {
-            if (answer.verdict(position) == Verdict.RETRY) {
-                again.accept(this, indexes[position]);
-            } else {
-                judged++;
-                if (wanted) {
-                    verdicts.copy(indexes[position], answer, position);
-                }
-            }
-        }
-        settle(wanted ? judged : 0);
-        return judged > 0;
     }
 
     /** Ends with the failure, or else leaves the events without a verdict as {@code retry}. */
@@ -85,13 +79,6 @@ final class Submission {
         if (failure != null) {
             result.completeExceptionally(failure);
         }
-        settle(unjudged);
-    }
-
-    private void settle(int count) {
-        unjudged -= count;
-        if (isDone()) {
-            result.complete(verdicts);
-        }
+        settle(unjudged, 0);
     }
 }

@@ -7,6 +7,8 @@ import java.util.Objects;
 
 /** A growable buffer for hand-laid messages; {@link ByteReader} has a method for each of its methods. */
 public final class ByteWriter {
+    private static final int SHORT_BYTES = 3 * Long.BYTES;
+
     private byte[] bytes;
     private int size;
 
@@ -64,11 +66,47 @@ public final class ByteWriter {
 
     /** Writes the length as a varint, then the bytes. */
     public ByteWriter writeBytes(byte[] source, int offset, int length) {
-        return writeVarint(length).writeRaw(source, offset, length);
+        int at = reserve(Varint.size(length) + length);
+        System.arraycopy(source, offset, bytes, Varint.write(bytes, at, length), length);
+        return this;
     }
 
     public ByteWriter writeBytes(byte[] source) {
         return writeBytes(source, 0, source.length);
+    }
+
+    /** Like {@link #writeBytes(byte[], int, int)} for a short text in ASCII, which it checks while it copies. Otherwise it writes nothing and returns false. */
+    public boolean writeIfShortAscii(byte[] source, int offset, int length) {
+        if (length < 1 || length > SHORT_BYTES) {
+            return false;
+        }
+        int at = reserve(1 + length);
+        byte[] to = bytes;
+        to[at] = (byte) length;
+        long seen = 0;
+        if (length >= Long.BYTES) {
+            // Overlapping words. A loop or a call would cost more to enter than these take.
+            int last = length - Long.BYTES;
+            seen = copyWord(source, offset, to, at + 1, 0)
+                    | copyWord(source, offset, to, at + 1, last >>> 1)
+                    | copyWord(source, offset, to, at + 1, last);
+        } else {
+            for (int i = 0; i < length; i++) {
+                to[at + 1 + i] = source[offset + i];
+                seen |= source[offset + i];
+            }
+        }
+        if (!EventRules.isAscii(seen)) {
+            size = at;
+            return false;
+        }
+        return true;
+    }
+
+    private static long copyWord(byte[] source, int offset, byte[] target, int at, int skipped) {
+        long word = LittleEndian.getLong(source, offset + skipped);
+        LittleEndian.putLong(target, at + skipped, word);
+        return word;
     }
 
     public ByteWriter writeString(String text) {

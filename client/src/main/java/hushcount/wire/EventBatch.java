@@ -52,6 +52,17 @@ public final class EventBatch {
         }
     }
 
+    private EventBatch(
+            byte[] bytes, int offset, int size, int count, Stamp stamp, List<String> fields, int headerBytes) {
+        this.bytes = bytes;
+        this.offset = offset;
+        this.size = size;
+        this.count = count;
+        this.stamp = stamp;
+        this.fields = fields;
+        eventsOffset = offset + headerBytes;
+    }
+
     /** Reads the header only. Bytes from a producer also need {@link #validate}. */
     public static EventBatch wrap(byte[] bytes, int offset, int length) {
         return new EventBatch(bytes, offset, length);
@@ -78,6 +89,15 @@ public final class EventBatch {
         fields.forEach(out::writeString);
     }
 
+    private static void writeHeader(ByteWriter out, int count, Stamp stamp, List<String> fields) {
+        writeFields(
+                out.writeByte(VERSION)
+                        .writeInt(count)
+                        .writeLong(stamp.producer())
+                        .writeLong(stamp.number()),
+                fields);
+    }
+
     public int count() {
         return count;
     }
@@ -102,6 +122,11 @@ public final class EventBatch {
 
     public byte[] toByteArray() {
         return new ByteReader(bytes, offset, size).readRaw(size);
+    }
+
+    /** The same batch, in an array of its own. */
+    public EventBatch copy() {
+        return new EventBatch(toByteArray(), 0, size, count, stamp, fields, eventsOffset - offset);
     }
 
     public Cursor cursor() {
@@ -213,9 +238,37 @@ public final class EventBatch {
         }
     }
 
+    /** Makes one batch of several that have the same fields, without copying their events. */
+    public static final class Joiner {
+        private final Payload.Builder joined = new Payload.Builder();
+        private long previousMillis;
+
+        /** For batches that have so many events in all. */
+        public Joiner(List<String> fields, int count, Stamp stamp) {
+            writeHeader(joined.out(), count, stamp, fields);
+        }
+
+        /** Takes a batch that is not empty, and its last event's time. */
+        public void add(EventBatch batch, long lastMillis) {
+            ByteReader in =
+                    new ByteReader(batch.bytes, batch.eventsOffset, batch.offset + batch.size - batch.eventsOffset);
+            joined.out()
+                    .writeRaw(batch.bytes, in.skip(HASH_BYTES), HASH_BYTES)
+                    .writeSignedVarint(in.readSignedVarint() - previousMillis);
+            joined.share(batch.bytes, in.position(), in.remaining());
+            previousMillis = lastMillis;
+        }
+
+        public Payload finish() {
+            return joined.build();
+        }
+    }
+
     /** Builds one batch, and checks nothing. Each {@link #add} must be followed by one value for each field. */
     public static final class Writer {
+        private final List<String> fields;
         private final ByteWriter out;
+        private final int headerBytes;
         private int count;
         private long previousMillis;
 
@@ -224,38 +277,48 @@ public final class EventBatch {
         }
 
         public Writer(List<String> fields, int expectedBytes) {
-            out = new ByteWriter(expectedBytes)
-                    .writeByte(VERSION)
-                    .writeInt(0)
-                    .writeLong(0)
-                    .writeLong(0);
-            writeFields(out, fields);
+            this(fields, new ByteWriter(expectedBytes));
+        }
+
+        /** Writes over what the buffer holds. */
+        public Writer(List<String> fields, ByteWriter out) {
+            this.fields = List.copyOf(fields);
+            this.out = out;
+            out.clear();
+            writeHeader(out, 0, Stamp.NONE, fields);
+            headerBytes = out.size();
         }
 
         public Writer add(long listenerHash, int listenerTag, long fingerprint, long timeMillis) {
-            int at = out.reserve(HASH_BYTES);
-            LittleEndian.putLong(out.array(), at, listenerHash);
-            LittleEndian.putInt(out.array(), at + TAG_OFFSET, listenerTag);
-            LittleEndian.putLong(out.array(), at + FINGERPRINT_OFFSET, fingerprint);
-            out.writeSignedVarint(timeMillis - previousMillis);
-            previousMillis = timeMillis;
-            count++;
+            out.truncate(begin(listenerHash, listenerTag, fingerprint, timeMillis, 0));
             return this;
         }
 
-        /** Appends a whole event, whose hashes and values lie in an array as they will in the batch. */
-        public void addEncoded(byte[] source, int hashesAt, long timeMillis, int valuesAt, int valuesLength) {
-            int at = out.reserve(HASH_BYTES + Varint.MAX_BYTES + valuesLength);
+        /** Appends a whole event, whose values have their lengths in front. */
+        public void add(
+                long listenerHash,
+                int listenerTag,
+                long fingerprint,
+                long timeMillis,
+                byte[] values,
+                int from,
+                int to) {
+            int at = begin(listenerHash, listenerTag, fingerprint, timeMillis, to - from);
+            System.arraycopy(values, from, out.array(), at, to - from);
+            out.truncate(at + to - from);
+        }
+
+        /** Returns where the values go. */
+        private int begin(long listenerHash, int listenerTag, long fingerprint, long timeMillis, int valueBytes) {
+            int at = out.reserve(HASH_BYTES + Varint.MAX_BYTES + valueBytes);
             byte[] bytes = out.array();
-            LittleEndian.putLong(bytes, at, LittleEndian.getLong(source, hashesAt));
-            LittleEndian.putInt(bytes, at + TAG_OFFSET, LittleEndian.getInt(source, hashesAt + TAG_OFFSET));
-            LittleEndian.putLong(
-                    bytes, at + FINGERPRINT_OFFSET, LittleEndian.getLong(source, hashesAt + FINGERPRINT_OFFSET));
-            at = Varint.write(bytes, at + HASH_BYTES, Varint.zigzag(timeMillis - previousMillis));
-            System.arraycopy(source, valuesAt, bytes, at, valuesLength);
-            out.truncate(at + valuesLength);
+            LittleEndian.putLong(bytes, at, listenerHash);
+            LittleEndian.putInt(bytes, at + TAG_OFFSET, listenerTag);
+            LittleEndian.putLong(bytes, at + FINGERPRINT_OFFSET, fingerprint);
+            long difference = timeMillis - previousMillis;
             previousMillis = timeMillis;
             count++;
+            return Varint.writeMixed(bytes, at + HASH_BYTES, Varint.zigzag(difference));
         }
 
         public Writer value(String text) {
@@ -271,9 +334,27 @@ public final class EventBatch {
 
         /** Copies a whole event from a batch with the same fields. */
         public Writer copy(Cursor event) {
-            int from = event.bounds[0];
-            addEncoded(event.array(), event.start, event.timeMillis(), from, event.in.position() - from);
+            add(
+                    event.listenerHash(),
+                    event.listenerTag(),
+                    event.fingerprint(),
+                    event.timeMillis(),
+                    event.array(),
+                    event.valuesOffset(),
+                    event.valuesEnd());
             return this;
+        }
+
+        /** The time of the event that was added last. */
+        public long lastMillis() {
+            return previousMillis;
+        }
+
+        /** Starts another batch over the bytes of this one. */
+        public void clear() {
+            out.truncate(headerBytes);
+            count = 0;
+            previousMillis = 0;
         }
 
         public int count() {
@@ -293,7 +374,7 @@ public final class EventBatch {
             LittleEndian.putLong(out.array(), STAMP_OFFSET, stamp.producer());
             LittleEndian.putLong(out.array(), STAMP_OFFSET + Long.BYTES, stamp.number());
             LittleEndian.putInt(out.array(), COUNT_OFFSET, count);
-            return wrap(out.array(), 0, out.size());
+            return new EventBatch(out.array(), 0, size(), count, stamp, fields, headerBytes);
         }
     }
 }

@@ -80,7 +80,11 @@ public final class EventRules {
                 seen |= LittleEndian.getLong(bytes, at);
             }
         }
-        return (seen & HIGH_BITS) == 0;
+        return isAscii(seen);
+    }
+
+    static boolean isAscii(long eightBytes) {
+        return (eightBytes & HIGH_BITS) == 0;
     }
 
     /** Refuses overlong forms, surrogates, and code points past U+10FFFF. */

@@ -31,9 +31,13 @@ final class Frame {
     final int type;
     final int method;
     final int id;
-    final byte[] payload;
+    final Payload payload;
 
     Frame(int type, int method, int id, byte[] payload) {
+        this(type, method, id, Payload.of(payload));
+    }
+
+    Frame(int type, int method, int id, Payload payload) {
         this.type = type;
         this.method = method;
         this.id = id;
@@ -49,25 +53,25 @@ final class Frame {
     }
 
     String text() {
-        return new String(payload, UTF_8);
+        return new String(payload.toByteArray(), UTF_8);
     }
 
     int size() {
-        return HEADER_BYTES + payload.length;
+        return HEADER_BYTES + payload.size();
     }
 
     /** The header and the payload, to be written in turn. */
     ByteBuffer[] buffers() {
         ByteWriter header = new ByteWriter(HEADER_BYTES);
-        header.writeInt(VERSION | type << 8 | method << 16).writeInt(id).writeInt(payload.length);
+        header.writeInt(VERSION | type << 8 | method << 16).writeInt(id).writeInt(payload.size());
         header.writeInt(checksum(header.array(), payload));
-        return new ByteBuffer[] {ByteBuffer.wrap(header.array()), ByteBuffer.wrap(payload)};
+        return payload.buffersAfter(header.array());
     }
 
-    private static int checksum(byte[] header, byte[] payload) {
+    private static int checksum(byte[] header, Payload payload) {
         CRC32C crc = new CRC32C();
         crc.update(header, 0, CHECKSUM_OFFSET);
-        crc.update(payload);
+        payload.addTo(crc);
         return (int) crc.getValue();
     }
 
@@ -92,7 +96,8 @@ final class Frame {
             }
         }
 
-        Frame with(byte[] payload) {
+        Frame with(byte[] received) {
+            Payload payload = Payload.of(received);
             if (checksum(bytes, payload) != LittleEndian.getInt(bytes, CHECKSUM_OFFSET)) {
                 throw new MalformedException("a message has a wrong checksum");
             }

@@ -18,13 +18,16 @@ final class FrameOutput {
     /** A turn of about 1 MiB, after which the thread gets on with other things. */
     private static final int WRITES_PER_TURN = 8;
 
-    private static final ByteBuffer[] IDLE = {ByteBuffer.allocate(0), ByteBuffer.allocate(0)};
+    private static final ByteBuffer[] IDLE = {ByteBuffer.allocate(0)};
     private static final Queue<ByteBuffer> SPARE_BUFFERS = new ArrayBlockingQueue<>(32);
 
     private final SocketChannel channel;
     private final @Nullable SSLEngine tls;
     private final Supplier<@Nullable Frame> frames;
     private ByteBuffer[] current = IDLE;
+    /** The first of those that may have bytes left. */
+    private int piece;
+
     private @Nullable ByteBuffer unsent;
 
     FrameOutput(SocketChannel channel, @Nullable SSLEngine tls, Supplier<@Nullable Frame> frames) {
@@ -69,6 +72,7 @@ final class FrameOutput {
             if (isSpent()) {
                 Frame next = frames.get();
                 current = next == null ? IDLE : next.buffers();
+                piece = 0;
             }
             if ((tls == null ? copy(buffer) : encrypt(tls, buffer)) == 0) {
                 return false;
@@ -78,12 +82,16 @@ final class FrameOutput {
     }
 
     private boolean isSpent() {
-        return !current[0].hasRemaining() && !current[1].hasRemaining();
+        while (piece < current.length - 1 && !current[piece].hasRemaining()) {
+            piece++;
+        }
+        return !current[piece].hasRemaining();
     }
 
     private int copy(ByteBuffer buffer) {
         int start = buffer.position();
-        for (ByteBuffer source : current) {
+        while (buffer.hasRemaining() && !isSpent()) {
+            ByteBuffer source = current[piece];
             int count = Math.min(source.remaining(), buffer.remaining());
             buffer.put(source.slice(source.position(), count));
             source.position(source.position() + count);
@@ -91,11 +99,20 @@ final class FrameOutput {
         return buffer.position() - start;
     }
 
+    /** TLS walks all the pieces that it is given, for each record. */
+    private int piecesForRecord() {
+        int end = piece;
+        for (int bytes = 0; end < current.length && bytes < FrameInput.RECORD_BYTES; end++) {
+            bytes += current[end].remaining();
+        }
+        return end - piece;
+    }
+
     private int encrypt(SSLEngine engine, ByteBuffer buffer) throws IOException {
         if (isSpent() && engine.getHandshakeStatus() != SSLEngineResult.HandshakeStatus.NEED_WRAP) {
             return 0;
         }
-        SSLEngineResult result = engine.wrap(current, buffer);
+        SSLEngineResult result = engine.wrap(current, piece, piecesForRecord(), buffer);
         if (result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW) {
             throw new SSLException("a TLS record is too long");
         }

@@ -27,6 +27,9 @@ public final class Ingest {
     /** One shard's batch. */
     public record Part(int shard, EventBatch batch) {}
 
+    /** One shard's batch, as an {@link EventBatch.Joiner} makes it. */
+    public record OutgoingPart(int shard, Payload batch) {}
+
     /** What a node did with a part. */
     public sealed interface Outcome {
         void writeTo(ByteWriter out);
@@ -75,15 +78,20 @@ public final class Ingest {
     private Ingest() {}
 
     public static byte[] encodeRequest(List<Part> parts) {
-        int size = 1 + Varint.size(parts.size());
-        for (Part part : parts) {
-            size += Varint.size(part.shard) + Varint.size(part.batch.size()) + part.batch.size();
+        return joinRequest(parts.stream()
+                        .map(part -> new OutgoingPart(part.shard, Payload.of(part.batch.toByteArray())))
+                        .toList())
+                .toByteArray();
+    }
+
+    public static Payload joinRequest(List<OutgoingPart> parts) {
+        Payload.Builder request = new Payload.Builder();
+        request.out().writeByte(VERSION).writeVarint(parts.size());
+        for (OutgoingPart part : parts) {
+            request.out().writeVarint(part.shard).writeVarint(part.batch.size());
+            request.share(part.batch);
         }
-        ByteWriter out = new ByteWriter(size).writeByte(VERSION).writeVarint(parts.size());
-        for (Part part : parts) {
-            part.batch.writeTo(out.writeVarint(part.shard).writeVarint(part.batch.size()));
-        }
-        return out.array();
+        return request.build();
     }
 
     /** The batches are views of the request, and still need {@link EventBatch#validate}. */

@@ -49,6 +49,10 @@ public final class RpcConnection implements AutoCloseable {
      * {@link RpcException}. It completes on a thread that other connections share, so what depends on it must not block.
      */
     public CompletableFuture<byte[]> call(int method, byte[] request, Duration timeout) {
+        return call(method, Payload.of(request), timeout);
+    }
+
+    public CompletableFuture<byte[]> call(int method, Payload request, Duration timeout) {
         RpcSession current;
         synchronized (this) {
             if (closed) {

@@ -93,7 +93,7 @@ final class RpcResponder implements FrameInput.Receiver {
                     new IllegalStateException("method " + request.method + " is not served here"));
         }
         try {
-            return handler.handle(token, request.payload);
+            return handler.handle(token, request.payload.toByteArray());
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

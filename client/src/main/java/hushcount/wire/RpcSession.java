@@ -58,7 +58,7 @@ final class RpcSession implements FrameInput.Receiver {
         return failure != null && (link != null || System.nanoTime() - failedNanos >= RECONNECT_NANOS);
     }
 
-    CompletableFuture<byte[]> call(int method, byte[] request, Duration timeout) {
+    CompletableFuture<byte[]> call(int method, Payload request, Duration timeout) {
         CompletableFuture<byte[]> answer = enqueue(method, request, timeout);
         flush();
         return answer;
@@ -72,14 +72,14 @@ final class RpcSession implements FrameInput.Receiver {
         }
     }
 
-    private synchronized CompletableFuture<byte[]> enqueue(int method, byte[] request, Duration timeout) {
+    private synchronized CompletableFuture<byte[]> enqueue(int method, Payload request, Duration timeout) {
         if (failure != null) {
             return CompletableFuture.failedFuture(failure);
         }
-        if (calls.size() >= MAX_CALLS || bytesInFlight + request.length > MAX_BYTES_IN_FLIGHT) {
+        if (calls.size() >= MAX_CALLS || bytesInFlight + request.size() > MAX_BYTES_IN_FLIGHT) {
             return CompletableFuture.failedFuture(error(
                     Kind.OVERLOADED,
-                    "no room for %d bytes beside %d unanswered calls".formatted(request.length, calls.size())));
+                    "no room for %d bytes beside %d unanswered calls".formatted(request.size(), calls.size())));
         }
         long now = System.nanoTime();
         if (heardSince(unansweredSinceNanos)) {
@@ -88,7 +88,7 @@ final class RpcSession implements FrameInput.Receiver {
         Frame frame = new Frame(Frame.REQUEST, method, ++lastId, request);
         Call call = new Call(frame, now + timeout.toNanos(), new CompletableFuture<>());
         calls.put(frame.id, call);
-        bytesInFlight += request.length;
+        bytesInFlight += request.size();
         setAlarm(call.deadlineNanos, now);
         pingIfSilent(now);
         if (link != null) {
@@ -170,7 +170,7 @@ final class RpcSession implements FrameInput.Receiver {
             return; // it timed out
         }
         if (frame.type == Frame.ANSWER) {
-            call.answer.complete(frame.payload);
+            call.answer.complete(frame.payload.toByteArray());
         } else {
             Kind kind = frame.type == Frame.OVERLOADED ? Kind.OVERLOADED : Kind.REMOTE;
             call.answer.completeExceptionally(new RpcException(kind, frame.text()));
@@ -180,7 +180,7 @@ final class RpcSession implements FrameInput.Receiver {
     private synchronized @Nullable Call remove(int id) {
         Call call = calls.remove(id);
         if (call != null) {
-            bytesInFlight -= call.request.payload.length;
+            bytesInFlight -= call.request.payload.size();
         }
         return call;
     }

@@ -52,7 +52,8 @@ public final class SipHash {
         compress(lastWord(bytes, offset, length));
     }
 
-    private static long lastWord(byte[] bytes, int offset, int length) {
+    /** The bytes after the last whole word, and the length. */
+    static long lastWord(byte[] bytes, int offset, int length) {
         Objects.checkFromIndexSize(offset, length, bytes.length);
         int spare = length & 7;
         int end = offset + length;

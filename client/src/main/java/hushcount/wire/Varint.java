@@ -22,6 +22,21 @@ public final class Varint {
         return at;
     }
 
+    /**
+     * Like {@link #write}, for numbers of unpredictable size, such as differences of times: it does not branch on up to
+     * four bytes. It may overwrite that many.
+     */
+    static int writeMixed(byte[] bytes, int offset, long value) {
+        if (value >>> 28 != 0) {
+            return write(bytes, offset, value);
+        }
+        int small = (int) value;
+        int spread = (small & 0x7f) | (small << 1 & 0x7f00) | (small << 2 & 0x7f0000) | (small << 3 & 0x7f000000);
+        int lastByte = (31 - Integer.numberOfLeadingZeros(spread | 1)) >>> 3;
+        LittleEndian.putInt(bytes, offset, spread | (0x808080 >>> (24 - Byte.SIZE * lastByte)));
+        return offset + lastByte + 1;
+    }
+
     /** Maps 0, -1, 1, -2 ... to 0, 1, 2, 3 ..., so that small negative numbers stay short. */
     public static long zigzag(long value) {
         return value << 1 ^ value >> 63;

@@ -12,14 +12,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Verdicts {
     private static final int MINUTE_MOVES = 0x80;
+    private static final int NO_MINUTE = Integer.MIN_VALUE;
+    private static final byte RETRY_CODE = Verdict.RETRY.code();
+    private static final int ACKNOWLEDGING_CODES = 1 << Verdict.COUNTED.code() | 1 << Verdict.DUPLICATE.code();
+    private static final int LAST_CODE = Verdict.values().length - 1;
 
     private final byte[] codes;
-    private final int[] minutes;
+    /** The minute of every acknowledged event, for as long as they all have the same one, as they mostly do. */
+    private int commonMinute = NO_MINUTE;
+
+    private int @Nullable [] minutes;
     private String @Nullable [] invalidReasons;
 
     public Verdicts(int size) {
         codes = new byte[size];
-        minutes = new int[size];
     }
 
     public int size() {
@@ -32,12 +38,12 @@ public final class Verdicts {
 
     /** The minute that an acknowledged event was counted in, in minutes since 1970. */
     public int minute(int index) {
-        return minutes[index];
+        return (minutes == null ? commonMinute : minutes[index]) & minuteMask(codes[index]);
     }
 
     /** The start of the minute that an acknowledged event was counted in. */
     public Instant minuteStart(int index) {
-        return Instant.ofEpochSecond(minutes[index] * 60L);
+        return Instant.ofEpochSecond(minute(index) * 60L);
     }
 
     /** Why an event was refused; null if it was not. */
@@ -49,16 +55,35 @@ public final class Verdicts {
     /** How many events have this verdict. */
     public int count(Verdict verdict) {
         int count = 0;
-        for (byte code : codes) {
-            count += code == verdict.code() ? 1 : 0;
+        for (int i = 0, wanted = verdict.code(); i < codes.length; i++) {
+            count += isZero(codes[i] ^ wanted);
         }
         return count;
     }
 
     /** The minute matters only if the verdict acknowledges. */
     public void set(int index, Verdict verdict, int minute) {
-        codes[index] = verdict.code();
-        minutes[index] = verdict.acknowledged() ? minute : 0;
+        set(index, verdict.code(), minute);
+    }
+
+    private void set(int index, byte code, int minute) {
+        if (minutes == null && ((minute ^ commonMinute) & minuteMask(code)) != 0) {
+            admit(minute);
+        }
+        codes[index] = code;
+        if (minutes != null) {
+            minutes[index] = minute & minuteMask(code);
+        }
+    }
+
+    private void admit(int otherMinute) {
+        if (commonMinute == NO_MINUTE) {
+            commonMinute = otherMinute;
+        } else {
+            int[] each = new int[codes.length];
+            Arrays.setAll(each, this::minute);
+            minutes = each;
+        }
     }
 
     public void set(int index, Verdict refusal) {
@@ -66,8 +91,22 @@ public final class Verdicts {
     }
 
     public void copy(int index, Verdicts source, int sourceIndex) {
-        codes[index] = source.codes[sourceIndex];
-        minutes[index] = source.minutes[sourceIndex];
+        set(index, source.codes[sourceIndex], source.minute(sourceIndex));
+    }
+
+    /** Copies a stretch of another's verdicts to the given places, and returns how many are {@link Verdict#RETRY}. */
+    public int scatter(int[] indexes, Verdicts source, int from) {
+        boolean codesSuffice = minutes == null && source.minutes == null && commonMinute == source.commonMinute;
+        int retries = 0;
+        for (int i = 0; i < indexes.length; i++) {
+            if (codesSuffice) {
+                codes[indexes[i]] = source.codes[from + i];
+            } else {
+                copy(indexes[i], source, from + i);
+            }
+            retries += isZero(source.codes[from + i] ^ RETRY_CODE);
+        }
+        return retries;
     }
 
     /** The reason does not go on the wire: the producer finds invalid events itself. */
@@ -83,10 +122,10 @@ public final class Verdicts {
         out.writeVarint(codes.length);
         int written = 0;
         for (int i = 0, minute = 0; i < codes.length; i++) {
-            if (minutes[i] != minute && verdict(i).acknowledged()) {
+            if (((minute(i) ^ minute) & minuteMask(codes[i])) != 0) {
                 out.writeRaw(codes, written, i - written);
-                out.writeByte(codes[i] | MINUTE_MOVES).writeSignedVarint((long) minutes[i] - minute);
-                minute = minutes[i];
+                out.writeByte(codes[i] | MINUTE_MOVES).writeSignedVarint((long) minute(i) - minute);
+                minute = minute(i);
                 written = i + 1;
             }
         }
@@ -102,23 +141,41 @@ public final class Verdicts {
                 minute += (int) in.readSignedVarint();
             }
             verdicts.set(i, Verdict.of(code & ~MINUTE_MOVES), minute);
-            i = verdicts.repeat(i, in);
+            int end = verdicts.readPlainCodes(i + 1, in);
+            if (verdicts.minutes != null || minute != verdicts.commonMinute) {
+                verdicts.setMinutes(i + 1, end, minute);
+            }
+            i = end;
         }
         return verdicts;
     }
 
-    /** Takes the run of bytes that repeat one event's verdict, and returns the index after it. */
-    private int repeat(int index, ByteReader in) {
+    private void setMinutes(int from, int to, int minute) {
+        for (int index = from; index < to; index++) {
+            set(index, codes[index], minute);
+        }
+    }
+
+    /** 1 or 0, without a branch. The bits must not be negative. */
+    private static int isZero(int bits) {
+        return (bits - 1) >>> 31;
+    }
+
+    /** Takes the known codes that move no minute, and returns the index after them. */
+    private int readPlainCodes(int from, ByteReader in) {
         byte[] bytes = in.array();
-        int ahead = in.position() - (index + 1);
-        int most = Math.min(codes.length, index + 1 + in.remaining());
-        int end = index + 1;
-        while (end < most && bytes[ahead + end] == codes[index]) {
+        int ahead = in.position() - from;
+        int most = Math.min(codes.length, from + in.remaining());
+        int end = from;
+        while (end < most && (bytes[ahead + end] & 0xff) <= LAST_CODE) {
             end++;
         }
-        in.skip(end - (index + 1));
-        Arrays.fill(codes, index + 1, end, codes[index]);
-        Arrays.fill(minutes, index + 1, end, minutes[index]);
+        System.arraycopy(bytes, in.skip(end - from), codes, from, end - from);
         return end;
+    }
+
+    /** All ones if the code acknowledges, and else 0. A branch on that would be mispredicted for every few events. */
+    private static int minuteMask(byte code) {
+        return -(ACKNOWLEDGING_CODES >> code & 1);
     }
 }

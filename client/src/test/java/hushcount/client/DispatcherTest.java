@@ -56,6 +56,7 @@ class DispatcherTest {
         assertThat(sim.ledgers.counted).hasSize(events);
         sim.run(1);
         assertThat(sim.dispatcher.isIdle()).isTrue();
+        assertThat(sim.heldBytes).isZero();
     }
 
     @ParameterizedTest
@@ -100,7 +101,7 @@ class DispatcherTest {
 
     @Test
     void anEventThatMayHaveCountedIsNotCalledInvalidUnderNewFields() {
-        EventBuffer buffer = buffer(false, "track");
+        EventBuffer buffer = sim.buffer(false, "track");
         buffer.set(0, "e1").set(1, "u").set(2, "t").add(SOME_TIME);
         sim.lostAnswers = 1;
         Submission submission = sim.send(buffer);
@@ -249,6 +250,55 @@ class DispatcherTest {
     }
 
     @Test
+    void aStuckShardKeepsOnlyItsOwnEventsInMemoryAndLosesNone() {
+        Simulation sim = new Simulation(1, 9, 18, null);
+        sim.ledgers.busyShards.add(0);
+        Submission submission = sim.send(60_000);
+        long atFirst = sim.heldBytes;
+        sim.run(1000);
+
+        assertThat(sim.heldBytes).isBetween(atFirst / 18, atFirst / 5);
+
+        sim.ledgers.busyShards.clear();
+        sim.await(submission);
+        assertThat(submission.result.join().count(Verdict.COUNTED)).isEqualTo(60_000);
+        assertThat(sim.heldBytes).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCallerThatTakesRetryDoesNotWaitForAStuckShardAndFindsItAgain(boolean silent) {
+        Simulation sim = new Simulation(1, 3, 6, null, Duration.ofSeconds(4));
+        if (silent) {
+            sim.paused.add(sim.nodes.getFirst());
+        } else {
+            sim.ledgers.busyShards.addAll(List.of(0, 3));
+        }
+        assertThat(sim.await(sim.send(600))).isBetween(4000L, 4050L);
+
+        while (sim.now < 30_000) {
+            Submission submission = sim.send(600);
+            sim.run(50);
+            assertThat(sim.await(submission)).isLessThan(silent ? 300 : 100);
+            Verdicts verdicts = submission.result.join();
+            assertThat(verdicts.count(Verdict.COUNTED))
+                    .isBetween(300, 500)
+                    .isEqualTo(600 - verdicts.count(Verdict.RETRY));
+        }
+
+        sim.paused.clear();
+        sim.ledgers.busyShards.clear();
+        while (sim.now < 33_000) {
+            sim.await(sim.send(600));
+        }
+        sim.latencyMillis = _ -> 500;
+        Submission healed = sim.send(600);
+        sim.await(healed);
+        assertThat(healed.result.join().count(Verdict.COUNTED)).isEqualTo(600);
+        assertThat(sim.heldBytes).isZero();
+    }
+
+    @Test
     void atTheDeadlineOnlyUnjudgedEventsGetRetryAndAreNeverSentLater() {
         Simulation sim = new Simulation(1, 3, 6, Duration.ofSeconds(2));
         sim.ledgers.busyShards.add(0);
@@ -267,10 +317,10 @@ class DispatcherTest {
     @Test
     void aNewFieldIsSentIfTheCallerGaveItAndAskedForIfNot() {
         sim.ledgers.needFields("region", "track");
-        EventBuffer given = buffer(false, "track", "mood", "region");
+        EventBuffer given = sim.buffer(false, "track", "mood", "region");
         given.set(0, "e1").set(1, "u").set(2, "t").set(3, "").set(4, "US").add(SOME_TIME);
         given.set(0, "e2").set(1, "u").set(2, "t").add(SOME_TIME);
-        EventBuffer neverAsked = buffer(true, "track");
+        EventBuffer neverAsked = sim.buffer(true, "track");
         neverAsked.set(0, "e3").set(1, "u").set(2, "t").add(SOME_TIME);
 
         Submission first = sim.send(given);
@@ -286,7 +336,7 @@ class DispatcherTest {
     void eventsOfTheLargestSizeFitTheirBatches() {
         String[] fields = IntStream.range(0, 64).mapToObj(i -> "f" + i).toArray(String[]::new);
         sim.ledgers.needFields(fields);
-        EventBuffer buffer = buffer(false, fields);
+        EventBuffer buffer = sim.buffer(false, fields);
         for (int i = 0; i < 30; i++) {
             buffer.columns().forEach(name -> buffer.set(buffer.column(name), "x".repeat(1024)));
             buffer.set(EventBuffer.EVENT_ID, "e" + i).add(SOME_TIME);
@@ -301,16 +351,12 @@ class DispatcherTest {
     @Test
     void aDroppedFieldIsNotDemandedForLong() {
         sim.ledgers.needFields("region");
-        EventBuffer buffer = buffer(false, "region");
+        EventBuffer buffer = sim.buffer(false, "region");
         buffer.set(0, "e1").set(1, "u").set(2, "US").add(SOME_TIME);
         sim.run(61_000);
 
         sim.await(sim.send(buffer));
 
         assertThat(sim.ledgers.counted).hasSize(1);
-    }
-
-    private static EventBuffer buffer(boolean followsRoute, String... fields) {
-        return new EventBuffer(FakeLedgers.HASHER, List.of(fields), followsRoute, 1);
     }
 }

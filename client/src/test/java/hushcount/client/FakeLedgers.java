@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -28,7 +29,7 @@ final class FakeLedgers {
     record Counted(long listener, long timeMillis, String key) {}
 
     final List<Counted> counted = new ArrayList<>();
-    final Set<Integer> busyShards = new HashSet<>();
+    final Set<Integer> busyShards = ConcurrentHashMap.newKeySet();
     /** Refuses an event this time, though another try may count it. */
     BooleanSupplier refusesEvent = () -> false;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Loopback;
 import hushcount.wire.Ingest;
 import hushcount.wire.RouteTable;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -129,6 +131,22 @@ class HushcountClientTest {
 
         assertThat(acknowledged).hasValue(3000);
         assertThat(ledgers.counted).hasSize(3000);
+    }
+
+    @Test
+    void callbacksThatBlockHoldUpNoOther() throws Exception {
+        CountDownLatch allRunning = new CountDownLatch(20);
+        ledgers.busyShards.addAll(List.of(0, 1, 2));
+        try (HushcountClient client = builder().connect()) {
+            for (int i = 0; i < 20; i++) {
+                var _ = client.send(events(i, i + 1)).thenRun(() -> {
+                    allRunning.countDown();
+                    Eventually.await("the other callbacks", () -> allRunning.getCount() == 0);
+                });
+            }
+            ledgers.busyShards.clear();
+            Eventually.await("every callback", () -> allRunning.getCount() == 0);
+        }
     }
 
     @Test

@@ -1,6 +1,7 @@
 package hushcount.client;
 
 import hushcount.wire.Ingest;
+import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import hushcount.wire.RouteTable.Node;
 import hushcount.wire.RpcException;
@@ -32,24 +33,31 @@ final class Simulation implements Transport {
     double lostAnswers;
     int requests;
     int eventsOnTheWire;
+    long heldBytes;
     long now;
 
     private final TreeMap<Long, List<Runnable>> agenda = new TreeMap<>();
     private final Queue<Runnable> inbox = new ArrayDeque<>();
+    private final BlockPool blocks = new BlockPool(FakeLedgers.HASHER);
     private int eventsMade;
 
     Simulation(long seed, int nodeCount, int shardCount, Duration deadline) {
+        this(seed, nodeCount, shardCount, deadline, null);
+    }
+
+    Simulation(long seed, int nodeCount, int shardCount, Duration deadline, Duration stuckAfter) {
         random = new SplittableRandom(seed);
         nodes = IntStream.range(0, nodeCount)
                 .mapToObj(i -> new Node("n" + i, "simulated", i))
                 .toList();
         ledgers = new FakeLedgers(nodes, shardCount);
-        dispatcher = new Dispatcher(this, ledgers.route(), new Limits(1, deadline), seed, inbox::add, () -> now);
+        dispatcher =
+                new Dispatcher(this, ledgers.route(), new Limits(1, deadline, stuckAfter), seed, inbox::add, () -> now);
     }
 
     /** The nth event made has the minute {@code FIRST_MINUTE + n}, so a verdict shows which event it was for. */
     Submission send(int events) {
-        EventBuffer buffer = new EventBuffer(FakeLedgers.HASHER, List.of("track", "region"), false, 0);
+        EventBuffer buffer = buffer(false, "track", "region");
         for (int i = 0; i < events; i++, eventsMade++) {
             buffer.set(EventBuffer.EVENT_ID, "e" + eventsMade).set(EventBuffer.USER, "u" + random.nextInt(500));
             buffer.set(2, "t").set(3, "US").add((FIRST_MINUTE + eventsMade) * 60_000L);
@@ -57,9 +65,17 @@ final class Simulation implements Transport {
         return send(buffer);
     }
 
+    EventBuffer buffer(boolean followsRoute, String... fields) {
+        return new EventBuffer(dispatcher.shards(), blocks, List.of(fields), followsRoute, 0);
+    }
+
     Submission send(EventBuffer buffer) {
-        Submission submission = new Submission(buffer, now);
-        inbox.add(() -> dispatcher.accept(submission));
+        EventBuffer.Contents contents = buffer.contents();
+        buffer.markSent();
+        int charge = (int) Submission.memoryBytes(contents);
+        heldBytes += charge;
+        Submission submission = new Submission(contents, now, charge, freed -> heldBytes -= freed);
+        inbox.add(() -> dispatcher.accept(submission, contents.runs()));
         return submission;
     }
 
@@ -94,7 +110,8 @@ final class Simulation implements Transport {
     }
 
     @Override
-    public CompletableFuture<byte[]> ingest(Node node, byte[] request, Duration timeout) {
+    public CompletableFuture<byte[]> ingest(Node node, Payload pieces, Duration timeout) {
+        byte[] request = pieces.toByteArray();
         requests++;
         int latency = 1;
         for (Ingest.Part part : Ingest.decodeRequest(request)) {

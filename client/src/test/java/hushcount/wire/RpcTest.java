@@ -228,7 +228,7 @@ class RpcTest {
 
     private static void write(Socket socket, Frame frame) throws IOException {
         socket.getOutputStream().write(frame.buffers()[0].array());
-        socket.getOutputStream().write(frame.payload);
+        socket.getOutputStream().write(frame.payload.toByteArray());
     }
 
     private static Frame.Header nextHeader(Socket socket) throws IOException {

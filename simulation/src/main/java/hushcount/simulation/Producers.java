@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import hushcount.wire.Payload;
 import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
 import hushcount.client.Limits;
@@ -113,8 +114,8 @@ final class Producers implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<byte[]> ingest(RouteTable.Node node, byte[] request, Duration timeout) {
-            return endpoint.call(Peers.Lane.REQUESTS, node.id(), SimulatedNode.INGEST_METHOD, request, timeout);
+        public CompletableFuture<byte[]> ingest(RouteTable.Node node, Payload request, Duration timeout) {
+            return endpoint.call(Peers.Lane.REQUESTS, node.id(), SimulatedNode.INGEST_METHOD, request.toByteArray(), timeout);
         }
 
         @Override

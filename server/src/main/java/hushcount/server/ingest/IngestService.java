@@ -1,5 +1,6 @@
 package hushcount.server.ingest;
 
+import hushcount.wire.Payload;
 import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
 import hushcount.client.IngestException;
@@ -47,6 +48,9 @@ public final class IngestService implements AutoCloseable {
 
     /** Long enough to ride out an election. Events still without a verdict then get {@code retry}. */
     private static final Duration DEADLINE = Duration.ofSeconds(8);
+
+    /** Longer than a failover. If every request then waited for such a shard, none would be left for the others. */
+    private static final Duration STUCK_AFTER = Duration.ofSeconds(4);
 
     private static final Duration FOR_TOTALS = Duration.ofSeconds(3);
 
@@ -149,7 +153,7 @@ public final class IngestService implements AutoCloseable {
 
     private synchronized IngestEngine engine() {
         if (engine == null || engine.hasFailed()) {
-            engine = new IngestEngine(env, new PeerTransport(), route(), new Limits(Integer.MAX_VALUE, DEADLINE));
+            engine = new IngestEngine(env, new PeerTransport(), route(), new Limits(Integer.MAX_VALUE, DEADLINE, STUCK_AFTER));
         }
         return engine;
     }
@@ -208,8 +212,8 @@ public final class IngestService implements AutoCloseable {
 
     private final class PeerTransport implements Transport {
         @Override
-        public CompletableFuture<byte[]> ingest(RouteTable.Node node, byte[] request, Duration timeout) {
-            return peers.call(Peers.Lane.REQUESTS, node.id(), PeerMethod.INGEST, request, timeout);
+        public CompletableFuture<byte[]> ingest(RouteTable.Node node, Payload request, Duration timeout) {
+            return peers.call(Peers.Lane.REQUESTS, node.id(), PeerMethod.INGEST, request.toByteArray(), timeout);
         }
 
         @Override

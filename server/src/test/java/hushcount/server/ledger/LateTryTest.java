@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.wire.Payload;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,7 +63,8 @@ class LateTryTest {
     private static Transport holdingFirst(CompletableFuture<byte[]> held, BareLedgers ledgers) {
         return new Transport() {
             @Override
-            public CompletableFuture<byte[]> ingest(RouteTable.Node node, byte[] request, Duration timeout) {
+            public CompletableFuture<byte[]> ingest(RouteTable.Node node, Payload pieces, Duration timeout) {
+        byte[] request = pieces.toByteArray();
                 return held.complete(request)
                         ? CompletableFuture.failedFuture(new RpcException(RpcException.Kind.TIMEOUT, "timed out"))
                         : ledgers.on(node.id()).ingest(request);
