@@ -6,7 +6,6 @@ import hushcount.env.Urgency;
 import hushcount.wire.RouteTable;
 import hushcount.wire.Verdicts;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;

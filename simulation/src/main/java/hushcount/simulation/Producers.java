@@ -1,6 +1,5 @@
 package hushcount.simulation;
 
-import hushcount.wire.Payload;
 import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
 import hushcount.client.Limits;
@@ -10,6 +9,7 @@ import hushcount.server.peer.Peers;
 import hushcount.simulation.machine.Endpoint;
 import hushcount.simulation.machine.Machine;
 import hushcount.simulation.machine.SimulatedProcess;
+import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import hushcount.wire.Verdicts;
 import java.time.Duration;
@@ -115,7 +115,8 @@ final class Producers implements AutoCloseable {
 
         @Override
         public CompletableFuture<byte[]> ingest(RouteTable.Node node, Payload request, Duration timeout) {
-            return endpoint.call(Peers.Lane.REQUESTS, node.id(), SimulatedNode.INGEST_METHOD, request.toByteArray(), timeout);
+            return endpoint.call(
+                    Peers.Lane.REQUESTS, node.id(), SimulatedNode.INGEST_METHOD, request.toByteArray(), timeout);
         }
 
         @Override

@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
 public final class Uploader implements Destination {
     private static final int BATCH_EVENTS = 4096;
     private static final int BATCH_RECORD_BYTES = 1 << 20;
-    private static final int BATCHES_IN_FLIGHT = 128;
+    /** For batches that are not accounted for yet. While a shard is stuck, that is all of them, so it must hold many. */
+    private static final int ROOM_BYTES = 128 << 20;
+    /** An event's source, line and verdict. */
+    private static final int BYTES_PER_EVENT = 17;
 
     private final HushcountClient client;
     private final List<String> fields;
     private final Totals totals;
     private final Refusals refusals;
-    private final Semaphore room = new Semaphore(BATCHES_IN_FLIGHT);
+    private final Semaphore room = new Semaphore(ROOM_BYTES);
     private @Nullable Batch batch;
     private CompletableFuture<?> accounted = CompletableFuture.completedFuture(null);
 
@@ -55,10 +58,11 @@ public final class Uploader implements Destination {
         if (full != null) {
             totals.addRead(full.buffer.size());
             try {
-                room.acquire();
+                int heldBytes = Math.min(ROOM_BYTES, BATCH_EVENTS * BYTES_PER_EVENT + full.recordBytes);
+                room.acquire(heldBytes);
                 accounted = accounted
                         .thenAcceptBoth(client.send(full.buffer), (_, verdicts) -> full.account(verdicts))
-                        .whenComplete((_, _) -> room.release());
+                        .whenComplete((_, _) -> room.release(heldBytes));
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
                 throw new Failure("interrupted");

@@ -1,6 +1,5 @@
 package hushcount.server.ingest;
 
-import hushcount.wire.Payload;
 import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
 import hushcount.client.IngestException;
@@ -19,6 +18,7 @@ import hushcount.server.config.Token;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.Ingest;
+import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import hushcount.wire.RpcHandler;
 import hushcount.wire.Verdicts;
@@ -153,7 +153,8 @@ public final class IngestService implements AutoCloseable {
 
     private synchronized IngestEngine engine() {
         if (engine == null || engine.hasFailed()) {
-            engine = new IngestEngine(env, new PeerTransport(), route(), new Limits(Integer.MAX_VALUE, DEADLINE, STUCK_AFTER));
+            engine = new IngestEngine(
+                    env, new PeerTransport(), route(), new Limits(Integer.MAX_VALUE, DEADLINE, STUCK_AFTER));
         }
         return engine;
     }

@@ -1,6 +1,5 @@
 package hushcount.server.ledger;
 
-import hushcount.wire.Payload;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import hushcount.server.config.Minutes;
 import hushcount.wire.HashRange;
 import hushcount.wire.IdHasher;
 import hushcount.wire.Ingest;
+import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import hushcount.wire.RpcException;
 import hushcount.wire.Verdict;
@@ -64,7 +64,7 @@ class LateTryTest {
         return new Transport() {
             @Override
             public CompletableFuture<byte[]> ingest(RouteTable.Node node, Payload pieces, Duration timeout) {
-        byte[] request = pieces.toByteArray();
+                byte[] request = pieces.toByteArray();
                 return held.complete(request)
                         ? CompletableFuture.failedFuture(new RpcException(RpcException.Kind.TIMEOUT, "timed out"))
                         : ledgers.on(node.id()).ingest(request);

@@ -1,0 +1,106 @@
+package hushcount.cli.send;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import hushcount.client.HushcountClient;
+import hushcount.fixtures.Eventually;
+import hushcount.fixtures.Loopback;
+import hushcount.wire.HashRange;
+import hushcount.wire.IdHasher;
+import hushcount.wire.Ingest;
+import hushcount.wire.RouteTable;
+import hushcount.wire.RpcServer;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class UploaderTest {
+    /** Twice what the client's memory holds when all of them wait. */
+    private static final int EVENTS = 3_000_000;
+
+    private static final int SHARDS = 12;
+
+    private final AtomicInteger counted = new AtomicInteger();
+    private volatile boolean stuck = true;
+
+    @Test
+    void healthyShardsGetAWholeInputWhileOneIsStuckAndNothingIsLost() throws Exception {
+        Totals totals = new Totals();
+        try (RpcServer node = Loopback.bind(address -> new RpcServer(address, null, _ -> true))) {
+            node.register(Ingest.METHOD, request -> completedFuture(answer(request)));
+            HttpServer http = serveRoute(node.port());
+            HushcountClient client = HushcountClient.builder()
+                    .url("http://127.0.0.1:" + http.getAddress().getPort())
+                    .token("any")
+                    .connect();
+            try {
+                Uploader uploader = new Uploader(client, client.fields(), totals, new RefusalSamples(""));
+                CompletableFuture<?> done = CompletableFuture.runAsync(() -> upload(uploader));
+
+                Eventually.await("the healthy shards' events", () -> counted.get() > EVENTS * 0.9);
+                assertThat(done).isNotDone();
+                stuck = false;
+                done.join();
+            } finally {
+                client.abort();
+                http.stop(0);
+            }
+        }
+        assertThat(counted).hasValue(EVENTS);
+        assertThat(totals.of(Verdict.COUNTED)).isEqualTo(EVENTS);
+    }
+
+    private static void upload(Uploader uploader) {
+        Row row = new Row(1);
+        for (int event = 0; event < EVENTS; event++) {
+            byte[] text = ("listener-" + event).getBytes(UTF_8);
+            row.begin("plays", event, 1_772_000_000_000L, () -> text);
+            for (int column = 0; column < row.columns(); column++) {
+                row.set(column, text, 0, text.length);
+            }
+            uploader.add(row);
+        }
+        uploader.flush().join();
+    }
+
+    private byte[] answer(byte[] request) {
+        return Ingest.encodeAnswer(
+                Ingest.decodeRequest(request).stream().map(this::judge).toList());
+    }
+
+    private Ingest.Outcome judge(Ingest.Part part) {
+        if (stuck && part.shard() == 0) {
+            return new Ingest.Busy();
+        }
+        Verdicts verdicts = new Verdicts(part.batch().count());
+        IntStream.range(0, verdicts.size()).forEach(event -> verdicts.set(event, Verdict.COUNTED, 1));
+        counted.addAndGet(verdicts.size());
+        return new Ingest.Judged(verdicts);
+    }
+
+    private static HttpServer serveRoute(int ingestPort) throws IOException {
+        List<HashRange> ranges = HashRange.ALL.split(SHARDS);
+        List<RouteTable.Node> replicas = List.of(new RouteTable.Node("n1", "127.0.0.1", ingestPort));
+        List<RouteTable.Shard> shards = IntStream.range(0, SHARDS)
+                .mapToObj(id -> new RouteTable.Shard(id, ranges.get(id), replicas))
+                .toList();
+        byte[] route = new RouteTable(1, new IdHasher(1, 2, 3, 4), List.of("track"), shards).encode();
+        HttpServer http = Loopback.bind(address -> HttpServer.create(address, 0));
+        http.createContext(RouteTable.HTTP_PATH, exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, route.length);
+                exchange.getResponseBody().write(route);
+            }
+        });
+        http.start();
+        return http;
+    }
+}
