@@ -21,6 +21,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | | [moves.md](moves.md) | Moving and splitting shards: growth, repair, the pause at a split, and a move that never finished |
 | | [paused-leader.md](paused-leader.md) | Why a paused leader cost more than a killed one, and the cure |
 | Counters | [counter-storage.md](counter-storage.md) | A day's counts and history, in memory and on disk |
+| | [counter-rows.md](counter-rows.md) | What a row costs, the aim that it misses, and why rows still carry text |
 | | [ranking-time.md](ranking-time.md) | A ranking's time showed when a listed key was last played |
 | | [counter-recovery.md](counter-recovery.md) | How a copy with no log of its own comes back |
 | Control | [controller.md](controller.md) | Publishing a minute, witness files, and placement |
