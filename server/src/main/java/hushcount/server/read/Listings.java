@@ -68,14 +68,14 @@ public final class Listings {
     /** Keys are listed by the day, so each day names its own risers, and these are ranked by their whole change. */
     private Stream<Reading> risersOverDays(Period period, KeyFilter filter, int n) {
         int each = Math.clamp(CANDIDATES_PER_ROW * (long) n, LEAST_CANDIDATES, CounterReader.MOST_TOP_ROWS);
+        SteadyLookUp lookUp = new SteadyLookUp(env, counters);
         Stop stop = new Stop(period);
         SortedSet<byte[]> candidates = new TreeSet<>(Arrays::compareUnsigned);
         for (Span span : period.spans()) {
             largest(span, filter, n, each).forEach(row -> candidates.add(row.key()));
             Readings.requireRoom(candidates.size(), stop.values());
         }
-        return new LookUps(env, counters)
-                .read(List.of(stop), _ -> List.copyOf(candidates))
+        return new Readings(lookUp, List.of(stop), _ -> List.copyOf(candidates))
                 .at(stop)
                 .filter(reading -> reading.change() != null)
                 .sorted(Comparator.comparingLong(reading ->

@@ -72,7 +72,7 @@ public final class LookUps {
         return movers.rank(read(movers.stops(), _ -> keys.encoded()), keys, catalogue.groupBy());
     }
 
-    Readings read(List<Stop> stops, Function<Release, List<byte[]>> keysOf) {
+    private Readings read(List<Stop> stops, Function<Release, List<byte[]>> keysOf) {
         return new Readings(new SteadyLookUp(env, counters), stops, keysOf);
     }
 
