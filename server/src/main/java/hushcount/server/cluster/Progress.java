@@ -1,5 +1,6 @@
 package hushcount.server.cluster;
 
+import hushcount.env.Clock;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -64,6 +65,11 @@ public record Progress(
     /** The newest minute whose release is known to exist or to have existed; 0 if none. */
     public int accountedMinute() {
         return Math.max(lostThroughMinute, publishedMinute());
+    }
+
+    /** The cluster's time as one node sees it, without asking others. */
+    public long nowMillis(Clock machine) {
+        return testClockMillis == 0 ? machine.currentTimeMillis() : testClockMillis;
     }
 
     public Progress withTestClock(long millis) {

@@ -4,6 +4,7 @@ import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.Roster;
+import hushcount.server.cluster.TestClock;
 import hushcount.server.cluster.Worker;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.Json;
@@ -77,7 +78,7 @@ public final class ControllerService implements AutoCloseable {
             Peers peers,
             RaftHost raft,
             RosterKeeper rosters,
-            ClusterClock clock,
+            ClusterClock wallClock,
             Inquest inquest,
             CounterReader counters) {
         this.env = env;
@@ -88,7 +89,12 @@ public final class ControllerService implements AutoCloseable {
         this.peers = peers;
         this.raft = raft;
         this.rosters = rosters;
-        this.clock = clock;
+        this.clock = TestClock.orElse(
+                wallClock,
+                genesis,
+                () -> Optional.ofNullable(machine.state())
+                        .map(ControllerState::progress)
+                        .orElse(null));
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
         peers.register(PeerMethod.WATCH_VIEW, this::watch);

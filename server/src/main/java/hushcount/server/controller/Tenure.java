@@ -88,12 +88,9 @@ final class Tenure {
         lastOnTimeMillis = steadyMillis();
         await(office.replica().readBarrier());
         if (office.machine().state() == null) {
-            Long testClock = office.genesis().testClockMillis();
-            long now = testClock != null
-                    ? testClock
-                    : office.clock()
-                            .agreedMillis(roster.controller().members())
-                            .orElseThrow(() -> new TimeoutException("waiting for the other nodes' clocks"));
+            long now = office.clock()
+                    .agreedMillis(roster.controller().members())
+                    .orElseThrow(() -> new TimeoutException("waiting for the other nodes' clocks"));
             await(office.replica()
                     .propose(ControllerMachine.encode(
                             Change.between(null, Calendar.create(office.genesis(), now), null))));
@@ -132,9 +129,9 @@ final class Tenure {
                     () -> caps.next(state, now.getAsLong()),
                     () -> DaySecret.generate(env.secureRandom())));
         }
-        boolean releasing =
-                !office.genesis().onTestClock() && lagMillis(now) >= 0 && lagMillis(now) < RELEASE_FIRST_MILLIS;
-        listChildren(releasing ? lagMillis(now) : Long.MAX_VALUE);
+        long awaitedMillis = Math.max(lagMillis(now), steadyMillis() - lastOnTimeMillis);
+        boolean releasing = lagMillis(now) >= 0 && awaitedMillis < RELEASE_FIRST_MILLIS;
+        listChildren(releasing ? awaitedMillis : Long.MAX_VALUE);
         if (steadyMillis() >= planAtMillis && !releasing) {
             plan();
         }
@@ -287,10 +284,8 @@ final class Tenure {
     }
 
     private OptionalLong now() {
-        return office.genesis().onTestClock()
-                ? OptionalLong.of(state.progress().testClockMillis())
-                : office.clock()
-                        .agreedMillis(state.topology().roster().controller().members());
+        return office.clock()
+                .agreedMillis(state.topology().roster().controller().members());
     }
 
     private <T> T await(CompletableFuture<T> future) throws ExecutionException, InterruptedException, TimeoutException {

@@ -69,8 +69,8 @@ final class ReadEndpoints {
 
     private void latest(Exchange exchange) {
         Release latest = releases.latest();
-        long testClockMillis = latest.view().progress().testClockMillis();
-        Instant now = Instant.ofEpochMilli(testClockMillis != 0 ? testClockMillis : System.currentTimeMillis());
+
+        Instant now = Instant.ofEpochMilli(latest.view().progress().nowMillis(Environment.SYSTEM));
         exchange.reply().header("Hushcount-Clock", now.toString());
         exchange.reply().json(Map.of("minute", Minutes.format(latest.minute())));
     }

@@ -90,8 +90,7 @@ final class VerdictTotals implements AutoCloseable {
 
     /** The day that verdicts are filed under now. */
     int today(View view) {
-        return Minutes.day(
-                Minutes.of(genesis.onTestClock() ? view.progress().testClockMillis() : env.currentTimeMillis()));
+        return Minutes.day(Minutes.of(view.progress().nowMillis(env)));
     }
 
     CompletableFuture<Day> of(int day) {

@@ -104,9 +104,13 @@ final class Copy implements FeedServer.Source {
         }
     }
 
-    /** Whether anything may be added to the shard's log, a seal as much as an event. */
+    /** Whether anything may be added to the shard's log, a seal as much as an event. An abandoned day's copy lives on for a moment. */
     boolean mayLog(@Nullable View view) {
-        return view != null && !view.progress().halted() && conflict == null && !rescueProof.isOwed(shard);
+        return view != null
+                && !view.progress().halted()
+                && machine.beginsAt(view.topology().origin())
+                && conflict == null
+                && !rescueProof.isOwed(shard);
     }
 
     NodeReport.LedgerCopy report(boolean memoryHasRoom) {

@@ -77,6 +77,10 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         this.halves = new Halves(genesis, directory.resolve("child"), surroundings, mostUndoBytes);
     }
 
+    boolean beginsAt(Origin other) {
+        return origin.firstMinute() == other.firstMinute();
+    }
+
     Outbox outbox() {
         return outbox;
     }

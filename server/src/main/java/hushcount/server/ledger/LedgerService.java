@@ -13,6 +13,7 @@ import hushcount.server.ledger.feed.FeedServer;
 import hushcount.server.ledger.feed.PeerFeed;
 import hushcount.server.ledger.leader.Proposer;
 import hushcount.server.ledger.leader.Stamina;
+import hushcount.server.ledger.leader.Steward;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.ledger.state.DayRules;
@@ -48,7 +49,7 @@ public final class LedgerService implements AutoCloseable {
     /** How soon a new leader seals a minute that is over. */
     private static final Duration LEADER_GAP = Duration.ofMillis(25);
 
-    private final Genesis genesis;
+    
     private final ClusterView cluster;
     private final ClusterClock clock;
     private final Capacity capacity;
@@ -79,13 +80,13 @@ public final class LedgerService implements AutoCloseable {
 
         upkeep = new Worker(env, "ledger-upkeep", this::keepUp);
         leader = new Worker(env, "ledger-leader", Urgency.VERDICT, this::lead);
-        this.genesis = genesis;
+        
         this.cluster = cluster;
         this.clock = clock;
         capacity = new Capacity(env, disk);
         feedServer = new FeedServer(env, peers, copies);
         feed = new PeerFeed(env, peers, cluster);
-        barrier = new TimeBarrier(env, peers, cluster, copies);
+        barrier = new TimeBarrier(env, peers, cluster, copies, leader::wake);
         metrics = new LedgerMetrics(registry, copies.values());
         room = new Room(env, peers, capacity::hasDisk, capacity::hasMemory);
         // A node that would refuse all events is not fit to lead.
@@ -95,7 +96,7 @@ public final class LedgerService implements AutoCloseable {
                 shard -> Optional.ofNullable(copies.get(shard))
                         .filter(_ -> capacity.hasDisk() && !stopping)
                         .map(copy -> copy.replica));
-        splits = new Splits(env, peers.self(), copies, cluster, clock, genesis.onTestClock());
+        splits = new Splits(env, peers.self(), copies, cluster, clock);
         keeper = new Keeper(
                 env, genesis, peers.self(), stamina, directory, raft, copies, new Surroundings(raft), leader::wake);
         peers.register(PeerMethod.INGEST, this::ingest);
@@ -213,7 +214,10 @@ public final class LedgerService implements AutoCloseable {
             copy.checkRescue(view.progress().nextMinute());
             Proposer.Orders orders = ordersFor(copy);
             if (orders != null) {
-                copy.steward.tend(copy.shard, orders, copy.proposer.isStrained() || !capacity.hasDisk());
+                copy.steward.tend(
+                        copy.shard,
+                        !clock.flows() || Steward.isCalm(orders.timeMillis()),
+                        copy.proposer.isStrained() || !capacity.hasDisk());
             }
         }
         return UPKEEP_GAP;
@@ -254,7 +258,7 @@ public final class LedgerService implements AutoCloseable {
         // Followers ask too, so that the clocks are sampled already when one of them takes over.
         OptionalLong time = clock.agreedMillis(copy.shard.placement().members());
         return time.isPresent() && copy.replica.isLeader()
-                ? new Proposer.Orders(time.getAsLong(), genesis.onTestClock(), openDays, splits.childToSplitOff(copy))
+                ? new Proposer.Orders(time.getAsLong(), barrier.awaitedMillis(), openDays, splits.childToSplitOff(copy))
                 : null;
     }
 

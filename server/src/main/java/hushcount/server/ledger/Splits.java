@@ -33,30 +33,24 @@ final class Splits implements AutoCloseable {
     private final Map<Integer, Copy> copies;
     private final ClusterView cluster;
     private final ClusterClock clock;
-    private final boolean onTestClock;
+
     private final Map<Integer, Ledger> firstStates = new ConcurrentHashMap<>();
     private final Worker worker;
 
     /** Starts at once. */
-    Splits(
-            Environment env,
-            String self,
-            Map<Integer, Copy> copies,
-            ClusterView cluster,
-            ClusterClock clock,
-            boolean onTestClock) {
+    Splits(Environment env, String self, Map<Integer, Copy> copies, ClusterView cluster, ClusterClock clock) {
         worker = new Worker(env, "ledger-splits", this::step);
         this.self = self;
         this.copies = copies;
         this.cluster = cluster;
         this.clock = clock;
-        this.onTestClock = onTestClock;
+
         worker.start();
     }
 
     /** For a leader's next seal; 0 if none. The followers began to prepare at about the same time. */
     int childToSplitOff(Copy copy) {
-        return onTestClock || copy.machine.splitPhase() == Phase.READY ? copy.shard.splitChild() : 0;
+        return !clock.flows() || copy.machine.splitPhase() == Phase.READY ? copy.shard.splitChild() : 0;
     }
 
     /** Holds a child's state until its replica starts, which then need not read the seed. */
@@ -106,14 +100,14 @@ final class Splits implements AutoCloseable {
         if (standing != null && standing.range().equals(shard.range())) {
             if (shard.splitChild() == 0) {
                 copy.machine.callOffSplit();
-            } else if (!onTestClock && millisIntoMinute(copy) >= PREPARE_FROM_MILLIS) {
+            } else if (clock.flows() && millisIntoMinute(copy) >= PREPARE_FROM_MILLIS) {
                 copy.machine.prepareSplit();
             }
         }
     }
 
     private boolean isPastRelease(Copy copy) {
-        return onTestClock || millisIntoMinute(copy) >= TIDY_FROM_MILLIS;
+        return !clock.flows() || millisIntoMinute(copy) >= TIDY_FROM_MILLIS;
     }
 
     private long millisIntoMinute(Copy copy) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Waits until every shard judges events by a given time. One replica that has applied it shows that it is committed. */
 final class TimeBarrier {
@@ -27,8 +28,11 @@ final class TimeBarrier {
     private final Peers peers;
     private final ClusterView cluster;
     private final Map<Integer, Copy> copies;
+    private final Runnable wakeLeader;
+    private final AtomicLong awaitedMillis = new AtomicLong();
 
-    TimeBarrier(Environment env, Peers peers, ClusterView cluster, Map<Integer, Copy> copies) {
+    TimeBarrier(Environment env, Peers peers, ClusterView cluster, Map<Integer, Copy> copies, Runnable wakeLeader) {
+        this.wakeLeader = wakeLeader;
         this.env = env;
         this.peers = peers;
         this.cluster = cluster;
@@ -42,10 +46,18 @@ final class TimeBarrier {
         return wait.done;
     }
 
+    /** The latest time that anyone has waited for here. This node's leaders log it once it has come. */
+    long awaitedMillis() {
+        return awaitedMillis.get();
+    }
+
     private CompletableFuture<byte[]> hold(byte[] request) {
         ByteReader in = new ByteReader(request);
         in.expectVersion(VERSION, "a question about the ledgers' time");
-        return answerOnceLedShardsReach(in.readLong(), MOST_LOOKS);
+        long millis = in.readLong();
+        awaitedMillis.accumulateAndGet(millis, Math::max);
+        wakeLeader.run();
+        return answerOnceLedShardsReach(millis, MOST_LOOKS);
     }
 
     /** Waiting here spares the one who asks from asking every node again and again. */

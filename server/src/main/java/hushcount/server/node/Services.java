@@ -3,6 +3,7 @@ package hushcount.server.node;
 import hushcount.env.Environment;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.NodeReport;
+import hushcount.server.cluster.TestClock;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.NodeAddress;
@@ -27,7 +28,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -75,7 +76,12 @@ public final class Services implements AutoCloseable {
             RosterKeeper rosters = new RosterKeeper(config, directory.roster(), peers, addressBook);
             link = running.keep(new ControllerLink(env, peers, rosters, directory));
             ClusterClock wallClock = new SampledClock(env, peers);
-            ClusterClock clock = genesis.onTestClock() ? _ -> testClock() : wallClock;
+            ClusterClock clock = TestClock.orElse(
+                    wallClock,
+                    genesis,
+                    () -> Optional.ofNullable(link.current())
+                            .map(View::progress)
+                            .orElse(null));
             ledger = running.keep(
                     new LedgerService(env, genesis, data.resolve("ledger"), raft, peers, link, clock, disk, metrics));
             // Replicas must stop before the ledger frees the memory that they apply entries to.
@@ -123,12 +129,5 @@ public final class Services implements AutoCloseable {
     @Override
     public void close() {
         running.close();
-    }
-
-    private OptionalLong testClock() {
-        View view = link.current();
-        return view == null
-                ? OptionalLong.empty()
-                : OptionalLong.of(view.progress().testClockMillis());
     }
 }

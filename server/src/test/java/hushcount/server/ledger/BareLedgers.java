@@ -17,6 +17,7 @@ import hushcount.server.cluster.Progress;
 import hushcount.server.cluster.Roster;
 import hushcount.server.cluster.Schedule;
 import hushcount.server.cluster.StagedViews;
+import hushcount.server.cluster.TestClock;
 import hushcount.server.cluster.Topology;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
@@ -39,7 +40,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -82,7 +82,7 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
                 raft,
                 peers,
                 this,
-                _ -> OptionalLong.of(current().progress().testClockMillis()),
+                new TestClock(0, () -> current().progress()),
                 new DiskGuard(() -> freeBytes, 0),
                 registry);
         nodes.put(id, new Node(copier, raft, service));

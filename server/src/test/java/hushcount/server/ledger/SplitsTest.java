@@ -30,7 +30,7 @@ class SplitsTest {
     @Test
     void aChildThatWillNeverStartGivesBackItsListeners() throws Exception {
         try (var views = new BareLedgers(root, List.of());
-                var splits = new Splits(Environment.SYSTEM, "n1", Map.of(), views, _ -> OptionalLong.of(T0), false)) {
+                var splits = new Splits(Environment.SYSTEM, "n1", Map.of(), views, _ -> OptionalLong.of(T0))) {
             views.place(new LedgerShard(1, HashRange.ALL, Placement.on(List.of("n1")), 0, 3, null));
             splits.keepFirstState(3, withOneListener());
             Ledger orphan = withOneListener();

@@ -76,6 +76,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         worker = new Worker(env, "ledger-feed", Urgency.RELEASE, this::step);
         this.peers = peers;
         this.cluster = cluster;
+        cluster.onChange(worker::wake);
         worker.start();
     }
 
@@ -115,8 +116,8 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         }
         long now = steadyMillis();
         follow(view, now);
-        long testMillis = view.progress().testClockMillis();
-        int lastOver = Math.max(newestSeal, Minutes.of(testMillis == 0 ? env.currentTimeMillis() : testMillis) - 1);
+
+        int lastOver = Math.max(newestSeal, Minutes.of(view.progress().nowMillis(env)) - 1);
         if (lastOver != reviewedOver || now >= reviewAt) {
             reviewAll(lastOver, now);
         }
@@ -124,7 +125,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         changed.forEach(pull -> draft(view, pull, now));
         changed.clear();
         while (!byDueTime.isEmpty() && byDueTime.first().dueAt() <= now) {
-            send(view, byDueTime.removeFirst());
+            send(byDueTime.removeFirst());
         }
         long next = Math.min(
                 reviewAt,
@@ -170,8 +171,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         }
         boolean late = overdue.contains(pull);
         int crowdMillis = overdue.size() * MILLIS_PER_OVERDUE_PULL;
-        boolean unhurried =
-                !late && !onTestClock(view) && untilMinuteEnds() > CLOSING_MILLIS && now > ownCopiesLagUntil;
+        boolean unhurried = !late && untilMinuteEnds() > CLOSING_MILLIS && now > ownCopiesLagUntil;
         String node = pull.readyAt(crowdMillis) <= now
                 ? pull.choose(
                         ranked(pull.ask.from(), unhurried, now),
@@ -194,7 +194,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
     private Draft newDraft(View view, String node, long now) {
         Rhythm rhythm = Rhythm.between(
                 peers.self(), node, view.topology().roster().nodes().size());
-        int pause = onTestClock(view) ? Rhythm.SHORTEST_PAUSE_MILLIS : rhythm.pauseMillis(untilMinuteEnds());
+        int pause = rhythm.pauseMillis(untilMinuteEnds());
         long earliest = Math.max(now + 1, startedAt + rhythm.startMillis());
         Draft draft = new Draft(node, new ArrayList<>(), rhythm, earliest, Math.max(earliest, now + pause));
         byDueTime.add(draft);
@@ -220,11 +220,10 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         return nodes;
     }
 
-    private void send(View view, Draft draft) {
+    private void send(Draft draft) {
         String node = draft.node();
         drafts.remove(node);
-        int waitMillis =
-                onTestClock(view) ? draft.rhythm().paceMillis() : draft.rhythm().waitMillis(untilMinuteEnds());
+        int waitMillis = draft.rhythm().waitMillis(untilMinuteEnds());
         List<Pull> sharing =
                 draft.pulls().stream().filter(pull -> !pull.outcome.isDone()).toList();
         if (!sharing.isEmpty()) {
@@ -290,10 +289,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         }
     }
 
-    private static boolean onTestClock(View view) {
-        return view.progress().testClockMillis() != 0;
-    }
-
+    /** By the machine's clock, since polls need a rhythm also while the cluster's clock stands. */
     private int untilMinuteEnds() {
         return (int) (Minutes.MILLIS - env.currentTimeMillis() % Minutes.MILLIS);
     }

@@ -11,7 +11,7 @@ import java.nio.charset.StandardCharsets;
  */
 record Rhythm(int nodes, double phase) {
     static final int SHORTEST_PACE_MILLIS = 1_000;
-    static final int SHORTEST_PAUSE_MILLIS = 15;
+    private static final int SHORTEST_PAUSE_MILLIS = 15;
 
     private static final int LONGEST_PACE_MILLIS = 10_000;
     /** Keeps a node at about 20 polls a second, until the longest pace is reached. */

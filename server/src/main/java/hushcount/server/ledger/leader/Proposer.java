@@ -39,10 +39,10 @@ public final class Proposer {
     /**
      * What the cluster wants of the shard now.
      *
-     * @param exactTime whether to log each change of the time, as on a test clock, and not only each minute's
+     * @param awaitedMillis a time that someone waits for the shard to reach, which is logged even within a minute
      * @param days the rules of the days that are not over
      */
-    public record Orders(long timeMillis, boolean exactTime, List<DayRules> days, int splitChild) {}
+    public record Orders(long timeMillis, long awaitedMillis, List<DayRules> days, int splitChild) {}
 
     private final Environment env;
     private final Replica replica;
@@ -87,7 +87,7 @@ public final class Proposer {
                 .filter(rules -> rules.day() >= Minutes.day(minute)
                         && committed.rulesOf(rules.day()).isEmpty())
                 .toList();
-        boolean timeMoved = orders.exactTime() && orders.timeMillis() > committed.timeMillis();
+        boolean timeMoved = Math.min(orders.awaitedMillis(), orders.timeMillis()) > committed.timeMillis();
         if (!sealing && (minute > committed.openMinute() || timeMoved || !news.isEmpty())) {
             seal(new Entry(news, orders.timeMillis(), orders.splitChild(), List.of()));
         }
@@ -102,7 +102,7 @@ public final class Proposer {
         }
         long untilSeal = TimeUnit.MILLISECONDS.toNanos(Minutes.startMillis(minute + 1) - orders.timeMillis());
         boolean pacing = backlog.bytes() > 0 && inFlight.get() == 0;
-        return Math.min(orders.exactTime() ? Long.MAX_VALUE : untilSeal, pacing ? pace.untilNext(now) : Long.MAX_VALUE);
+        return Math.min(untilSeal, pacing ? pace.untilNext(now) : Long.MAX_VALUE);
     }
 
     /** Turns away what waits, when the replica does not lead or must log nothing. */

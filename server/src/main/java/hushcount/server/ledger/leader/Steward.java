@@ -41,14 +41,19 @@ public final class Steward {
         this.stamina = stamina;
     }
 
+    /** Whether no seal is near at that time. */
+    public static boolean isCalm(long timeMillis) {
+        long intoMinute = Math.floorMod(timeMillis, Minutes.MILLIS);
+        return intoMinute >= FIRST_CALM_MILLIS && intoMinute <= LAST_CALM_MILLIS;
+    }
+
     /** A leader is strained if it has long given no prompt verdict, or has no room for events. */
-    public void tend(LedgerShard shard, Proposer.Orders orders, boolean strained) {
+    public void tend(LedgerShard shard, boolean calm, boolean strained) {
         if (strained) {
             stamina.strained();
         }
         ReplicaStatus status = replica.status();
-        long intoMinute = Math.floorMod(orders.timeMillis(), Minutes.MILLIS);
-        boolean calm = orders.exactTime() || (intoMinute >= FIRST_CALM_MILLIS && intoMinute <= LAST_CALM_MILLIS);
+
         if (!calm || !status.membersSettled()) {
             return;
         }

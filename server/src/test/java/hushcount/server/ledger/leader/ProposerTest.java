@@ -105,7 +105,7 @@ class ProposerTest {
     }
 
     private void lead(long timeMillis) {
-        proposer.lead(STANDING, new Proposer.Orders(timeMillis, false, RULES, 0));
+        proposer.lead(STANDING, new Proposer.Orders(timeMillis, 0, RULES, 0));
     }
 
     private static EventBatch batch(int events, IntUnaryOperator userAt) {

@@ -48,8 +48,8 @@ class StewardTest {
         assertThat(commands).containsExactly("changeMembers [b, c, d]");
     }
 
-    private static Proposer.Orders at(long millis) {
-        return new Proposer.Orders(millis, false, List.of(), 0);
+    private static boolean at(long millis) {
+        return Steward.isCalm(millis);
     }
 
     private Stamina node(String id, int unapplied) {
