@@ -10,6 +10,8 @@
   <description>Whole clusters run from a seed; not shipped</description>
 
   <properties>
+    <!-- A JVM runs one seed at a time. -->
+    <test.forks>2</test.forks>
     <!-- Simulated threads need the JDK's own package, and those of a finished run must be garbage. -->
     <argLine>
       -Xmx2g -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow

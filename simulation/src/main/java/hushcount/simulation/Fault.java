@@ -181,6 +181,20 @@ public enum Fault {
             stage.interrupt(List.of(victim), SimulatedNode::kill);
         }
     },
+    /** One node counts under another secret until it is restarted, so its copies' digests differ from the others'. */
+    DISAGREEING_COPY {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.cluster().settle();
+            stage.afflict(node -> restart(node, true), node -> restart(node, false));
+        }
+
+        private static void restart(SimulatedNode node, boolean withWrongSecret) {
+            node.kill();
+            node.hasWrongSecret = withWrongSecret;
+            node.start();
+        }
+    },
     /** Ledgers split, and copies move. */
     ADD_NODE {
         @Override

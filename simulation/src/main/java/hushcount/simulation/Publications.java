@@ -55,6 +55,7 @@ final class Publications {
                     maxLagSeconds,
                     world.scenario.testClock() ? 0 : Minutes.secondsSinceEnd(oldest, world.scheduler.nowMillis()));
             nextMinute = minute + 1;
+            world.note("Published " + Minutes.format(minute));
         }
     }
 

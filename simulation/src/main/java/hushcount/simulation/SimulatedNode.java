@@ -49,6 +49,9 @@ final class SimulatedNode {
     final Machine machine;
     final Disk disk;
 
+    /** Holds for each process that starts meanwhile. */
+    boolean hasWrongSecret;
+
     private final World world;
     private final Consumer<View> watcher;
     private final List<Endpoint> endpoints = new ArrayList<>();
@@ -228,13 +231,14 @@ final class SimulatedNode {
     private void boot(Life born, NodeDirectory directory) {
         SimulatedProcess process = born.process;
         Endpoint peers = born.endpoint;
+        boolean misled = hasWrongSecret;
         try {
             Services services = new Services(
                     process,
                     directory,
                     config,
                     Backup.AUTHORITY.getPublic(),
-                    peers,
+                    misled ? new WrongSecret(peers) : peers,
                     peers::know,
                     (path, copier) -> new ModelHost(process, path, peers, copier, world.scenario.snapshotBytes()),
                     new PrometheusRegistry());
@@ -245,7 +249,7 @@ final class SimulatedNode {
                     _ -> CompletableFuture.completedFuture(
                             services.ingest.route().encode()));
             services.link.onChange(() -> {
-                if (!process.isDead()) {
+                if (!process.isDead() && !misled) {
                     watcher.accept(Objects.requireNonNull(services.link.current()));
                 }
             });

@@ -49,7 +49,6 @@ public final class LedgerService implements AutoCloseable {
     /** How soon a new leader seals a minute that is over. */
     private static final Duration LEADER_GAP = Duration.ofMillis(25);
 
-    
     private final ClusterView cluster;
     private final ClusterClock clock;
     private final Capacity capacity;
@@ -80,7 +79,7 @@ public final class LedgerService implements AutoCloseable {
 
         upkeep = new Worker(env, "ledger-upkeep", this::keepUp);
         leader = new Worker(env, "ledger-leader", Urgency.VERDICT, this::lead);
-        
+
         this.cluster = cluster;
         this.clock = clock;
         capacity = new Capacity(env, disk);
