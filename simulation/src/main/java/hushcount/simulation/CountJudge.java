@@ -100,6 +100,7 @@ final class CountJudge {
     private void judgeRefusals(List<Play> own) {
         for (Play refused : own) {
             if (refused.capped
+                    && !plans.isEmpty()
                     && refused.minute == Play.NOT_COUNTED
                     && own.stream().noneMatch(play -> play.mayBeLost)) {
                 boolean fits = plans.values().stream()

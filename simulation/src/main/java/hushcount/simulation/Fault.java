@@ -216,6 +216,14 @@ public enum Fault {
             }
             stage.cluster().remove(victim);
         }
+
+        // With one node gone for good, the restart of another stops their groups: the first limit in docs/faults.md.
+        @Override
+        List<Fault> mishaps() {
+            return super.mishaps().stream()
+                    .filter(mishap -> mishap != KILL && mishap != POWER_LOSS)
+                    .toList();
+        }
     },
     ADMINISTER {
         @Override
@@ -237,9 +245,10 @@ public enum Fault {
         }
     };
 
-    /** Those that lose nothing that was synced, and so may strike during any other. */
-    static final List<Fault> MISHAPS =
-            List.of(KILL, POWER_LOSS, PAUSE, PARTITION, SLOW_LINK, LOST_MESSAGES, SLOW_DISK, SLOW_PROCESSOR, SPIKE);
+    /** Those that lose nothing that was synced, and so may strike during this one. */
+    List<Fault> mishaps() {
+        return List.of(KILL, POWER_LOSS, PAUSE, PARTITION, SLOW_LINK, LOST_MESSAGES, SLOW_DISK, SLOW_PROCESSOR, SPIKE);
+    }
 
     /** Returns once the fault is over, which may be before the cluster has recovered. */
     abstract void strike(Stage stage) throws InterruptedException;

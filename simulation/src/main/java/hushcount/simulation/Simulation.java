@@ -27,8 +27,7 @@ public final class Simulation {
             List.of(IOException.class, UncheckedIOException.class, RpcException.class, InterruptedException.class);
 
     static {
-        // Prometheus samples exemplars with a real thread, whose lock a simulated one could have to wait for.
-        System.setProperty("io.prometheus.metrics.exemplars_enabled", "false");
+        HostProcess.prepare();
     }
 
     private final World world;
@@ -114,7 +113,7 @@ public final class Simulation {
     }
 
     private void strike(Stage stage, Fault fault) throws InterruptedException {
-        Fault mishap = world.pick(Fault.MISHAPS);
+        Fault mishap = world.pick(fault.mishaps());
         CompletableFuture<Void> meanwhile = world.fork(() -> {
             if (world.random.nextBoolean()) {
                 world.sleepUpTo(Duration.ofSeconds(5));
