@@ -17,6 +17,7 @@ final class Judge {
             int acknowledgedEvents,
             int doubtfulEvents,
             int otherPayloads,
+            int cappedWithRoom,
             WaitJudge.Waits waits,
             TotalsJudge.Comparisons totals) {}
 
@@ -43,6 +44,7 @@ final class Judge {
                 verdicts.certain.events(),
                 verdicts.doubtful.events(),
                 verdicts.otherPayloads(),
+                verdicts.cappedWithRoom(),
                 WaitJudge.judge(history, findings),
                 new TotalsJudge(history, findings).judge());
     }

@@ -75,6 +75,7 @@ final class Scorecard {
                 .put("events_acknowledged", ruling.acknowledgedEvents())
                 .put("events_in_doubt", ruling.doubtfulEvents())
                 .put("other_payloads_ignored", ruling.otherPayloads())
+                .put("capped_with_room", ruling.cappedWithRoom())
                 .put("watched_nodes", trial.watch.size())
                 .put(
                         "http_waits",

@@ -17,6 +17,11 @@ final class Spending {
     /** What a filter may have added to one listener's spending. Over many listeners it is far less. */
     private static final double FILTER_MARGIN = 1.05;
 
+    /** Nobody is thinned before asking for this many points, and for this part of the day's. */
+    private static final int UNPACED_POINTS = 40;
+
+    private static final int UNPACED_PART = 3;
+
     private final Rules rules;
     private final int kind;
     private final Map<Integer, List<Integer>> minutesByKey = new HashMap<>();
@@ -51,6 +56,11 @@ final class Spending {
         return mayHaveFilter() ? rules.filterLoss() * events + 3 * Math.sqrt(rules.filterLoss() * events) : 0;
     }
 
+    /** Whether pacing may have refused events that had room. Until its first refusal, what is asked for is spent. */
+    boolean mayBeThinned() {
+        return caps().paced() && mostPoints >= UNPACED_POINTS && UNPACED_PART * mostPoints >= caps().points();
+    }
+
     private boolean mayHaveFilter() {
         return caps().hasLargeCaps() && events > ALWAYS_EXACT_EVENTS;
     }
@@ -58,6 +68,7 @@ final class Spending {
     /** Whether all the events that were added on a key fit, in whatever order the day's events came. */
     boolean surelyHolds(int key) {
         return !mayHaveFilter()
+                && !mayBeThinned()
                 && mostPoints <= caps().points()
                 && minutesOf(key).size() <= caps().perKey();
     }

@@ -48,6 +48,7 @@ final class VerdictJudge {
     private final Map<Account, Spending> perhapsSpent = new HashMap<>();
     private final List<Counted> acknowledged = new ArrayList<>();
     private int otherPayloads;
+    private int cappedWithRoom;
 
     VerdictJudge(Rules rules, Keys keys, Findings findings) {
         this.keys = keys;
@@ -86,6 +87,10 @@ final class VerdictJudge {
                     .filter(attempt -> !isJustified(fate, attempt))
                     .map(Attempt::status)
                     .collect(Collectors.toCollection(HashSet::new));
+            cappedWithRoom += uncaused.contains(Status.CAPPED) ? 1 : 0;
+            if (uncaused.contains(Status.CAPPED) && mayBeThinned(fate)) {
+                uncaused.remove(Status.CAPPED);
+            }
             if (uncaused.contains(Status.CAPPED)) {
                 overstatedKeys.add(keys.of(fate.play())[0]);
                 if (overstatedKeys.size() <= mostFilterErrors) {
@@ -101,6 +106,11 @@ final class VerdictJudge {
     /** How many resends with another payload came back as duplicates. */
     int otherPayloads() {
         return otherPayloads;
+    }
+
+    /** How many events were capped although they surely had room, as only pacing or a filter may do. */
+    int cappedWithRoom() {
+        return cappedWithRoom;
     }
 
     /** The refused events that could explain a count that became too high in this minute, slowest answer first. */
@@ -223,19 +233,24 @@ final class VerdictJudge {
             case INVALID -> !play.wellFormed();
             case LATE -> play.timeMillis() < attempt.answered().clockAtMost() - rules.latenessMillis();
             case EARLY -> play.timeMillis() > attempt.sent().clockAtLeast() + rules.earlinessMillis();
-            case CAPPED -> {
-                int first = Math.max(fate.ownMinute(), attempt.sent().published() + 1);
-                int last = Math.max(first, History.minuteOf(attempt.answered().clockAtMost()));
-                yield IntStream.of(oneInEachHour(first, last))
+            case CAPPED ->
+                oneMinuteInEachHour(fate, attempt)
                         .anyMatch(minute -> !on(perhapsSpent, minute).surelyHasRoomFor(keys.of(play), minute));
-            }
         };
     }
 
-    private static int[] oneInEachHour(int firstMinute, int lastMinute) {
-        return IntStream.rangeClosed(firstMinute / 60, lastMinute / 60)
-                .map(hour -> Math.max(firstMinute, hour * 60))
-                .toArray();
+    private boolean mayBeThinned(Fate fate) {
+        return fate.attempts().stream()
+                .filter(attempt -> attempt.status() == Status.CAPPED && !isJustified(fate, attempt))
+                .allMatch(attempt -> oneMinuteInEachHour(fate, attempt)
+                        .anyMatch(minute -> on(perhapsSpent, minute).mayBeThinned()));
+    }
+
+    /** Of the minutes in which the attempt could have been judged. */
+    private static IntStream oneMinuteInEachHour(Fate fate, Attempt attempt) {
+        int first = Math.max(fate.ownMinute(), attempt.sent().published() + 1);
+        int last = Math.max(first, History.minuteOf(attempt.answered().clockAtMost()));
+        return IntStream.rangeClosed(first / 60, last / 60).map(hour -> Math.max(first, hour * 60));
     }
 
     private Spending on(Map<Account, Spending> accounts, int minute) {

@@ -56,9 +56,9 @@ class JudgeTest {
     private static final int BEFORE = History.minuteOf("2026-03-05T23:59:00Z");
     private static final int AFTER = BEFORE + 1;
     private static final List<String> KEY = List.of("track", "region");
-    private static final Kind EXACT_KEY = new Kind(KEY, 1, 6, 2, 1, 0, 0, 2, 2);
+    private static final Kind EXACT_KEY = new Kind(KEY, 1, 6, 2, false, 1, 0, 0, 2, 2);
     private static final Rules EXACT = rules(Rules.SQUARED, EXACT_KEY);
-    private static final Rules NOISY = rules(Rules.SQUARED, new Kind(KEY, 1, 6, 2, 1, 0, 30, 500, 500));
+    private static final Rules NOISY = rules(Rules.SQUARED, new Kind(KEY, 1, 6, 2, false, 1, 0, 30, 500, 500));
     private static final Keys KEYS = new Keys(EXACT.kinds(), "run");
 
     private static Rules rules(List<Double> overlaps, Kind... kinds) {
@@ -254,8 +254,8 @@ class JudgeTest {
     void aRollupHoldsTheEventsOfAllItsKeys(int count, boolean allowed) {
         Rules rules = rules(
                 Rules.SQUARED,
-                new Kind(KEY, 0.5, 6, 2, 1, 0, 0, 2, 2),
-                new Kind(List.of("track"), 0.5, 6, 2, 1, 0, 0, 2, 2));
+                new Kind(KEY, 0.5, 6, 2, false, 1, 0, 0, 2, 2),
+                new Kind(List.of("track"), 0.5, 6, 2, false, 1, 0, 0, 2, 2));
         Story story = new Story().pastMidnight();
         story.history.listings.clear();
         story.send(story.play(6, 4), COUNTED).send(story.play(7, 4), COUNTED).send(story.play(7, 5), COUNTED);
@@ -269,14 +269,37 @@ class JudgeTest {
     void aRollupCapsItsOwnKeysAndNoVerdict(int count, boolean allowed) {
         Rules rules = rules(
                 Rules.SQUARED,
-                new Kind(KEY, 0.5, 6, 2, 1, 0, 0, 2, 2),
-                new Kind(List.of("track"), 0.5, 6, 2, 1, 0, 0, 2, 2));
+                new Kind(KEY, 0.5, 6, 2, false, 1, 0, 0, 2, 2),
+                new Kind(List.of("track"), 0.5, 6, 2, false, 1, 0, 0, 2, 2));
         Story story = new Story().pastMidnight();
         story.history.listings.clear();
         story.send(story.play(7, 4), COUNTED).send(story.play(7, 4), COUNTED).send(story.play(7, 5), COUNTED);
         story.row(AFTER, new Keys(rules.kinds(), "run").of(story.play(7, 4))[1], count);
 
         assertThat(story.broken(rules).isEmpty()).isEqualTo(allowed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, 60, 39, false",
+        "true, 60, 40, true",
+        "true, 150, 49, false",
+        "true, 150, 50, true",
+        "false, 60, 40, false"
+    })
+    void onlySelfSetCapsThinAndOnlyHeavyListeners(boolean paced, int points, int counted, boolean allowed) {
+        Rules rules = new Rules(
+                Integer.MAX_VALUE,
+                Rules.SQUARED,
+                600_000,
+                120_000,
+                false,
+                true,
+                List.of(new Kind(KEY, 1, points, 2, paced, 1, 0, 0, 2, 2)));
+        Story story = new Story().pastMidnight().oneEach(7, counted);
+        story.send(story.play(7, 4), CAPPED);
+
+        assertThat(story.broken(rules)).isEqualTo(allowed ? Set.of() : Set.of(REFUSALS_ARE_JUSTIFIED));
     }
 
     @ParameterizedTest
