@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.local.FreePorts;
+import hushcount.fixtures.Eventually;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -16,12 +17,12 @@ import org.junit.jupiter.api.io.TempDir;
 class DemoIT {
     @Test
     void showsMovingCountsAndLeavesNothingBehind(@TempDir Path work) throws IOException {
-        List<ProcessHandle> nodes;
+        List<ProcessHandle> nodesAndJanitor;
         Path dir;
         try (Cli.Run demo = Cli.in(work).start("demo", "--port", FreePorts.find(3))) {
             demo.await(() ->
                     demo.out().lines().filter(line -> line.contains("top: ")).count() >= 2);
-            nodes = demo.process().children().toList();
+            nodesAndJanitor = demo.process().children().toList();
             Matcher printed = Pattern.compile("Dashboard: (\\S+)/#token=(\\S+).*?--dir (\\S+)", Pattern.DOTALL)
                     .matcher(demo.out());
             assertThat(printed.find()).isTrue();
@@ -34,7 +35,12 @@ class DemoIT {
             assertThat(analyst.read("/v1/top?key=track").require().required("rows"))
                     .isNotEmpty();
         }
-        assertThat(nodes).hasSize(3).noneMatch(ProcessHandle::isAlive);
+        assertThat(nodesAndJanitor).hasSize(4);
+        assertThat(nodesAndJanitor.stream().filter(ProcessHandle::isAlive)).hasSizeLessThan(2);
+        Eventually.await(
+                "the janitor to end",
+                Cli.PATIENCE,
+                () -> nodesAndJanitor.stream().noneMatch(ProcessHandle::isAlive));
         assertThat(dir).doesNotExist();
     }
 }

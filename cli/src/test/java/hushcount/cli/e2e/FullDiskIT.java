@@ -56,6 +56,8 @@ class FullDiskIT {
                         .isZero();
                 node.start();
             }
+            drill.awaitWithheld("are copies");
+            drill.run("admin", "declare-moved").ok();
             drill.awaitSettled();
             try (AutoCloseable _ = drill.load()) {
                 oneIsNearlyFull(drill);
