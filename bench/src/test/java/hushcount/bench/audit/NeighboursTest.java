@@ -1,5 +1,7 @@
 package hushcount.bench.audit;
 
+import hushcount.server.config.SettingsToml;
+import hushcount.privacy.Activity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.Calibration;
@@ -55,6 +57,29 @@ class NeighboursTest {
         long[] overEveryone = Arrays.copyOfRange(moved, TRACKS, TRACKS + tiers);
         assertThat(Arrays.copyOfRange(moved, TRACKS + tiers, moved.length)).isEqualTo(overEveryone);
         assertThat(Arrays.stream(overEveryone).map(each -> each * each).sum()).isBetween(24L * 24 + 12 * 12, 32L * 32);
+    }
+
+    @Test
+    void aBotMovesEachLevelOfActivityByOneAndARollupWithinItsOwnCaps() throws IOException {
+        Parameters parameters = SettingsToml.parse("rollups = [{key = ['region'], share = 0.2, points = 100, per_key = 7}]")
+                .privacy();
+        SplittableRandom random = new SplittableRandom(1);
+        List<Play> plays = IntStream.range(0, 6000)
+                .mapToObj(event -> new Play(
+                        event / 5, event % 2 == 0 ? TARGET : 1 + random.nextInt(100), random.nextLong(), List.of("t" + event, "US")))
+                .toList();
+        List<byte[]> tallies = Tallies.keys(parameters, 1, List.of("US"));
+        List<byte[]> keys = Stream.of(Activity.keys(), List.of(KeyCodec.encode(1, List.of("US"))), tallies)
+                .flatMap(List::stream)
+                .toList();
+
+        long[] moved = movedByTarget(parameters, plays, keys);
+
+        // 3,000 points reach the level of 2,048.
+        assertThat(Arrays.copyOf(moved, Activity.LEVELS)).containsExactly(1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0);
+        assertThat(moved[Activity.LEVELS]).isEqualTo(7);
+        assertThat(Arrays.stream(moved, moved.length - tallies.size(), moved.length).map(each -> each * each).sum())
+                .isBetween(24L * 24, 32L * 32);
     }
 
     @Test
