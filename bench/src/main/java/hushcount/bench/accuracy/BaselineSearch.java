@@ -20,15 +20,17 @@ final class BaselineSearch {
     private static final double DELTA = Parameters.DEFAULT.delta();
     private static final List<Double> SELECTION_SHARES = List.of(0.3, 0.4, 0.5, 0.6);
     private static final List<EventCap> WITH_PER_KEY = Stream.of(
-                    caps(1, 24, 40),
-                    caps(2, 40, 64, 96, 160, 256, 384, 512),
-                    caps(3, 96, 160, 256, 384, 512, 768),
-                    caps(4, 160, 256, 384, 512, 768))
+                    caps(1, 12, 24, 40),
+                    caps(2, 64, 160),
+                    caps(3, 160, 256),
+                    caps(4, 128, 160, 200, 256, 384),
+                    caps(5, 160, 200, 256, 384),
+                    caps(6, 160, 256, 384),
+                    caps(8, 256))
             .flatMap(caps -> caps)
             .toList();
-    private static final List<EventCap> AS_PUBLISHED = Stream.of(56, 128, 256, 512)
-            .map(events -> new EventCap(events, events))
-            .toList();
+    private static final List<EventCap> AS_PUBLISHED =
+            Stream.of(80, 128, 200).map(events -> new EventCap(events, events)).toList();
 
     /** The boundings that the simulation must have. */
     static final List<EventCap> CAPS =

@@ -1,15 +1,15 @@
 package hushcount.bench.audit;
 
-import hushcount.server.config.SettingsToml;
-import hushcount.privacy.Activity;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
 import hushcount.server.config.Minutes;
+import hushcount.server.config.SettingsToml;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.wire.EventBatch;
 import java.io.IOException;
@@ -61,12 +61,16 @@ class NeighboursTest {
 
     @Test
     void aBotMovesEachLevelOfActivityByOneAndARollupWithinItsOwnCaps() throws IOException {
-        Parameters parameters = SettingsToml.parse("rollups = [{key = ['region'], share = 0.2, points = 100, per_key = 7}]")
+        Parameters parameters = SettingsToml.parse(
+                        "rollups = [{key = ['region'], share = 0.2, points = 100, per_key = 7}]")
                 .privacy();
         SplittableRandom random = new SplittableRandom(1);
         List<Play> plays = IntStream.range(0, 6000)
                 .mapToObj(event -> new Play(
-                        event / 5, event % 2 == 0 ? TARGET : 1 + random.nextInt(100), random.nextLong(), List.of("t" + event, "US")))
+                        event / 5,
+                        event % 2 == 0 ? TARGET : 1 + random.nextInt(100),
+                        random.nextLong(),
+                        List.of("t" + event, "US")))
                 .toList();
         List<byte[]> tallies = Tallies.keys(parameters, 1, List.of("US"));
         List<byte[]> keys = Stream.of(Activity.keys(), List.of(KeyCodec.encode(1, List.of("US"))), tallies)
@@ -76,9 +80,12 @@ class NeighboursTest {
         long[] moved = movedByTarget(parameters, plays, keys);
 
         // 3,000 points reach the level of 2,048.
-        assertThat(Arrays.copyOf(moved, Activity.LEVELS)).containsExactly(1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0);
+        assertThat(Arrays.copyOf(moved, Activity.LEVELS))
+                .containsExactly(1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0);
         assertThat(moved[Activity.LEVELS]).isEqualTo(7);
-        assertThat(Arrays.stream(moved, moved.length - tallies.size(), moved.length).map(each -> each * each).sum())
+        assertThat(Arrays.stream(moved, moved.length - tallies.size(), moved.length)
+                        .map(each -> each * each)
+                        .sum())
                 .isBetween(24L * 24, 32L * 32);
     }
 
