@@ -41,6 +41,20 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has only its reserve left."
           remedy: Grow it, add nodes or shorten the retention. Delete nothing in the node's folder.
+      - alert: MemoryFilling
+        expr: predict_linear(hushcount_memory_spare_bytes[30m], 2 * 3600) < 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "At this rate, the memory of {{ $labels.instance }} will be full within two hours."
+          remedy: Add nodes, unless the day ends before then.
+      - alert: MemoryNearlyFull
+        expr: hushcount_memory_nearly_full == 1 or on (instance) hushcount_raft_replicas{role="storing"} > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is short of memory, and its copies have not found room elsewhere."
+          remedy: Add nodes. A shard refuses events once two of its nodes are full.
       - alert: ProducersTurnedAway
         expr: rate(hushcount_ledger_batches_total{outcome="busy"}[5m]) > 0
         for: 10m

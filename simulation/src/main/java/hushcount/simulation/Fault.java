@@ -82,7 +82,7 @@ public enum Fault {
         @Override
         void strike(Stage stage) throws InterruptedException {
             for (int batch = 0; batch < 10; batch++) {
-                stage.producers().send(stage.world().scenario.eventsPerSecond() * 2);
+                var _ = stage.producers().send(stage.world().scenario.eventsPerSecond() * 2);
                 stage.world().sleepUpTo(Duration.ofMillis(200));
             }
         }
@@ -112,12 +112,18 @@ public enum Fault {
             stage.afflict(node -> node.disk.leaveFree(free), node -> node.disk.leaveFree(Long.MAX_VALUE));
         }
     },
+    /** The memory stays full until events that were sent after it filled have their verdicts. */
     FULL_MEMORY {
         @Override
         void strike(Stage stage) throws InterruptedException {
-            stage.afflict(
-                    node -> node.machine.residentBytes = node.machine.memoryBytes,
-                    node -> node.machine.residentBytes = 0);
+            SimulatedNode victim = stage.cluster().any();
+            stage.world().note("  on " + victim.id());
+            victim.machine.residentBytes = victim.machine.memoryBytes;
+            // Leaders learn of it within this time.
+            stage.world().sleep(Duration.ofSeconds(2));
+            stage.producers().sendAndAwait(200);
+            stage.linger();
+            victim.machine.residentBytes = 0;
         }
     },
     WRONG_CLOCK {

@@ -51,17 +51,24 @@ final class Producers implements AutoCloseable {
 
     void run(BooleanSupplier goesOn) throws InterruptedException {
         while (goesOn.getAsBoolean()) {
-            send((int) (world.scenario.eventsPerSecond() * BATCH_GAP.toMillis() / 1000));
+            var _ = send((int) (world.scenario.eventsPerSecond() * BATCH_GAP.toMillis() / 1000));
             world.sleep(BATCH_GAP.multipliedBy(world.random.nextInt(50, 150)).dividedBy(100));
         }
     }
 
-    /** Does not wait for the verdicts. */
-    void send(int events) {
+    void sendAndAwait(int events) throws InterruptedException {
+        CompletableFuture<Void> judged = send(events);
+        if (!world.await(Cluster.PATIENCE, judged::isDone)) {
+            throw new Stuck("ingest has stopped: " + cluster.status());
+        }
+    }
+
+    /** Completes once every event has its verdict. */
+    CompletableFuture<Void> send(int events) {
         List<Play> batch = workload.next(events);
         boolean asText = world.random.nextInt(4) == 0;
         waiting++;
-        var _ = world.fork(() -> {
+        return world.fork(() -> {
             for (List<Play> left = batch; !left.isEmpty(); ) {
                 VerdictJudge.Call call = judge.begin(left);
                 left = call.end(asText ? sendAsText(left) : sendAsBatch(left));

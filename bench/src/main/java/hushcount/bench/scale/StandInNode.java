@@ -1,5 +1,6 @@
 package hushcount.bench.scale;
 
+import hushcount.server.cluster.NodeMemory;
 import hushcount.env.Environment;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.NodeReport;
@@ -24,6 +25,7 @@ import java.util.stream.IntStream;
 /** A node's real link to the controller, with imagined shards that close each minute the moment it ends. */
 final class StandInNode implements AutoCloseable {
     private static final long ROOM_BYTES = 1 << 30;
+    private static final NodeMemory MEMORY = new NodeMemory(ROOM_BYTES, ROOM_BYTES, 0);
 
     private final String self;
     private final PeerNetwork peers;
@@ -70,7 +72,7 @@ final class StandInNode implements AutoCloseable {
         View view = link.current();
         if (view == null) {
             return new NodeReport(
-                    self, Program.VERSION, List.of(), false, ROOM_BYTES, ROOM_BYTES, List.of(), List.of());
+                    self, Program.VERSION, List.of(), false, MEMORY, ROOM_BYTES, List.of(), List.of());
         }
         Topology topology = view.topology();
         int over = Minutes.of(System.currentTimeMillis()) - 1;
@@ -79,7 +81,7 @@ final class StandInNode implements AutoCloseable {
                 Program.VERSION,
                 List.of(),
                 false,
-                ROOM_BYTES,
+                MEMORY,
                 ROOM_BYTES,
                 topology.ledgers().stream()
                         .filter(shard -> shard.placement().heldBy(self))

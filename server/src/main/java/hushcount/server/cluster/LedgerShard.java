@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     a copy reports that child, the controller narrows the range and lists the child on the same nodes.
  * @param rescue the operator's latest order to go on from one surviving copy; it stays listed until the shard has
  *     three copies again
+ * @param storing the one member, if any, that lacks the memory to decide. It stores the log and votes.
  */
 public record LedgerShard(
         int id,
@@ -18,7 +19,13 @@ public record LedgerShard(
         Placement placement,
         int parent,
         int splitChild,
-        @Nullable Rescue rescue) {
+        @Nullable Rescue rescue,
+        @Nullable String storing) {
+    /** A shard whose copies all decide. */
+    public LedgerShard(int id, HashRange range, Placement placement, int parent, int splitChild, @Nullable Rescue rescue) {
+        this(id, range, placement, parent, splitChild, rescue, null);
+    }
+
     /**
      * The survivor logs nothing until it has found that its history passes through the published place.
      *
@@ -32,6 +39,14 @@ public record LedgerShard(
     public record Place(long seq, long head, int sealedMinute) {}
 
     public LedgerShard with(Placement moved) {
-        return new LedgerShard(id, range, moved, parent, splitChild, rescue);
+        return new LedgerShard(id, range, moved, parent, splitChild, rescue, moved.members().stream().filter(this::isOnlyStoredBy).findAny().orElse(null));
+    }
+
+    public LedgerShard withStoring(@Nullable String node) {
+        return new LedgerShard(id, range, placement, parent, splitChild, rescue, node);
+    }
+
+    public boolean isOnlyStoredBy(String node) {
+        return node.equals(storing);
     }
 }

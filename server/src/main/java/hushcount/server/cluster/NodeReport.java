@@ -7,22 +7,21 @@ import org.jspecify.annotations.Nullable;
  * A node's account of its copies, for the controller.
  *
  * @param incompatibleCallers the nodes and producers that it has lately refused for their release
- * @param memoryBytes what it is configured to count on
- * @param roomBytes how much more its ledger copies may take, as far as both its memory and its disk allow
+ * @param roomBytes how much further copies may take, as far as both its memory and its disk allow
  */
 public record NodeReport(
         String node,
         String version,
         List<String> incompatibleCallers,
         boolean diskNearlyFull,
-        long memoryBytes,
+        NodeMemory memory,
         long roomBytes,
         List<LedgerCopy> ledgers,
         List<CounterCopy> counters) {
     /**
      * A copy of a ledger shard.
      *
-     * @param ready past the restart gate
+     * @param ready past the restart gate, and with its state loaded
      * @param members the group's committed members as this copy knows them; empty while they are changing
      * @param children the shards that were split from this one
      * @param bytes the memory that its listeners take
@@ -71,6 +70,6 @@ public record NodeReport(
 
     public NodeReport withoutCounters() {
         return new NodeReport(
-                node, version, incompatibleCallers, diskNearlyFull, memoryBytes, roomBytes, ledgers, List.of());
+                node, version, incompatibleCallers, diskNearlyFull, memory, roomBytes, ledgers, List.of());
     }
 }

@@ -27,6 +27,10 @@ public record Placement(List<String> members, List<String> target) {
         return target.stream().filter(node -> !members.contains(node)).toList();
     }
 
+    public List<String> leaving() {
+        return members.stream().filter(node -> !target.contains(node)).toList();
+    }
+
     public boolean heldBy(String node) {
         return members.contains(node) || target.contains(node);
     }

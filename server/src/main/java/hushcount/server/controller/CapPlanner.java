@@ -7,7 +7,6 @@ import hushcount.privacy.CapChooser.Yesterday;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.server.cluster.Day;
-import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.Roster;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
@@ -112,7 +111,7 @@ final class CapPlanner {
         Roster roster = state.topology().roster();
         List<Long> holders = roster.withoutSpared(roster.nodes()).stream()
                 .map(node ->
-                        census.report(node.id()).map(NodeReport::memoryBytes).orElseGet(env::memoryBytes))
+                        census.report(node.id()).map(report -> report.memory().shareBytes()).orElseGet(env::memoryBytes))
                 .toList();
         long smallest = holders.stream().min(Long::compare).orElse(0L);
         int copies = state.topology().ledgers().getFirst().placement().target().size();

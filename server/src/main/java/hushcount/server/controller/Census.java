@@ -90,6 +90,11 @@ final class Census {
         return recent(node).map(last -> last.ledgers().get(shard));
     }
 
+    /** The memory that a node's copy takes; 0 if that is unknown. */
+    long ledgerBytes(String node, LedgerShard shard) {
+        return ledger(node, shard.id()).map(LedgerCopy::bytes).orElse(0L);
+    }
+
     Optional<CounterCopy> counter(String node, int shard) {
         return recent(node).map(last -> last.counters().get(shard));
     }

@@ -18,13 +18,13 @@ record CounterPlanner(ControllerState state, Census census, NodePool pool) {
             if (placement.moving() && mayFinish(placements.size(), placement)) {
                 placements.add(Placement.on(placement.target()));
             } else {
-                placements.add(mover.stuck(placement) ? Placement.on(placement.members()) : placement);
+                placements.add(mover.stuck(placement, cargo(placement)) ? Placement.on(placement.members()) : placement);
             }
         }
         for (int shard = 0; shard < placements.size(); shard++) {
             Placement placement = asIfFinished(shard, placements.get(shard));
-            mover.count(placement, Cargo.UNIT);
-            mover.countTraffic(placement, Cargo.UNIT);
+            mover.count(placement, cargo(placement));
+            mover.countTraffic(placement, cargo(placement));
         }
         for (int shard = 0; shard < placements.size(); shard++) {
             Placement placement = placements.get(shard);
@@ -32,24 +32,35 @@ record CounterPlanner(ControllerState state, Census census, NodePool pool) {
                     shard,
                     new Placement(
                             placement.members(),
-                            mover.repair(asIfFinished(shard, placement), Cargo.UNIT)
+                            mover.repair(asIfFinished(shard, placement), cargo(placement))
                                     .target()));
         }
         for (int shard = 0; shard < placements.size(); shard++) {
             Placement placement = placements.get(shard);
             if (complete(shard, placement.members())) {
-                placements.set(shard, mover.balance(placement, Cargo.UNIT).orElse(placement));
+                Placement relieved = mover.relieve(placement, cargo(placement));
+                placements.set(shard, mover.balance(relieved, cargo(placement)).orElse(relieved));
             }
         }
         return List.copyOf(placements);
+    }
+
+    /** Counter shards are alike, so a copy takes an even part of what its node's counters take. */
+    private Cargo cargo(Placement placement) {
+        return new Cargo(
+                1,
+                placement.members().stream()
+                        .flatMap(node -> census.report(node).stream())
+                        .mapToLong(report -> report.memory().counterBytes() / Math.max(1, report.counters().size()))
+                        .max()
+                        .orElse(0));
     }
 
     /** A silent node may hold the last copy of a closed day, and may be back soon, so even its drain waits. */
     private boolean mayFinish(int counterShard, Placement placement) {
         return complete(counterShard, placement.arriving())
                 || (hasArrived(counterShard, placement)
-                        && placement.members().stream()
-                                .filter(node -> !placement.target().contains(node))
+                        && placement.leaving().stream()
                                 .allMatch(node -> census.up(node)
                                         ? census.counter(node, counterShard).isPresent()
                                         : state.isGivenUp(node)));

@@ -218,6 +218,12 @@ record Diagnosis(ControllerState state, Census census) {
         if (heard.get().diskNearlyFull()) {
             problems.add(node + " has a nearly full disk");
         }
+        heard.get().memory().warning().ifPresent(warning -> problems.add(node + ": " + warning));
+        List<LedgerShard> stored = onlyStoredBy(node);
+        if (!stored.isEmpty()) {
+            problems.add(node + ", ledger " + stored.getFirst().id() + andMore(stored.size())
+                    + ": for lack of memory this copy only stores and votes, until a node has room for it; add nodes");
+        }
         for (LedgerCopy copy : heard.get().ledgers()) {
             if (copy.trouble() != null) {
                 problems.add(node + ", ledger " + copy.shard() + ": " + copy.trouble());
@@ -234,6 +240,10 @@ record Diagnosis(ControllerState state, Census census) {
         return problems.stream();
     }
 
+    private List<LedgerShard> onlyStoredBy(String node) {
+        return state.topology().ledgers().stream().filter(shard -> shard.isOnlyStoredBy(node)).toList();
+    }
+
     private String stateOf(String node, int copies) {
         Optional<NodeReport> heard = census.report(node);
         if (heard.isEmpty()) {
@@ -241,6 +251,9 @@ record Diagnosis(ControllerState state, Census census) {
         }
         if (state.policy().draining().contains(node)) {
             return "draining";
+        }
+        if (heard.get().memory().full() || !onlyStoredBy(node).isEmpty()) {
+            return "full";
         }
         long working = heard.get().ledgers().stream().filter(LedgerCopy::ready).count()
                 + heard.get().counters().stream()

@@ -11,17 +11,26 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Chooses the next move for shards of one kind: repairs first, then evening out, a few copies per node at a time. */
+/** Chooses the next move for shards of one kind: repairs first, then relief for full memory, then evening out, a few copies per node at a time. */
 final class Mover {
     /**
      * What a copy of a shard costs its node.
      *
      * @param weight its share of the work
-     * @param bytes the {@linkplain NodeReport#roomBytes room} that it needs
+     * @param bytes the {@linkplain NodeReport#roomBytes room} that it takes now
      */
-    record Cargo(double weight, long bytes) {
-        /** Counter shards are alike and small, and so is the controller. */
-        static final Cargo UNIT = new Cargo(1, 0);
+    record Cargo(double weight, long bytes, boolean needsRoom) {
+        /** It is small, and a cluster needs it however full the nodes are. */
+        static final Cargo CONTROLLER = new Cargo(1, 0, false);
+
+        Cargo(double weight, long bytes) {
+            this(weight, bytes, true);
+        }
+
+        /** A quarter more, since it goes on growing. */
+        long neededBytes() {
+            return bytes + bytes / 4;
+        }
     }
 
     /**
@@ -36,20 +45,21 @@ final class Mover {
 
     private final Loads loads;
     private final Census census;
+    private final MemoryForecast forecast;
     private final Predicate<String> unwanted;
     private final int copies;
     private final Throttle throttle;
     private final Map<String, Integer> arrivals = new HashMap<>();
     private final Map<String, Integer> sources = new HashMap<>();
-    private final Map<String, Long> promisedBytes = new HashMap<>();
 
     /**
      * @param usable the nodes that may be given a copy
      * @param unwanted nodes whose copies should go elsewhere
      */
-    Mover(List<NodeAddress> usable, Census census, Predicate<String> unwanted, int copies, Throttle throttle) {
+    Mover(List<NodeAddress> usable, Census census, MemoryForecast forecast, Predicate<String> unwanted, int copies, Throttle throttle) {
         this.loads = new Loads(usable);
         this.census = census;
+        this.forecast = forecast;
         this.unwanted = unwanted;
         this.copies = copies;
         this.throttle = throttle;
@@ -64,29 +74,23 @@ final class Mover {
     void countTraffic(Placement placement, Cargo cargo) {
         List<String> arriving = placement.arriving();
         if (!arriving.isEmpty()) {
-            promise(arriving, cargo.bytes());
+            forecast.promise(arriving, cargo.neededBytes());
+            placement.leaving().forEach(node -> forecast.release(node, cargo.bytes()));
             arriving.forEach(node -> arrivals.merge(node, 1, Integer::sum));
             placement.members().stream().filter(census::up).forEach(node -> sources.merge(node, 1, Integer::sum));
         }
     }
 
-    /** Counts room as taken that the nodes' reports may still show as free. */
-    void promise(List<String> nodes, long bytes) {
-        nodes.forEach(node -> promisedBytes.merge(node, bytes, Long::sum));
-    }
-
-    boolean fits(String node, long bytes) {
-        return bytes == 0
-                || census.report(node).map(NodeReport::roomBytes).orElse(0L)
-                        >= promisedBytes.getOrDefault(node, 0L) + bytes;
+    private boolean fits(String node, Cargo cargo) {
+        return !cargo.needsRoom() || forecast.fits(node, cargo.neededBytes());
     }
 
     /** Whether a move is waiting for a node that will not finish it. */
-    boolean stuck(Placement placement) {
+    boolean stuck(Placement placement, Cargo cargo) {
         return placement.arriving().stream()
                 .anyMatch(node -> unwanted.test(node)
                         || census.report(node)
-                                .filter(NodeReport::diskNearlyFull)
+                                .filter(report -> report.diskNearlyFull() || (cargo.needsRoom() && report.memory().critical()))
                                 .isPresent());
     }
 
@@ -96,7 +100,7 @@ final class Mover {
         return !placement.moving()
                 && members.stream().anyMatch(unwanted)
                 && loads.best(members, _ -> true).isPresent()
-                && loads.best(members, node -> fits(node, cargo.bytes())).isEmpty();
+                && loads.best(members, node -> fits(node, cargo)).isEmpty();
     }
 
     /** Replaces one unwanted member, or adds a missing one. With no node to spare, nothing changes. */
@@ -110,8 +114,27 @@ final class Mover {
             return new Placement(placement.members(), without(members, leaving.get()));
         }
         List<String> staying = members.size() < copies ? members : without(members, leaving.orElseThrow());
-        return loads.best(staying, node -> fits(node, cargo.bytes()))
+        return loads.best(staying, node -> fits(node, cargo))
                 .map(node -> start(placement, new Move(staying, node), cargo))
+                .orElse(placement);
+    }
+
+    /** Moves that member's copy to any node with room, even if the zones or the loads become less even. */
+    Placement relieve(Placement placement, String from, Cargo cargo) {
+        List<String> staying = without(placement.target(), from);
+        return isSteady(placement)
+                ? loads.best(staying, node -> !node.equals(from) && fits(node, cargo) && hasFreeTurn(node))
+                        .map(node -> start(placement, new Move(staying, node), cargo))
+                        .orElse(placement)
+                : placement;
+    }
+
+    /** The same for a member whose memory is nearly full, and will be after the moves that are under way. */
+    Placement relieve(Placement placement, Cargo cargo) {
+        return placement.target().stream()
+                .filter(forecast::staysNearlyFull)
+                .findFirst()
+                .map(from -> relieve(placement, from, cargo))
                 .orElse(placement);
     }
 
@@ -121,14 +144,14 @@ final class Mover {
      */
     Optional<Placement> balance(Placement placement, Cargo cargo) {
         List<String> members = placement.target();
-        if (placement.moving() || !members.stream().allMatch(node -> census.up(node) && !unwanted.test(node))) {
+        if (!isSteady(placement)) {
             return Optional.empty();
         }
         for (String from : members.stream()
                 .sorted(Comparator.comparingDouble(loads::of).reversed())
                 .toList()) {
             List<String> staying = without(members, from);
-            Optional<String> to = loads.best(staying, node -> !node.equals(from) && fits(node, cargo.bytes()));
+            Optional<String> to = loads.best(staying, node -> !node.equals(from) && fits(node, cargo));
             if (to.isPresent()) {
                 int zoneGain = loads.sharingZone(from, staying) - loads.sharingZone(to.get(), staying);
                 boolean evener = loads.of(from) - loads.of(to.get()) > cargo.weight() + Loads.TOLERANCE;
@@ -140,9 +163,17 @@ final class Mover {
         return Optional.empty();
     }
 
+    private boolean isSteady(Placement placement) {
+        return !placement.moving() && placement.target().stream().allMatch(node -> census.up(node) && !unwanted.test(node));
+    }
+
+    private boolean hasFreeTurn(String node) {
+        return arrivals.getOrDefault(node, 0) < throttle.arrivals();
+    }
+
     /** Leaves the placement as it is while one of the nodes is busy with other moves. */
     private Placement start(Placement placement, Move move, Cargo cargo) {
-        if (arrivals.getOrDefault(move.to(), 0) >= throttle.arrivals()
+        if (!hasFreeTurn(move.to())
                 || placement.members().stream().anyMatch(node -> sources.getOrDefault(node, 0) >= throttle.sources())) {
             return placement;
         }

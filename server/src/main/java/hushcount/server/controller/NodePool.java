@@ -12,11 +12,13 @@ final class NodePool {
     private final List<NodeAddress> usable;
     private final List<NodeAddress> forShards;
     private final int staying;
+    private final MemoryForecast forecast;
 
     NodePool(ControllerState state, Census census) {
         Roster roster = state.topology().roster();
         this.state = state;
         this.census = census;
+        forecast = new MemoryForecast(census);
         usable = roster.nodes().stream()
                 .filter(node -> !state.policy().draining().contains(node.id()))
                 .filter(node -> census.report(node.id())
@@ -41,12 +43,17 @@ final class NodePool {
         return Math.min(Placements.COPIES, staying);
     }
 
+    /** Ledgers and counters share it. */
+    MemoryForecast forecast() {
+        return forecast;
+    }
+
     Mover mover(Throttle throttle) {
-        return new Mover(forShards, census, this::isUnwanted, copies(), throttle);
+        return new Mover(forShards, census, forecast, this::isUnwanted, copies(), throttle);
     }
 
     Mover controllerMover(Throttle throttle) {
-        return new Mover(usable, census, this::isLeaving, Placements.controllerSize(staying), throttle);
+        return new Mover(usable, census, forecast, this::isLeaving, Placements.controllerSize(staying), throttle);
     }
 
     boolean isUnwanted(String node) {

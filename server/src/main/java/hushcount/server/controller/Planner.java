@@ -1,5 +1,7 @@
 package hushcount.server.controller;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.NodeReport.LedgerCopy;
 import hushcount.server.cluster.Placement;
@@ -67,13 +69,12 @@ final class Planner {
                 .toList();
     }
 
-    /** A copy needs a quarter more room than it takes now, or its node would soon refuse the events of all its shards. */
     private Cargo cargo(LedgerShard shard) {
         long bytes = 0;
         for (LedgerCopy copy : census.copiesOf(shard)) {
             bytes = Math.max(bytes, copy.bytes());
         }
-        return new Cargo(Placements.weight(shard), bytes + bytes / 4);
+        return new Cargo(Placements.weight(shard), bytes);
     }
 
     private Optional<ControllerState> plan(List<String> controllerMembers) {
@@ -101,7 +102,7 @@ final class Planner {
 
     private Placement controller(List<String> committed) {
         Mover mover = pool.controllerMover(LEDGER_MOVES);
-        return mover.repair(settleGroup(state.topology().roster().controller(), committed, mover), Cargo.UNIT);
+        return mover.repair(settleGroup(state.topology().roster().controller(), committed, mover, Cargo.CONTROLLER), Cargo.CONTROLLER);
     }
 
     private List<LedgerShard> ledgers() {
@@ -110,22 +111,58 @@ final class Planner {
         for (LedgerShard shard : state.topology().ledgers()) {
             shards.addAll(settle(shard, mover));
         }
+        releaseMovedCopies(shards);
+        StoringPlanner storing = new StoringPlanner(census, pool.forecast());
         for (LedgerShard shard : shards) {
             Cargo cargo = cargo(shard);
             mover.count(shard.placement(), cargo);
+            storing.count(shard);
+            promiseWhatIsLoading(shard, cargo);
             if (shard.splitChild() != 0) {
                 splitting++;
-                mover.promise(shard.placement().members(), cargo.bytes() / 2);
+                pool.forecast().promise(shard.placement().members(), cargo.neededBytes() / 2);
             } else if (census.isLed(shard)) {
                 mover.countTraffic(shard.placement(), cargo);
             }
         }
-        shards.replaceAll(shard -> census.isLed(shard) && shard.splitChild() == 0
-                ? shard.with(mover.repair(shard.placement(), cargo(shard)))
-                : shard);
+        shards.replaceAll(shard -> storing.unload(storing.load(shard, cargo(shard).neededBytes())));
+        shards.replaceAll(shard -> mayMove(shard) ? shard.with(mover.repair(shard.placement(), cargo(shard))) : shard);
+        shards.replaceAll(shard -> mayMove(shard) && shard.rescue() == null ? relieve(shard, mover) : shard);
         shards.replaceAll(shard -> healthy(shard) ? splitOrBalance(shard, mover) : shard);
         spreadLeaders(shards);
         return List.copyOf(shards);
+    }
+
+    /** A node goes on reporting a copy for a moment after its move has ended. */
+    private void releaseMovedCopies(List<LedgerShard> shards) {
+        Map<Integer, Placement> placements = shards.stream().collect(Collectors.toMap(LedgerShard::id, LedgerShard::placement));
+        for (NodeAddress node : pool.forShards()) {
+            census.report(node.id()).stream()
+                    .flatMap(report -> report.ledgers().stream())
+                    .filter(copy -> placements.containsKey(copy.shard()) && !placements.get(copy.shard()).heldBy(node.id()))
+                    .forEach(copy -> pool.forecast().release(node.id(), copy.bytes()));
+        }
+    }
+
+    /** A node that has just started, or has just been told to load, reports room that its own copies will take. */
+    private void promiseWhatIsLoading(LedgerShard shard, Cargo cargo) {
+        for (String node : shard.placement().members()) {
+            if (!shard.isOnlyStoredBy(node)) {
+                pool.forecast().promise(List.of(node), cargo.bytes() - census.ledgerBytes(node, shard));
+            }
+        }
+    }
+
+    private boolean mayMove(LedgerShard shard) {
+        return census.isLed(shard) && shard.splitChild() == 0;
+    }
+
+    private LedgerShard relieve(LedgerShard shard, Mover mover) {
+        String storing = shard.storing();
+        return shard.with(
+                storing == null
+                        ? mover.relieve(shard.placement(), cargo(shard))
+                        : mover.relieve(shard.placement(), storing, cargo(shard)));
     }
 
     private List<LedgerShard> settle(LedgerShard shard, Mover mover) {
@@ -137,7 +174,7 @@ final class Planner {
                 .findFirst()
                 .map(LedgerCopy::members)
                 .orElse(List.of());
-        Placement placement = settleGroup(shard.placement(), committed, mover);
+        Placement placement = settleGroup(shard.placement(), committed, mover, cargo(shard));
         boolean whole = !placement.moving() && placement.members().size() >= pool.copies();
         return List.of(new LedgerShard(
                 shard.id(),
@@ -145,7 +182,8 @@ final class Planner {
                 placement,
                 shard.parent(),
                 shard.splitChild(),
-                whole ? null : shard.rescue()));
+                whole ? null : shard.rescue(),
+                shard.with(placement).storing()));
     }
 
     private static boolean hasSplit(LedgerShard shard, Census census) {
@@ -157,17 +195,17 @@ final class Planner {
     private static List<LedgerShard> halves(LedgerShard shard) {
         List<HashRange> ranges = shard.range().split(2);
         return List.of(
-                new LedgerShard(shard.id(), ranges.getFirst(), shard.placement(), shard.parent(), 0, null),
-                new LedgerShard(shard.splitChild(), ranges.getLast(), shard.placement(), shard.id(), 0, null));
+                new LedgerShard(shard.id(), ranges.getFirst(), shard.placement(), shard.parent(), 0, null, shard.storing()),
+                new LedgerShard(shard.splitChild(), ranges.getLast(), shard.placement(), shard.id(), 0, null, shard.storing()));
     }
 
     /** Ends a Raft group's move if the group has committed it, or calls it off if it cannot be and was not. */
-    private static Placement settleGroup(Placement placement, List<String> committed, Mover mover) {
+    private static Placement settleGroup(Placement placement, List<String> committed, Mover mover, Cargo cargo) {
         Set<String> members = Set.copyOf(committed);
         if (placement.moving() && members.equals(Set.copyOf(placement.target()))) {
             return Placement.on(placement.target());
         }
-        return mover.stuck(placement) && members.equals(Set.copyOf(placement.members()))
+        return mover.stuck(placement, cargo) && members.equals(Set.copyOf(placement.members()))
                 ? Placement.on(placement.members())
                 : placement;
     }
@@ -183,11 +221,11 @@ final class Planner {
         // Each child's half takes new memory, and for a moment so does the half that stays, of one shard at a time.
         if (cargo.weight() * pool.forShards().size() <= WIDEST_SHARE + Loads.TOLERANCE
                 || splitting >= MOST_SPLITS
-                || !members.stream().allMatch(node -> mover.fits(node, cargo.bytes()))) {
+                || !members.stream().allMatch(node -> pool.forecast().fits(node, cargo.neededBytes()))) {
             return shard;
         }
         splitting++;
-        mover.promise(members, cargo.bytes() / 2);
+        pool.forecast().promise(members, cargo.neededBytes() / 2);
         return new LedgerShard(shard.id(), shard.range(), shard.placement(), shard.parent(), nextLedgerId++, null);
     }
 
@@ -213,6 +251,7 @@ final class Planner {
         return !shard.placement().moving()
                 && shard.splitChild() == 0
                 && shard.rescue() == null
+                && shard.storing() == null
                 && census.isLed(shard)
                 && shard.placement().members().stream()
                         .allMatch(node -> !pool.isUnwanted(node)

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.cluster.NodeMemory;
 import hushcount.env.Environment;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.Footprint;
@@ -18,18 +19,20 @@ final class Capacity {
 
     private final Environment env;
     private final DiskGuard disk;
-    private final long mostBytes;
+    private final MemoryShares shares;
+    private final LongSupplier listenerBytes;
     private final Footprint footprint;
     private volatile LongSupplier counterBytes = () -> 0;
     private volatile BooleanSupplier countersHaveRoom = () -> true;
-    private volatile long listenerBytes;
     private volatile long largestCopyBytes;
-    private volatile long spareFootprint = Long.MAX_VALUE;
+    /** What the process's footprint leaves for listeners, those that it holds included. */
+    private volatile long mostListenerBytes = Long.MAX_VALUE;
     private volatile boolean hasDisk = true;
 
-    Capacity(Environment env, DiskGuard disk) {
+    Capacity(Environment env, DiskGuard disk, LongSupplier listenerBytes) {
         this.env = env;
-        mostBytes = new MemoryShares(env.memoryBytes()).listenersAndCounters();
+        this.listenerBytes = listenerBytes;
+        shares = new MemoryShares(env.memoryBytes());
         footprint = new Footprint(env);
         this.disk = disk;
     }
@@ -41,9 +44,8 @@ final class Capacity {
 
     /** Takes note of each ledger copy's memory and of what their logs will add to it, and looks at the disk. */
     void measure(LongSummaryStatistics copyBytes, long unappliedBytes) {
-        spareFootprint = footprint.spareBytes(unappliedBytes / LOG_PER_MEMORY, env.nanoTime());
+        mostListenerBytes = copyBytes.getSum() + footprint.spareBytes(unappliedBytes / LOG_PER_MEMORY, env.nanoTime());
         long largest = Math.max(0, copyBytes.getMax());
-        listenerBytes = copyBytes.getSum();
         largestCopyBytes = largest;
         // Only a snapshot shortens a log, and it is written beside the last one.
         disk.alsoReserve(largest + largest / 2);
@@ -56,7 +58,7 @@ final class Capacity {
     }
 
     boolean hasMemory() {
-        return spareMemory() > 0 && countersHaveRoom.getAsBoolean();
+        return !memory().full();
     }
 
     boolean needsShortLogs() {
@@ -65,10 +67,15 @@ final class Capacity {
 
     /** The memory of the largest further copy that would fit. */
     long roomBytes() {
-        return Math.max(0, Math.min(spareMemory(), disk.roomBytes() / DISK_PER_MEMORY));
+        return Math.max(0, Math.min(memory().roomBytes(), disk.roomBytes() / DISK_PER_MEMORY));
     }
 
-    private long spareMemory() {
-        return Math.min(spareFootprint, mostBytes - listenerBytes - counterBytes.getAsLong());
+    /** The nearest of three limits: on the whole process, on all tables, and on the counters' alone. */
+    NodeMemory memory() {
+        long counters = counterBytes.getAsLong();
+        long spare = Math.min(mostListenerBytes, shares.listenersAndCounters() - counters) - listenerBytes.getAsLong();
+        // Scaled to the tables' limit, so that both warn at the same share of theirs.
+        double countersLeft = countersHaveRoom.getAsBoolean() ? 1 - (double) counters / shares.countersBeforeRefusing() : 0;
+        return new NodeMemory(shares.machine(), Math.min(spare, (long) (countersLeft * shares.listenersAndCounters())), counters);
     }
 }

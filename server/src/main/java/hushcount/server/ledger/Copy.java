@@ -135,8 +135,8 @@ final class Copy implements FeedServer.Source {
         if (rescueProof.hasFailed(shard)) {
             return "this copy lacks part of what was published, so the shard cannot go on from it; abandon the day";
         }
-        return memoryHasRoom
+        return memoryHasRoom || machine.storesOnly()
                 ? conflict
-                : "listeners and keys fill this node's memory, so it takes no events; add nodes";
+                : "listeners and keys fill this node's memory, so the shard takes no events; add nodes";
     }
 }

@@ -129,6 +129,7 @@ final class Keeper {
                         scratch().resolve("shard-" + shard.id()),
                         surroundings,
                         mostUndoBytes());
+        machine.setStoresOnly(shard.isOnlyStoredBy(self));
         boolean mayStartEmpty = shard.parent() == 0
                 && view.progress().nextMinute() <= topology.origin().firstMinute();
         Replica replica = raft.open(shard.id(), shard.placement().members(), mayStartEmpty, machine);

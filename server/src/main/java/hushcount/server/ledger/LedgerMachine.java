@@ -56,6 +56,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private volatile @Nullable Standing standing;
     private volatile long listenerBytes;
     private volatile long fenceFloor;
+    private volatile boolean storesOnly;
     private volatile Halves.Phase splitPhase = Halves.Phase.IDLE;
 
     /** @param mostUndoBytes the heap that events may take while a snapshot is being written, or a half copied */
@@ -205,6 +206,21 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
                 }
             }
         }
+    }
+
+    void setStoresOnly(boolean storesOnly) {
+        this.storesOnly = storesOnly;
+    }
+
+    @Override
+    public boolean storesOnly() {
+        return storesOnly;
+    }
+
+    /** Without an outbox, the copy sends counters to the others. */
+    @Override
+    public void unload() throws IOException {
+        close();
     }
 
     /** Frees the state and deletes the outbox. */

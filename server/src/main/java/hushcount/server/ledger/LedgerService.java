@@ -1,5 +1,7 @@
 package hushcount.server.ledger;
 
+import hushcount.server.cluster.NodeMemory;
+import java.util.LongSummaryStatistics;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterClock;
@@ -82,18 +84,18 @@ public final class LedgerService implements AutoCloseable {
 
         this.cluster = cluster;
         this.clock = clock;
-        capacity = new Capacity(env, disk);
+        capacity = new Capacity(env, disk, () -> copyBytes().getSum());
         feedServer = new FeedServer(env, peers, copies);
         feed = new PeerFeed(env, peers, cluster);
         barrier = new TimeBarrier(env, peers, cluster, copies, leader::wake);
         metrics = new LedgerMetrics(registry, copies.values());
-        room = new Room(env, peers, capacity::hasDisk, capacity::hasMemory);
+        room = new Room(env, peers, capacity::hasDisk, this::fullShards);
         // A node that would refuse all events is not fit to lead.
         Stamina stamina = new Stamina(
                 env,
                 peers,
                 shard -> Optional.ofNullable(copies.get(shard))
-                        .filter(_ -> capacity.hasDisk() && !stopping)
+                        .filter(copy -> capacity.hasDisk() && !stopping && !copy.machine.storesOnly())
                         .map(copy -> copy.replica));
         splits = new Splits(env, peers.self(), copies, cluster, clock);
         keeper = new Keeper(
@@ -133,6 +135,10 @@ public final class LedgerService implements AutoCloseable {
     /** See {@link NodeReport#roomBytes}. */
     public long roomBytes() {
         return capacity.roomBytes();
+    }
+
+    public NodeMemory memory() {
+        return capacity.memory();
     }
 
     /** The node's counters need memory too, and only refusing events stops them from growing. */
@@ -187,7 +193,7 @@ public final class LedgerService implements AutoCloseable {
                     copy.mayLog(view)
                             && capacity.hasDisk()
                             && capacity.hasMemory()
-                            && room.onOtherNodes(copy.shard.placement()));
+                            && room.onOtherNodes(part.shard(), copy.shard.placement()));
         }
         boolean starting = view == null || keeper.gives(view, part.shard());
         return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());
@@ -222,12 +228,21 @@ public final class LedgerService implements AutoCloseable {
         return UPKEEP_GAP;
     }
 
+    private LongSummaryStatistics copyBytes() {
+        return copies.values().stream().mapToLong(copy -> copy.machine.listenerBytes()).summaryStatistics();
+    }
+
+    private List<Integer> fullShards() {
+        return capacity.hasMemory()
+                ? List.of()
+                : copies.values().stream().filter(copy -> !copy.machine.storesOnly()).map(copy -> copy.shard.id()).toList();
+    }
+
     private void measure() {
         capacity.measure(
+                copyBytes(),
                 copies.values().stream()
-                        .mapToLong(copy -> copy.machine.listenerBytes())
-                        .summaryStatistics(),
-                copies.values().stream()
+                        .filter(copy -> !copy.machine.storesOnly())
                         .mapToLong(copy -> copy.replica.unappliedBytes())
                         .sum());
         if (capacity.needsShortLogs()) {

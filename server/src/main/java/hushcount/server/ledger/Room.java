@@ -1,5 +1,9 @@
 package hushcount.server.ledger;
 
+import java.util.function.Supplier;
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import hushcount.env.Clock;
 import hushcount.server.cluster.Placement;
 import hushcount.server.peer.PeerMethod;
@@ -15,41 +19,43 @@ import java.util.function.BooleanSupplier;
 
 /** Whether a shard's other nodes have room for more events. Followers take all that a leader logs, so it must ask. */
 final class Room {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final Duration REFRESH = Duration.ofSeconds(1);
     private static final Duration VALID = Duration.ofSeconds(5);
 
-    private record Answer(boolean disk, boolean memory, long atNanos) {}
+    private record Answer(boolean disk, Set<Integer> fullShards, long atNanos) {}
 
     private final Clock clock;
     private final Peers peers;
     private final Map<String, Answer> answers = new ConcurrentHashMap<>();
     private final Map<String, Long> askedAtNanos = new ConcurrentHashMap<>();
 
-    /** The two say whether this node has room. */
-    Room(Clock clock, Peers peers, BooleanSupplier disk, BooleanSupplier memory) {
+    /**
+     * @param disk whether this node's disk has room
+     * @param fullShards the shards whose copies here would grow with more events, and have no memory for that
+     */
+    Room(Clock clock, Peers peers, BooleanSupplier disk, Supplier<List<Integer>> fullShards) {
         this.clock = clock;
         this.peers = peers;
-        peers.register(
-                PeerMethod.ROOM,
-                _ -> CompletableFuture.completedFuture(new ByteWriter()
-                        .writeByte(VERSION)
-                        .writeBoolean(disk.getAsBoolean())
-                        .writeBoolean(memory.getAsBoolean())
-                        .toByteArray()));
+        peers.register(PeerMethod.ROOM, _ -> {
+            ByteWriter answer = new ByteWriter().writeByte(VERSION).writeBoolean(disk.getAsBoolean());
+            fullShards.get().forEach(answer::writeVarint);
+            return CompletableFuture.completedFuture(answer.toByteArray());
+        });
     }
 
     /**
-     * For a leader that has room itself; never blocks. No node may be out of memory, since it would be killed. A disk
+     * For a leader that has room itself; never blocks. No deciding copy may be out of memory, since its node would be
+     * killed. A disk
      * may fill up, which only stops its replica, if the nodes with room are a majority that can go on sealing.
      */
-    boolean onOtherNodes(Placement placement) {
+    boolean onOtherNodes(int shard, Placement placement) {
         int withDisk = 1;
         boolean anyDiskFull = false;
         for (String node : placement.holders()) {
             Answer answer =
                     node.equals(peers.self()) ? null : recentAnswer(node).orElse(null);
-            if (answer != null && !answer.memory()) {
+            if (answer != null && answer.fullShards().contains(shard)) {
                 return false;
             }
             if (answer != null && placement.members().contains(node)) {
@@ -74,6 +80,11 @@ final class Room {
     private Answer read(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         in.expectVersion(VERSION, "an answer about room");
-        return new Answer(in.readBoolean(), in.readBoolean(), clock.nanoTime());
+        boolean disk = in.readBoolean();
+        Set<Integer> fullShards = new HashSet<>();
+        while (in.hasRemaining()) {
+            fullShards.add(in.readVarint());
+        }
+        return new Answer(disk, fullShards, clock.nanoTime());
     }
 }

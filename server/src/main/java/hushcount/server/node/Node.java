@@ -55,7 +55,7 @@ public final class Node implements AutoCloseable {
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 metrics));
         ProducerPort producers = running.keep(new ProducerPort(config, tls, services.ingest));
-        new NodeMetrics(metrics, services.link).register(directory, services.disk, peers, services.controller);
+        new NodeMetrics(metrics, services.link).register(directory, services, peers);
         running.keep(new HttpApi(
                 config,
                 tls,

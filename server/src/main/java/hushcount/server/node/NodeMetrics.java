@@ -5,7 +5,6 @@ import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Minutes;
 import hushcount.server.config.NodeDirectory;
-import hushcount.server.controller.ControllerService;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.tls.TlsFiles;
@@ -24,7 +23,8 @@ import java.util.function.ToDoubleFunction;
 
 /** The figures that alerts are written against. Every node has them, so they outlive the controller's leader. */
 record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
-    void register(NodeDirectory directory, DiskGuard disk, PeerNetwork peers, ControllerService controller) {
+    void register(NodeDirectory directory, Services services, PeerNetwork peers) {
+        DiskGuard disk = services.disk;
         Info.builder()
                 .name("hushcount_build_info")
                 .help("The node's release, and the stored format that it writes")
@@ -32,6 +32,8 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
                 .register(registry)
                 .addLabelValues(Program.VERSION, Integer.toString(DataFolder.FORMAT.version()));
         gauge("memory_share_bytes", "The memory that the node counts on", Environment.SYSTEM::memoryBytes);
+        gauge("memory_spare_bytes", "How much more the node's tables may take", () -> services.ledger.memory().spareBytes());
+        gauge("memory_nearly_full", "1 if the node's copies should move, for lack of memory", () -> services.ledger.memory().nearlyFull() ? 1 : 0);
         registerReleaseDelay();
         ofView(
                 "next_release_due_timestamp_seconds",
@@ -54,7 +56,7 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
         CounterWithCallback.builder()
                 .name("hushcount_controller_cpu_seconds_total")
                 .help("Processor time of the thread that makes the controller's decisions")
-                .callback(counter -> counter.call(controller.cpuTime().toNanos() / 1e9))
+                .callback(counter -> counter.call(services.controller.cpuTime().toNanos() / 1e9))
                 .register(registry);
         gauge("threads", "The JVM's platform threads", ManagementFactory.getThreadMXBean()::getThreadCount);
         gauge(

@@ -41,7 +41,6 @@ public final class Services implements AutoCloseable {
 
     private final Running running = new Running();
     private final String self;
-    private final long memoryBytes;
     private final RaftHost raft;
 
     public final DiskGuard disk;
@@ -67,7 +66,6 @@ public final class Services implements AutoCloseable {
         Genesis genesis = config.genesis();
         Path data = directory.data();
         self = config.self().id();
-        memoryBytes = env.memoryBytes();
         DataFolder.claim(data, genesis.clusterId(), self);
         disk = DiskGuard.of(data);
         try {
@@ -114,7 +112,7 @@ public final class Services implements AutoCloseable {
                 Program.VERSION,
                 incompatibleCallers.get(),
                 !disk.hasRoom(),
-                memoryBytes,
+                ledger.memory(),
                 ledger.roomBytes(),
                 ledger.report(),
                 counter.report()));

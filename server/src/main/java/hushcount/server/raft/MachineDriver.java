@@ -35,6 +35,7 @@ final class MachineDriver extends BaseStateMachine {
     private record Waiter(long index, CompletableFuture<Boolean> applied) {}
 
     private final ReplicatedMachine machine;
+    private final boolean storesOnly;
     private final ReplicaParts parts;
     private final Proposals proposals;
     private final Health health;
@@ -43,9 +44,10 @@ final class MachineDriver extends BaseStateMachine {
     private volatile SnapshotLabel applied;
     private volatile boolean leads;
 
-    /** The machine must be in the state of the files' snapshot. */
-    MachineDriver(ReplicatedMachine machine, ReplicaParts parts, Proposals proposals, Health health) {
+    /** The machine must be in the state of the files' snapshot, unless the run only stores and so never calls it. */
+    MachineDriver(ReplicatedMachine machine, boolean storesOnly, ReplicaParts parts, Proposals proposals, Health health) {
         this.machine = machine;
+        this.storesOnly = storesOnly;
         this.parts = parts;
         this.proposals = proposals;
         this.health = health;
@@ -58,8 +60,12 @@ final class MachineDriver extends BaseStateMachine {
                 + entry.getStateMachineLogEntry().getLogData().size();
     }
 
+    boolean storesOnly() {
+        return storesOnly;
+    }
+
     long appliedIndex() {
-        return applied.position().getIndex();
+        return storesOnly ? ReplicaStanding.NOTHING.getIndex() : applied.position().getIndex();
     }
 
     /** The bytes applied since the last capture. */
@@ -94,7 +100,9 @@ final class MachineDriver extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         boolean awaited = leads || entry.getStateMachineLogEntry().getLogData().size() <= LIGHT_ENTRY_BYTES;
         (awaited ? Urgency.VERDICT : Urgency.BULK).adopt();
-        applyOrFail(entry).ifPresent(answer -> proposals.answer(entry.getStateMachineLogEntry(), answer));
+        if (!storesOnly) {
+            applyOrFail(entry).ifPresent(answer -> proposals.answer(entry.getStateMachineLogEntry(), answer));
+        }
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
         return DONE;
     }

@@ -189,7 +189,8 @@ final class RatisReplica implements Replica {
 
     private ReplicaStatus status(RatisRun run, ReplicaStanding standing, long snapshotIndex) {
         boolean gated = standing.gate() != Gate.State.OPEN;
-        var working = run.isLeader() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER;
+        var following = run.driver().storesOnly() ? ReplicaStatus.Role.STORING : ReplicaStatus.Role.FOLLOWER;
+        var working = run.isLeader() ? ReplicaStatus.Role.LEADER : following;
         return new ReplicaStatus(
                 gated ? ReplicaStatus.Role.GATED : working,
                 standing.term(),

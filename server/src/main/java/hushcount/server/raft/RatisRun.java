@@ -42,11 +42,11 @@ final class RatisRun {
     private final ClientId adminId = ClientId.randomId();
     private final AtomicBoolean administering = new AtomicBoolean();
 
-    RatisRun(ReplicaParts parts, ReplicatedMachine machine, GroupView view) throws IOException {
+    RatisRun(ReplicaParts parts, ReplicatedMachine machine, boolean storesOnly, GroupView view) throws IOException {
         this.parts = parts;
         this.link = parts.link();
         this.proposals = new Proposals(link, parts.pool(), health);
-        this.driver = new MachineDriver(machine, parts, proposals, health);
+        this.driver = new MachineDriver(machine, storesOnly, parts, proposals, health);
         // Used until the log names members. Ratis wants none for a replica that is yet to be added.
         List<String> firstMembers = view.members().contains(link.self()) ? view.members() : List.of();
         boolean standsEarly = parts.gate().awaitsOnlySeed() && firstMembers.indexOf(link.self()) == 0;
@@ -108,7 +108,12 @@ final class RatisRun {
         }
     }
 
+    /** Whether it leads for its owner. One that only stores may win an election, but only to pass on its log and the lead. */
     boolean isLeader() {
+        return isElected() && !driver.storesOnly();
+    }
+
+    private boolean isElected() {
         return isUp() && division.getInfo().isLeader() && division.getInfo().isLeaderReady();
     }
 
@@ -155,7 +160,8 @@ final class RatisRun {
                 leader,
                 parts.gate().state(),
                 parts.files().isIntact(),
-                driver.appliedIndex());
+                driver.appliedIndex(),
+                parts.files().snapshotLabel().position().getIndex());
     }
 
     Optional<ReplicaStanding> readableStanding() {
@@ -210,7 +216,7 @@ final class RatisRun {
     /** Offers the lead to each of these members in turn, until one has it. Blocks meanwhile. */
     void resignTo(List<String> successors) {
         for (String node : successors) {
-            if (isLeader() && !node.equals(link.self())) {
+            if (isElected() && !node.equals(link.self())) {
                 attempt(() -> handOver(node));
             }
         }
@@ -260,7 +266,7 @@ final class RatisRun {
     }
 
     private void handOver(String node) throws IOException {
-        long nearEnough = standing().last().getIndex() - HANDOVER_LAG_ENTRIES;
+        long nearEnough = Math.max(0, standing().last().getIndex() - HANDOVER_LAG_ENTRIES);
         if (link.standing(node, 0)
                 .join()
                 .filter(to -> to.gate() == Gate.State.OPEN && to.appliedIndex() >= nearEnough)

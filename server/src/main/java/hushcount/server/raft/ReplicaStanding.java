@@ -11,6 +11,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  *
  * @param last the last entry of its log or snapshot, or {@link #NOTHING}
  * @param intact it has caught up once, and has noticed no loss since; an old copy of such a disk says the same
+ * @param appliedIndex -1 while it only stores
  */
 record ReplicaStanding(
         long term,
@@ -19,7 +20,8 @@ record ReplicaStanding(
         boolean leader,
         Gate.State gate,
         boolean intact,
-        long appliedIndex) {
+        long appliedIndex,
+        long snapshotIndex) {
     static final TermIndex NOTHING = TermIndex.valueOf(0, -1);
 
     byte[] encode() {
@@ -32,6 +34,7 @@ record ReplicaStanding(
                 .writeByte(gate.code)
                 .writeBoolean(intact)
                 .writeSignedVarint(appliedIndex)
+                .writeSignedVarint(snapshotIndex)
                 .toByteArray();
     }
 
@@ -44,6 +47,7 @@ record ReplicaStanding(
                 in.readBoolean(),
                 Gate.State.of(in.readByte()),
                 in.readBoolean(),
+                in.readSignedVarint(),
                 in.readSignedVarint());
     }
 

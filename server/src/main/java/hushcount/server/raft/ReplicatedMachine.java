@@ -28,6 +28,19 @@ public interface ReplicatedMachine {
     /** Replaces all state with that of a group that has applied nothing. */
     void reset() throws IOException;
 
+    /**
+     * While this is true the replica only stores: it syncs entries, votes and copies the leader's snapshots, but applies
+     * nothing and takes no proposal. It starts again soon after the answer changes, with {@link #unload} if it is true.
+     */
+    default boolean storesOnly() {
+        return false;
+    }
+
+    /** Frees all state. */
+    default void unload() throws IOException {
+        reset();
+    }
+
     /** The part of a snapshot that is written on another thread while entries are applied. It ends before any restore. */
     @FunctionalInterface
     interface Remainder {

@@ -34,7 +34,7 @@ final class SnapshotFetcher {
     }
 
     /** Starts a copy if one would help. Returns true, once, when a checked snapshot lies in the target directory. */
-    boolean poll(long commitIndex) {
+    boolean poll(long coveredIndex) {
         if (copying != null) {
             if (copying.isAlive()) {
                 return false;
@@ -43,7 +43,7 @@ final class SnapshotFetcher {
             return arrived;
         }
         Offered offer = offered.getAndSet(null);
-        if (offer != null && offer.index() > commitIndex) {
+        if (offer != null && offer.index() > coveredIndex) {
             arrived = false;
             copying = Thread.ofPlatform()
                     .daemon()

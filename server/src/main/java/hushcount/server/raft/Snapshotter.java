@@ -115,6 +115,17 @@ final class Snapshotter {
         }
     }
 
+    /**
+     * For a run that only stores: shortens its log with another replica's snapshot, which must not be beyond the entries
+     * that it has passed. Those may have asked for an erasure, which the next such snapshot or a loaded run finishes.
+     */
+    void adopt(Path copied, RatisRun run) throws IOException {
+        files.markErasing();
+        files.adopt(copied);
+        run.log().closeSegment();
+        run.log().purgeToSnapshot();
+    }
+
     /** Whether a snapshot taken now may leave entries that are to be erased, in a segment that goes on beyond it. */
     private boolean isErasing() {
         return segmentMustClose || erasureIndex != Long.MAX_VALUE;

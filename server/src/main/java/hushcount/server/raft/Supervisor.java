@@ -141,19 +141,54 @@ final class Supervisor {
             return;
         }
         current.check();
+        boolean storesOnly = machine.storesOnly();
+        if (storesOnly) {
+            current.resignTo(current.members().current());
+        }
+        if (storesOnly != current.driver().storesOnly()) {
+            problem = storesOnly ? "unloading its state" : "loading its state";
+            stopRun();
+            current = startRun();
+        }
         if (!parts.gate().isOpen()) {
             current.pauseElections();
         }
         files.checkPresent();
         if (Files.exists(files.seed())) {
             installIfAhead(files.seed(), current.standing().last().getIndex());
-        } else if (fetcher.poll(current.commitIndex())) {
-            installIfAhead(files.incoming(), current.commitIndex());
+        } else if (fetcher.poll(coveredIndex(current))) {
+            takeCopiedSnapshot(current);
         } else {
             if (parts.gate().advance(current::standing, current::lastSynced, view)) {
                 current.allowElections();
             }
-            parts.snapshotter().step(current);
+            if (current.driver().storesOnly()) {
+                askForLeadersSnapshot(current);
+            } else {
+                parts.snapshotter().step(current);
+            }
+        }
+    }
+
+    /** A copied snapshot is of use only beyond this. A run that only stores writes none of its own. */
+    private long coveredIndex(RatisRun current) {
+        return current.driver().storesOnly() ? files.snapshotLabel().position().getIndex() : current.commitIndex();
+    }
+
+    private void askForLeadersSnapshot(RatisRun current) {
+        current.leaderHint().filter(leader -> !leader.equals(parts.link().self())).ifPresent(leader -> {
+            var _ = parts.link()
+                    .standing(leader, 0)
+                    .thenAccept(answer -> answer.ifPresent(its -> fetcher.offer(leader, its.snapshotIndex())));
+        });
+    }
+
+    private void takeCopiedSnapshot(RatisRun current) throws IOException, InterruptedException {
+        long index = SnapshotLabel.checkedIndex(files.incoming());
+        if (index > coveredIndex(current) && index <= current.driver().getLastAppliedTermIndex().getIndex()) {
+            parts.snapshotter().adopt(files.incoming(), current);
+        } else {
+            installIfAhead(files.incoming(), coveredIndex(current));
         }
     }
 
@@ -162,6 +197,10 @@ final class Supervisor {
         boolean beginsAlone = view.mayStartEmpty()
                 && view.members().equals(List.of(parts.link().self()))
                 && !Files.exists(files.directory());
+        boolean storesOnly = machine.storesOnly();
+        if (storesOnly) {
+            machine.unload();
+        }
         long lastIndex = files.recover().getIndex();
         // A split's child takes no events until it runs, so it saves the restart that a later seed needs.
         if (SnapshotLabel.checkedIndex(files.seed()) > lastIndex) {
@@ -172,17 +211,15 @@ final class Supervisor {
         if (beginsAlone) {
             files.markIntact();
         }
-        if (files.snapshot().isEmpty()) {
-            machine.reset();
-        } else {
-            restore(files.snapshot().get());
+        if (!storesOnly) {
+            load();
         }
         parts.snapshotter().measureSnapshot();
         parts.snapshotter().resumeErasure();
         // Ratis has no thread factory, so its threads get their urgency from this one.
         Urgency.VERDICT.adopt();
         try {
-            var started = new RatisRun(parts, machine, view);
+            var started = new RatisRun(parts, machine, storesOnly, view);
             run = started;
             return started;
         } finally {
@@ -190,7 +227,12 @@ final class Supervisor {
         }
     }
 
-    private void restore(Path snapshot) throws IOException {
+    private void load() throws IOException {
+        Path snapshot = files.snapshot().orElse(null);
+        if (snapshot == null) {
+            machine.reset();
+            return;
+        }
         try {
             machine.restore(snapshot);
         } catch (DamagedFileException e) {

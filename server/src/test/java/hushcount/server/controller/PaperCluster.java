@@ -1,5 +1,8 @@
 package hushcount.server.controller;
 
+import java.util.HashMap;
+import java.util.Map;
+import hushcount.server.cluster.NodeMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.DaySecret;
@@ -32,12 +35,16 @@ import java.util.stream.Stream;
 final class PaperCluster {
     static final Instant START = Instant.parse("2026-03-05T23:00:00Z");
     static final int FIRST_MINUTE = Minutes.of(START.toEpochMilli());
-    private static final long SHARD_BYTES = 1 << 20;
+    static final long SHARD_BYTES = 100 << 20;
     static final long MEMORY_BYTES = 4L << 30;
 
     final Census census = new Census();
     final Set<String> down = new HashSet<>();
     final Set<String> crowded = new HashSet<>();
+
+    /** For each node named, the memory that its ledger copies may take in all. The others have plenty. */
+    final Map<String, Long> ledgerLimits = new HashMap<>();
+
     ControllerState state;
     /** The counter shards whose copies lack a closed day. */
     final Set<Integer> lacking = new HashSet<>();
@@ -96,13 +103,14 @@ final class PaperCluster {
         for (NodeAddress address : topology.roster().nodes()) {
             String node = address.id();
             if (!down.contains(node)) {
+                NodeMemory memory = memory(node);
                 census.hear(new NodeReport(
                         node,
                         Program.VERSION,
                         List.of(),
                         false,
-                        MEMORY_BYTES,
-                        crowded.contains(node) ? 0 : 100 * SHARD_BYTES,
+                        memory,
+                        crowded.contains(node) ? 0 : Math.max(0, memory.roomBytes()),
                         topology.ledgers().stream()
                                 .filter(shard -> shard.placement().heldBy(node))
                                 .map(shard -> ledger(node, shard))
@@ -142,6 +150,16 @@ final class PaperCluster {
                 .toList();
     }
 
+    NodeMemory memory(String node) {
+        if (!ledgerLimits.containsKey(node)) {
+            return new NodeMemory(MEMORY_BYTES, 100 * SHARD_BYTES, 0);
+        }
+        long deciding = state.topology().ledgers().stream()
+                .filter(shard -> shard.placement().heldBy(node) && !shard.isOnlyStoredBy(node))
+                .count();
+        return new NodeMemory(MEMORY_BYTES, ledgerLimits.get(node) - deciding * SHARD_BYTES, 0);
+    }
+
     private LedgerCopy ledger(String node, LedgerShard shard) {
         List<String> members = committed(shard.placement());
         List<String> live =
@@ -150,11 +168,11 @@ final class PaperCluster {
         return new LedgerCopy(
                 shard.id(),
                 leads,
-                true,
+                !shard.isOnlyStoredBy(node),
                 members,
                 state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1),
                 shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),
-                SHARD_BYTES,
+                shard.isOnlyStoredBy(node) ? 0 : SHARD_BYTES,
                 null);
     }
 

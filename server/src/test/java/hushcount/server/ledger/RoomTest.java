@@ -10,27 +10,30 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RoomTest {
+    private static final int SHARD = 1;
+
     private final MemoryNetwork network = new MemoryNetwork();
     private final Room leader = node("leader", true, true);
 
     @Test
-    void oneFollowerOutOfMemoryStopsTheShard() {
+    void aFullFollowerStopsOnlyTheShardsThatItStillDecides() {
         node("roomy", true, true);
         node("crowded", true, false);
-        until(() -> !leader.onOtherNodes(on("roomy", "crowded")));
+        until(() -> !leader.onOtherNodes(SHARD, on("roomy", "crowded")));
+        assertThat(leader.onOtherNodes(SHARD + 1, on("roomy", "crowded"))).isTrue();
     }
 
     @Test
     void aFullDiskStopsTheShardUnlessAMajorityHasRoom() {
         node("roomy", true, true);
         node("full", false, true);
-        until(() -> !leader.onOtherNodes(on("full", "silent")));
-        until(() -> leader.onOtherNodes(on("full", "roomy")));
-        assertThat(leader.onOtherNodes(on("silent", "roomy"))).isTrue();
+        until(() -> !leader.onOtherNodes(SHARD, on("full", "silent")));
+        until(() -> leader.onOtherNodes(SHARD, on("full", "roomy")));
+        assertThat(leader.onOtherNodes(SHARD, on("silent", "roomy"))).isTrue();
     }
 
     private Room node(String id, boolean disk, boolean memory) {
-        return new Room(Environment.SYSTEM, network.join(id), () -> disk, () -> memory);
+        return new Room(Environment.SYSTEM, network.join(id), () -> disk, () -> memory ? List.of() : List.of(SHARD));
     }
 
     private static Placement on(String first, String second) {

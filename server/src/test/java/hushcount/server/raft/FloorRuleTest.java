@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class FloorRuleTest {
     private static final ReplicaStanding BLANK =
-            new ReplicaStanding(0, ReplicaStanding.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, false, -1);
+            new ReplicaStanding(0, ReplicaStanding.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, false, -1, -1);
 
     @Test
     void aNewcomerNeedsTwoOfThreeAndTheLeader() {
@@ -37,7 +37,7 @@ class FloorRuleTest {
     @Test
     void duringAChangeBothSetsOfMembersMustBeHeard() {
         var changing = new ReplicaStanding(
-                3, TermIndex.valueOf(3, 9), new Membership(ids("abd"), ids("abc")), true, Gate.State.OPEN, true, -1);
+                3, TermIndex.valueOf(3, 9), new Membership(ids("abd"), ids("abc")), true, Gate.State.OPEN, true, -1, -1);
         var answers = new HashMap<>(Map.of("a", BLANK, "b", changing, "c", follower(8, "abc")));
         assertThat(assess("a", answers, "abc")).isEqualTo(new Waiting("waiting to hear from d"));
         answers.put("d", follower(8, "abc"));
@@ -59,7 +59,7 @@ class FloorRuleTest {
         answers.put(
                 "e",
                 new ReplicaStanding(
-                        2, ReplicaStanding.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, false, -1));
+                        2, ReplicaStanding.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, false, -1, -1));
         assertThat(assess("a", answers, "abcde")).isEqualTo(new Waiting("no member holds the group's state"));
     }
 
@@ -73,12 +73,12 @@ class FloorRuleTest {
 
     private static ReplicaStanding leader(long index, String members) {
         return new ReplicaStanding(
-                3, TermIndex.valueOf(3, index), Membership.of(ids(members)), true, Gate.State.OPEN, true, -1);
+                3, TermIndex.valueOf(3, index), Membership.of(ids(members)), true, Gate.State.OPEN, true, -1, -1);
     }
 
     private static ReplicaStanding follower(long index, String members) {
         return new ReplicaStanding(
-                3, TermIndex.valueOf(3, index), Membership.of(ids(members)), false, Gate.State.OPEN, true, -1);
+                3, TermIndex.valueOf(3, index), Membership.of(ids(members)), false, Gate.State.OPEN, true, -1, -1);
     }
 
     private static List<String> ids(String letters) {

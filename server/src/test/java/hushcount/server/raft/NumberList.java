@@ -17,6 +17,7 @@ final class NumberList implements ReplicatedMachine {
 
     private final List<Long> numbers = new ArrayList<>();
     final AtomicBoolean failNextApply = new AtomicBoolean();
+    volatile boolean storesOnly;
     volatile Remainder beforeWriting = Remainder.NONE;
     volatile CompletableFuture<?> mayApply = CompletableFuture.completedFuture(null);
 
@@ -64,6 +65,11 @@ final class NumberList implements ReplicatedMachine {
                 numbers.add(input.readLong());
             }
         }
+    }
+
+    @Override
+    public boolean storesOnly() {
+        return storesOnly;
     }
 
     @Override

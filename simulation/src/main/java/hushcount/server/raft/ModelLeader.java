@@ -122,10 +122,10 @@ final class ModelLeader {
         }
     }
 
-    /** Hands over to the first of these that answers. */
+    /** Hands over to the first of these that answers and applies its log. */
     void resignTo(List<String> successors) {
         successors.stream()
-                .filter(node -> followers.containsKey(node) && isHeard(followers.get(node)))
+                .filter(node -> followers.containsKey(node) && isHeard(followers.get(node)) && followers.get(node).appliedIndex >= 0)
                 .findFirst()
                 .ifPresent(this::handOver);
     }

@@ -71,6 +71,7 @@ final class ModelReplica implements Replica {
 
     void setView(GroupView newView) {
         view = newView;
+        wake();
     }
 
     void wake() {
@@ -88,7 +89,7 @@ final class ModelReplica implements Replica {
     }
 
     void resign() {
-        leading().ifPresent(leader -> leader.resignTo(status().members()));
+        running().flatMap(ModelVoter::asLeader).ifPresent(leader -> leader.resignTo(status().members()));
     }
 
     CompletableFuture<byte[]> handle(GroupLink.Method method, ByteReader in) {
@@ -175,7 +176,8 @@ final class ModelReplica implements Replica {
     @Override
     public ReplicaStatus status() {
         long snapshot = files.snapshotLabel().position().getIndex();
-        ReplicaStatus.Role working = isLeader() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER;
+        ReplicaStatus.Role following = run != null && run.storesOnly ? ReplicaStatus.Role.STORING : ReplicaStatus.Role.FOLLOWER;
+        ReplicaStatus.Role working = isLeader() ? ReplicaStatus.Role.LEADER : following;
         return running()
                 .map(voter -> new ReplicaStatus(
                         gate.isOpen() ? working : ReplicaStatus.Role.GATED,
@@ -183,7 +185,7 @@ final class ModelReplica implements Replica {
                         voter.log.members().all(),
                         voter.isSettled(),
                         voter.log.lastIndex(),
-                        voter.appliedIndex(),
+                        voter.reportedIndex(),
                         snapshot,
                         gate.isOpen() ? "" : gate.reason()))
                 .orElseGet(() ->
@@ -195,7 +197,7 @@ final class ModelReplica implements Replica {
     }
 
     private Optional<ModelLeader> leading() {
-        return run == null ? Optional.empty() : run.asLeader();
+        return run == null || run.storesOnly ? Optional.empty() : run.asLeader();
     }
 
     private <T> CompletableFuture<T> notLeader() {
@@ -210,7 +212,8 @@ final class ModelReplica implements Replica {
                 voter.asLeader().isPresent(),
                 gate.state(),
                 files.isIntact(),
-                voter.appliedIndex());
+                voter.reportedIndex(),
+                files.snapshotLabel().position().getIndex());
     }
 
     private CompletableFuture<Optional<ReplicaStanding>> standingOf(String node, long leastTerm) {
@@ -229,7 +232,7 @@ final class ModelReplica implements Replica {
                 try {
                     step();
                     wakeUp.await(
-                            gate.isOpen() && run != null && !snapshots.isDue()
+                            gate.isOpen() && run != null && !run.storesOnly && !snapshots.isDue()
                                     ? tuning.patience()
                                     : tuning.electionTimeout().dividedBy(8));
                 } catch (IOException | RuntimeException e) {
@@ -251,14 +254,52 @@ final class ModelReplica implements Replica {
         }
         ModelVoter voter = run == null ? startRun() : run;
         voter.health.check();
+        boolean storesOnly = machine.storesOnly();
+        if (storesOnly) {
+            resign();
+        }
+        if (storesOnly != voter.storesOnly) {
+            problem = storesOnly ? "unloading its state" : "loading its state";
+            stopRun();
+            voter = startRun();
+        }
+        advance(voter);
+    }
+
+    private void advance(ModelVoter voter) throws IOException {
         if (snapshots.takeSeed()) {
             installIfAhead(files.seed(), voter.log.lastIndex());
         } else if (snapshots.takeFetched()) {
-            installIfAhead(files.incoming(), voter.commitIndex());
+            takeCopiedSnapshot(voter);
         } else {
             gate.advance(() -> standing(voter), voter.log::synced, view);
             applyCommitted(voter);
-            snapshots.writeIfDue(voter, machine);
+            if (voter.storesOnly) {
+                askForLeadersSnapshot(voter);
+            } else {
+                snapshots.writeIfDue(voter, machine);
+            }
+        }
+    }
+
+    private long coveredIndex(ModelVoter voter) {
+        return voter.storesOnly ? files.snapshotLabel().position().getIndex() : voter.commitIndex();
+    }
+
+    private void askForLeadersSnapshot(ModelVoter voter) {
+        voter.leaderHint().filter(leader -> !leader.equals(link.self())).ifPresent(leader -> {
+            var _ = standingOf(leader, 0)
+                    .thenAccept(answer -> answer.filter(its -> voter.health.isUp() && its.snapshotIndex() > coveredIndex(voter))
+                            .ifPresent(_ -> snapshots.fetchFrom(leader)));
+        });
+    }
+
+    private void takeCopiedSnapshot(ModelVoter voter) throws IOException {
+        long index = SnapshotLabel.checkedIndex(files.incoming());
+        if (index > coveredIndex(voter) && index <= voter.appliedIndex()) {
+            snapshots.adoptFetched(voter);
+        } else {
+            installIfAhead(files.incoming(), coveredIndex(voter));
         }
     }
 
@@ -266,6 +307,10 @@ final class ModelReplica implements Replica {
         while (voter.health.isUp() && !closing && voter.appliedIndex() < voter.commitIndex()) {
             long index = voter.appliedIndex() + 1;
             ModelEntry entry = voter.log.entry(index);
+            if (voter.storesOnly) {
+                voter.applied(index, new byte[0]);
+                continue;
+            }
             process.work(Costs.APPLIED_BYTE * entry.data().length);
             voter.applied(index, entry.isData() ? machine.apply(index, entry.data()) : entry.data());
             snapshots.applied(entry.data().length);
@@ -273,6 +318,7 @@ final class ModelReplica implements Replica {
     }
 
     private ModelVoter startRun() throws IOException {
+        boolean storesOnly = machine.storesOnly();
         ModelLog log = recover();
         if (Files.exists(files.seed()) && SnapshotLabel.checkedIndex(files.seed()) > log.lastIndex()) {
             files.adopt(files.seed());
@@ -280,7 +326,9 @@ final class ModelReplica implements Replica {
         }
         Optional<Path> snapshot = files.snapshot();
         try {
-            if (snapshot.isPresent()) {
+            if (storesOnly) {
+                machine.unload();
+            } else if (snapshot.isPresent()) {
                 machine.restore(snapshot.get());
             } else {
                 machine.reset();
@@ -289,7 +337,7 @@ final class ModelReplica implements Replica {
             files.setAside(snapshot.orElseThrow(), RpcException.describe(e));
             throw e;
         }
-        run = new ModelVoter(link, log, gate, () -> view, this::wake);
+        run = new ModelVoter(link, log, storesOnly, gate, () -> view, this::wake);
         return run;
     }
 

@@ -111,6 +111,14 @@ final class ModelSnapshots {
         }
     }
 
+    /** For a run that only stores, which has passed the copied snapshot's last entry. */
+    void adoptFetched(ModelVoter run) throws IOException {
+        files.adopt(files.incoming());
+        run.log.rewriteAfter(files.snapshotLabel().position().getIndex());
+        var _ = run.sync();
+        run.log.purgeThrough(files.snapshotLabel());
+    }
+
     void awaitIdle() {
         CompletableFuture.allOf(writing, fetching).exceptionally(_ -> null).join();
     }

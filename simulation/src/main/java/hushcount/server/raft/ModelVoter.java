@@ -19,6 +19,7 @@ final class ModelVoter {
     final ModelLink link;
     final ModelLog log;
     final Health health = new Health();
+    final boolean storesOnly;
 
     private final Gate gate;
     private final Supplier<GroupView> view;
@@ -35,9 +36,10 @@ final class ModelVoter {
     private long appliedIndex;
 
     /** Runs {@code wake} when there is more to apply, or the run has failed. */
-    ModelVoter(ModelLink link, ModelLog log, Gate gate, Supplier<GroupView> view, Runnable wake) {
+    ModelVoter(ModelLink link, ModelLog log, boolean storesOnly, Gate gate, Supplier<GroupView> view, Runnable wake) {
         this.link = link;
         this.log = log;
+        this.storesOnly = storesOnly;
         this.gate = gate;
         this.view = view;
         this.wake = wake;
@@ -75,6 +77,11 @@ final class ModelVoter {
 
     long appliedIndex() {
         return appliedIndex;
+    }
+
+    /** As others are told it. A run that only stores passes its entries without applying them. */
+    long reportedIndex() {
+        return storesOnly ? -1 : appliedIndex;
     }
 
     long unappliedBytes() {
@@ -166,7 +173,7 @@ final class ModelVoter {
                 .writeVarint(log.term())
                 .writeBoolean(fits)
                 .writeSignedVarint(log.lastIndex())
-                .writeSignedVarint(gate.isOpen() ? appliedIndex : Integer.MIN_VALUE)
+                .writeSignedVarint(gate.isOpen() && !storesOnly ? appliedIndex : Integer.MIN_VALUE)
                 .toByteArray();
         return syncs ? sync().thenApply(_ -> answer.get()) : CompletableFuture.completedFuture(answer.get());
     }

@@ -25,6 +25,9 @@ class ModelContractTest {
     @Nested
     class RestartGate extends GateTest {}
 
+    @Nested
+    class Storing extends StoringTest {}
+
     /** Runs a test's body on a simulated thread, with a simulated disk. */
     static final class OnTheModel implements InvocationInterceptor {
         @Override

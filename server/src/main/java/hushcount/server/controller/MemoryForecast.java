@@ -1,0 +1,43 @@
+package hushcount.server.controller;
+
+import hushcount.server.cluster.NodeMemory;
+import hushcount.server.cluster.NodeReport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What the nodes will have left once the copies that are on their way have come and gone. It lasts for one round. */
+final class MemoryForecast {
+    private final Census census;
+    private final Map<String, Long> comingBytes = new HashMap<>();
+    private final Map<String, Long> leavingBytes = new HashMap<>();
+
+    MemoryForecast(Census census) {
+        this.census = census;
+    }
+
+    /** Counts room as taken that the nodes' reports may still show as free. */
+    void promise(List<String> nodes, long bytes) {
+        nodes.forEach(node -> comingBytes.merge(node, bytes, Long::sum));
+    }
+
+    /** Nothing is put into that memory before a report shows it free, but no further copy need leave for its sake. */
+    void release(String node, long bytes) {
+        leavingBytes.merge(node, bytes, Long::sum);
+    }
+
+    boolean fits(String node, long bytes) {
+        return census.report(node).map(NodeReport::roomBytes).orElse(0L) > comingBytes.getOrDefault(node, 0L) + bytes;
+    }
+
+    boolean staysNearlyFull(String node) {
+        return reported(node)
+                .filter(memory -> memory.afterFreeing(leavingBytes.getOrDefault(node, 0L)).nearlyFull())
+                .isPresent();
+    }
+
+    Optional<NodeMemory> reported(String node) {
+        return census.report(node).map(NodeReport::memory);
+    }
+}

@@ -1,0 +1,77 @@
+package hushcount.server.raft;
+
+import static hushcount.server.raft.TestGroup.LARGE;
+import static hushcount.server.raft.TestGroup.SMALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A replica that only stores. */
+class StoringTest extends RaftContract {
+    @Test
+    void givesUpItsLeadAndStateButStillMakesAMajority() {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            String storing = group.leader();
+            unload(group, storing);
+            group.stop(group.others(group.leader()).stream().filter(node -> !node.equals(storing)).findFirst().orElseThrow());
+            group.write(5, SMALL);
+            assertThat(group.node(storing).machine().numbers()).isEmpty();
+            assertThat(group.node(storing).replica().propose(NumberList.entry(-1, SMALL))).isCompletedExceptionally();
+
+            load(group, storing);
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void passesOnEntriesThatOnlyItHasLeftAndThenTheLead() {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            String leader = group.leader();
+            String storing = group.others(leader).getFirst();
+            String behind = group.others(leader).getLast();
+            unload(group, storing);
+            group.network.isolate(behind);
+            // Enough that the one behind must copy a snapshot from the one that wrote none.
+            group.write(60, LARGE);
+            group.stop(leader);
+            group.network.heal();
+
+            assertThat(group.leader()).isEqualTo(behind);
+            assertThat(group.node(storing).machine().numbers()).isEmpty();
+            load(group, storing);
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void shortensItsLogWithTheLeadersSnapshotsAndCanBeTheOnlySurvivor() {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            String leader = group.leader();
+            String storing = group.others(leader).getFirst();
+            unload(group, storing);
+            group.stop(group.others(leader).getLast());
+            group.write(60, LARGE);
+            group.await("a copied snapshot", () -> group.status(storing).snapshotIndex() > 20);
+            group.write(3, SMALL);
+
+            group.stopAll();
+            group.start(storing).replica().continueAlone().join();
+            group.announce(storing);
+            group.assertNothingLost();
+        }
+    }
+
+    private static void unload(TestGroup group, String node) {
+        group.node(node).machine().storesOnly = true;
+        group.announce(group.members().toArray(String[]::new));
+        group.await(node + " to unload", () -> group.status(node).role() == ReplicaStatus.Role.STORING);
+    }
+
+    private static void load(TestGroup group, String node) {
+        group.node(node).machine().storesOnly = false;
+        group.announce(group.members().toArray(String[]::new));
+    }
+}
