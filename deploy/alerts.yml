@@ -28,6 +28,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a replica that is {{ $labels.role }}."
           remedy: Run 'hushcount status', which gives the reason.
+      - alert: NodeNotJoined
+        expr: hushcount_joined == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not reached the controller since its start."
+          remedy: Run 'hushcount status' against that node, which says what it waits for.
+      - alert: ClockWrong
+        expr: abs(hushcount_clock_offset_seconds) > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is off by {{ $value }} s."
+          remedy: Set it right. The cluster bears one wrong clock in each group of three.
       - alert: DiskFilling
         expr: predict_linear(hushcount_disk_free_bytes[6h], 86400) < 0
         for: 30m

@@ -14,6 +14,7 @@ public record NodeReport(
         String version,
         List<String> incompatibleCallers,
         boolean diskNearlyFull,
+        ClockOffset clock,
         NodeMemory memory,
         long roomBytes,
         List<LedgerCopy> ledgers,
@@ -70,6 +71,6 @@ public record NodeReport(
 
     public NodeReport withoutCounters() {
         return new NodeReport(
-                node, version, incompatibleCallers, diskNearlyFull, memory, roomBytes, ledgers, List.of());
+                node, version, incompatibleCallers, diskNearlyFull, clock, memory, roomBytes, ledgers, List.of());
     }
 }

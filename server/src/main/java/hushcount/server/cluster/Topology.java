@@ -35,8 +35,7 @@ public record Topology(
     }
 
     public Optional<Token> authenticate(String secret) {
-        String hash = Token.hash(secret);
-        return tokens.stream().filter(token -> token.sha256().equals(hash)).findFirst();
+        return Token.find(tokens, secret);
     }
 
     /** The serial of the newest rescue that is listed; 0 if there is none. */

@@ -20,6 +20,10 @@ public record NodeDirectory(Path root) {
         return root.resolve("roster");
     }
 
+    public Path knownTokens() {
+        return root.resolve("known-tokens");
+    }
+
     /** Empty, and there once the node has run. */
     public Path startMark() {
         return root.resolve("started");

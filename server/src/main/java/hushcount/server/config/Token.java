@@ -1,5 +1,7 @@
 package hushcount.server.config;
 
+import java.util.Optional;
+import java.util.List;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -32,6 +34,11 @@ public record Token(String name, Role role, String sha256) {
     /** Whether no cluster can have both. */
     public boolean clashesWith(Token other) {
         return name.equals(other.name) || sha256.equals(other.sha256);
+    }
+
+    public static Optional<Token> find(List<Token> tokens, String secret) {
+        String hash = hash(secret);
+        return tokens.stream().filter(token -> token.sha256().equals(hash)).findFirst();
     }
 
     public static String hash(String secret) {

@@ -116,6 +116,11 @@ public final class ControllerService implements AutoCloseable {
         return local != null && WORKING.contains(local.status().role());
     }
 
+    /** Why this node's replica, if it has one, does not work. */
+    public Optional<String> trouble() {
+        return Optional.ofNullable(replica).map(local -> local.status().problem()).filter(problem -> !problem.isEmpty());
+    }
+
     /** What deciding has cost on this node. Messages are read and answered on other threads. */
     public Duration cpuTime() {
         return worker.cpuTime();

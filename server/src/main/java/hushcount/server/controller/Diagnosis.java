@@ -218,6 +218,7 @@ record Diagnosis(ControllerState state, Census census) {
         if (heard.get().diskNearlyFull()) {
             problems.add(node + " has a nearly full disk");
         }
+        heard.get().clock().warning().ifPresent(warning -> problems.add(node + ": " + warning));
         heard.get().memory().warning().ifPresent(warning -> problems.add(node + ": " + warning));
         List<LedgerShard> stored = onlyStoredBy(node);
         if (!stored.isEmpty()) {

@@ -117,6 +117,11 @@ public final class RosterKeeper {
         return Objects.requireNonNull(current.get());
     }
 
+    /** The controller's nodes, as far as this node knows. */
+    public List<String> controllerMembers() {
+        return current().controller().members();
+    }
+
     boolean confirmed() {
         return confirmed;
     }

@@ -1,5 +1,7 @@
 package hushcount.server.controller;
 
+import java.util.Comparator;
+import hushcount.server.cluster.ClockOffset;
 import hushcount.env.Clock;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.peer.PeerMethod;
@@ -52,6 +54,16 @@ public final class SampledClock implements ClusterClock {
         int majority = nodes.size() / 2 + 1;
         Arrays.sort(readings, 0, known);
         return known < majority ? OptionalLong.empty() : OptionalLong.of(readings[known - majority]);
+    }
+
+    /** From the nearest of these nodes' clocks, so that one wrong peer among several accuses no other node. */
+    public ClockOffset offsetFrom(List<String> nodes) {
+        return nodes.stream()
+                .filter(node -> !node.equals(peers.self()))
+                .flatMapToLong(node -> read(node).stream())
+                .mapToObj(reading -> new ClockOffset((machine.currentTimeMillis() - reading) / 1000))
+                .min(Comparator.comparingLong(offset -> Math.abs(offset.seconds())))
+                .orElse(ClockOffset.NONE);
     }
 
     private OptionalLong read(String node) {

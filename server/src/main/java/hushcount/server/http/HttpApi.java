@@ -16,7 +16,6 @@ import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -51,7 +50,6 @@ public final class HttpApi implements AutoCloseable {
      * Serves from the moment it is made.
      *
      * @param awaitTime completes once every ledger judges by the given test clock time
-     * @param ready the answer of {@code /readyz}
      */
     public HttpApi(
             NodeConfig config,
@@ -62,7 +60,7 @@ public final class HttpApi implements AutoCloseable {
             IngestService ingest,
             DayBackups backups,
             LongFunction<CompletableFuture<Void>> awaitTime,
-            BooleanSupplier ready,
+            NodeHealth health,
             PrometheusRegistry registry)
             throws IOException {
         Releases releases = new Releases(Environment.SYSTEM, views, controller);
@@ -76,7 +74,8 @@ public final class HttpApi implements AutoCloseable {
                                         new CapFit(Environment.SYSTEM, counters),
                                         ingest,
                                         awaitTime,
-                                        ready,
+                                        views,
+ health,
                                         registry)
                                 .routes(),
                         new BackupEndpoints(backups).routes(),
@@ -84,7 +83,7 @@ public final class HttpApi implements AutoCloseable {
                 .flatMap(List::stream)
                 .toList();
         Router router = new Router(
-                routes, new Tokens(releases, controller), config.genesis().onTestClock(), registry);
+                routes, new Tokens(views, releases, controller, health), config.genesis().onTestClock(), registry);
         QueuedThreadPool threads = new QueuedThreadPool(MOST_THREADS, 4);
         threads.setName("http");
         threads.setDaemon(true);

@@ -1,5 +1,9 @@
 package hushcount.server.http;
 
+import java.time.temporal.ChronoUnit;
+import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.View;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.env.Environment;
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.ControllerClient;
@@ -26,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
@@ -55,12 +58,15 @@ final class OperatorEndpoints {
             .build()
             .readerFor(AdminRequest.class);
 
+    private record Ready(String status, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {}
+
     private final Releases releases;
     private final ControllerClient controller;
     private final CapFit capFit;
     private final IngestService ingest;
     private final LongFunction<CompletableFuture<Void>> awaitTime;
-    private final BooleanSupplier ready;
+    private final ClusterView views;
+    private final NodeHealth health;
     private final PrometheusRegistry registry;
 
     OperatorEndpoints(
@@ -69,14 +75,16 @@ final class OperatorEndpoints {
             CapFit capFit,
             IngestService ingest,
             LongFunction<CompletableFuture<Void>> awaitTime,
-            BooleanSupplier ready,
+            ClusterView views,
+ NodeHealth health,
             PrometheusRegistry registry) {
         this.releases = releases;
         this.controller = controller;
         this.capFit = capFit;
         this.ingest = ingest;
         this.awaitTime = awaitTime;
-        this.ready = ready;
+        this.views = views;
+        this.health = health;
         this.registry = registry;
     }
 
@@ -90,24 +98,41 @@ final class OperatorEndpoints {
                 Route.get("/readyz", null, this::ready));
     }
 
+    /** A node that is short of memory or disk still serves reads and passes events on, so it stays ready. */
     private void ready(Exchange exchange) {
         releases.view();
-        if (!ready.getAsBoolean()) {
+        if (!health.isReady()) {
             throw new Refusal(503, "This node's replicas are still catching up after its start.");
         }
-        exchange.reply().json(Map.of("status", "ready"));
+        exchange.reply().json(new Ready("ready", health.warnings()));
     }
 
     private void status(Exchange exchange) {
-        Publication seen = releases.view().progress().published();
-        String silence = "This node cannot reach a leader of the controller, and without one nothing is published. "
-                + "Bring back a majority of the controller's nodes, with their disks: "
-                + String.join(
-                        ", ", releases.view().topology().roster().controller().members())
-                + (seen == null ? "." : ". The last release seen here is " + Minutes.format(seen.minute()) + ".");
-        Status status = Waiting.await(Environment.SYSTEM, controller.status(), FOR_CONTROLLER, silence);
+        View view = views.current();
+        if (view == null) {
+            throw new Refusal(503, ownAccount("has not reached a leader of the controller since its start"));
+        }
+        CompletableFuture<Status> asked = controller.status().exceptionally(_ -> {
+            throw new Refusal(503, ownAccount("cannot reach a leader of the controller") + lastRelease(view));
+        });
+        Status status = Waiting.await(Environment.SYSTEM, asked, FOR_CONTROLLER, "The controller did not answer.");
         exchange.reply()
                 .json(capFit.problem(releases.view()).map(status::withProblem).orElse(status));
+    }
+
+    /** The time is given because a clock that is wrong enough fails every handshake, and so cannot be compared. */
+    private String ownAccount(String silence) {
+        List<String> problems = health.problems();
+        return "This node " + silence + ". "
+                + (problems.isEmpty() ? "" : problems.stream().collect(Collectors.joining(". ", "It finds: ", ". ")))
+                + "Its clock reads " + Instant.now().truncatedTo(ChronoUnit.SECONDS)
+                + ". Nothing is published without a majority of the controller's nodes, with their disks: "
+                + String.join(", ", health.controllerMembers()) + ".";
+    }
+
+    private static String lastRelease(View view) {
+        Publication seen = view.progress().published();
+        return seen == null ? "" : " The last release seen here is " + Minutes.format(seen.minute()) + ".";
     }
 
     private void metrics(Exchange exchange) throws IOException {

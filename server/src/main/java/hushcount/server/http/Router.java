@@ -33,6 +33,8 @@ final class Router extends Handler.Abstract {
     /** These are short, and keep their thread's high priority. */
     private static final Set<String> URGENT = Set.of("GET /v1/counts", "GET /v1/releases/latest", "GET /v1/top");
 
+    private static final Set<String> ABOUT_THIS_NODE = Set.of("/metrics", "/v1/status");
+
     private final List<Route> routes;
     private final Tokens tokens;
     private final boolean testCluster;
@@ -116,7 +118,7 @@ final class Router extends Handler.Abstract {
             return;
         }
         String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
-        Token token = tokens.check(authorization, lane);
+        Token token = tokens.check(authorization, lane, ABOUT_THIS_NODE.contains(route.path()));
         try (Admission.Ticket ticket =
                 Objects.requireNonNull(admissions.get(lane)).enter()) {
             if (lane == Lane.READ) {

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.cluster.ClusterView;
 import hushcount.env.Environment;
 import hushcount.server.cluster.ControllerClient;
 import hushcount.server.cluster.Refusal;
@@ -18,24 +19,28 @@ final class Tokens {
     private static final Duration FOR_FRESH_VIEW = Duration.ofSeconds(3);
     private static final String UNSURE = "This node cannot check the token just now. Try again, or ask another node.";
 
+    private final ClusterView views;
     private final Releases releases;
+    private final NodeHealth health;
     private final ControllerClient controller;
     // Strangers can tie up no more threads than this.
     private final Semaphore secondLooks = new Semaphore(8);
 
-    Tokens(Releases releases, ControllerClient controller) {
+    Tokens(ClusterView views, Releases releases, ControllerClient controller, NodeHealth health) {
+        this.views = views;
+        this.health = health;
         this.releases = releases;
         this.controller = controller;
     }
 
-    Token check(@Nullable String authorization, Lane lane) {
+    /** @param aboutThisNode whether a node without a view answers the request only with its account of itself */
+    Token check(@Nullable String authorization, Lane lane, boolean aboutThisNode) {
         if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             throw new Refusal(401, "This needs the header \"Authorization: Bearer TOKEN\".");
         }
         String secret = authorization.substring(SCHEME.length()).strip();
-        Token token = releases.view()
-                .topology()
-                .authenticate(secret)
+        Token token = (aboutThisNode ? lastKnown(secret) : Optional.<Token>empty())
+                .or(() -> releases.view().topology().authenticate(secret))
                 .or(() -> justCreated(secret))
                 .orElseThrow(() -> new Refusal(401, "The token is not one of this cluster's, or it was revoked."));
         if (!lane.admits(token.role())) {
@@ -47,6 +52,10 @@ final class Tokens {
                                     token.role().name().toLowerCase(Locale.ROOT)));
         }
         return token;
+    }
+
+    private Optional<Token> lastKnown(String secret) {
+        return views.current() == null ? Token.find(health.lastKnownTokens(), secret) : Optional.empty();
     }
 
     /**

@@ -65,7 +65,7 @@ public final class Node implements AutoCloseable {
                 services.ingest,
                 services.backups,
                 services.ledger::awaitTime,
-                services.ready,
+                new SelfCheck(services),
                 metrics));
         services.join(
                 () -> Stream.concat(peers.incompatibleCallers().stream(), producers.incompatibleCallers().stream())

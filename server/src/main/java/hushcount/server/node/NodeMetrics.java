@@ -45,6 +45,8 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
                 view -> view.progress().halted() ? 1 : 0);
         gauge("disk_free_bytes", "Free space for the data directory", disk::freeBytes);
         gauge("disk_nearly_full", "1 if the node refuses events for lack of space", () -> disk.hasRoom() ? 0 : 1);
+        gauge("clock_offset_seconds", "How far the node's clock is ahead of the nearest of its peers'", () -> services.clockOffset().seconds());
+        gauge("joined", "1 once the node has reached the controller since its start", () -> views.current() == null ? 0 : 1);
         gauge("peer_connections", "Connections that other nodes hold to this one", peers::connections);
         CounterWithCallback.builder()
                 .name("hushcount_peer_calls_total")

@@ -1,5 +1,10 @@
 package hushcount.server.node;
 
+import java.util.stream.Stream;
+import java.time.Duration;
+import hushcount.server.controller.LastKnownTokens;
+import hushcount.server.cluster.Worker;
+import hushcount.server.cluster.ClockOffset;
 import hushcount.env.Environment;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.NodeReport;
@@ -42,6 +47,9 @@ public final class Services implements AutoCloseable {
     private final Running running = new Running();
     private final String self;
     private final RaftHost raft;
+    private final SampledClock wallClock;
+    final RosterKeeper rosters;
+    final LastKnownTokens tokens;
 
     public final DiskGuard disk;
     public final ControllerLink link;
@@ -71,9 +79,9 @@ public final class Services implements AutoCloseable {
         try {
             FileCopier copier = running.keep(new FileCopier(env, peers));
             raft = running.keep(replicas.open(data.resolve("raft"), copier));
-            RosterKeeper rosters = new RosterKeeper(config, directory.roster(), peers, addressBook);
+            rosters = new RosterKeeper(config, directory.roster(), peers, addressBook);
             link = running.keep(new ControllerLink(env, peers, rosters, directory));
-            ClusterClock wallClock = new SampledClock(env, peers);
+            wallClock = new SampledClock(env, peers);
             ClusterClock clock = TestClock.orElse(
                     wallClock,
                     genesis,
@@ -97,6 +105,10 @@ public final class Services implements AutoCloseable {
                     new Inquest(env, peers, link, ledger, counter),
                     counter.reader()));
             ingest = running.keep(new IngestService(env, genesis, directory, link, peers, ledger::ingest, metrics));
+            tokens = new LastKnownTokens(directory.knownTokens(), genesis.tokens());
+            Worker tokenSaver = running.keep(new Worker(env, "token-saver", this::saveTokens));
+            link.onChange(tokenSaver::wake);
+            tokenSaver.start();
             ready = new Readiness(env, self, link, controller::ready, ledger::report);
             backups = new SealedBackups(genesis, authority, link, counter.backups());
         } catch (IOException | RuntimeException e) {
@@ -112,6 +124,7 @@ public final class Services implements AutoCloseable {
                 Program.VERSION,
                 incompatibleCallers.get(),
                 !disk.hasRoom(),
+                clockOffset(),
                 ledger.memory(),
                 ledger.roomBytes(),
                 ledger.report(),
@@ -127,5 +140,23 @@ public final class Services implements AutoCloseable {
     @Override
     public void close() {
         running.close();
+    }
+
+    /** Against the peers whose clocks the node samples anyway, if it has any. */
+    ClockOffset clockOffset() {
+        return wallClock.offsetFrom(Stream.ofNullable(link.current())
+                .flatMap(view -> view.topology().ledgers().stream())
+                .map(shard -> shard.placement().members())
+                .filter(members -> members.contains(self))
+                .findFirst()
+                .orElseGet(rosters::controllerMembers));
+    }
+
+    private Duration saveTokens() throws IOException {
+        View view = link.current();
+        if (view != null) {
+            tokens.save(view.topology().tokens());
+        }
+        return Duration.ofHours(1);
     }
 }

@@ -9,7 +9,7 @@ public abstract class StagedViews implements ClusterView {
     private volatile View view;
 
     @Override
-    public final View current() {
+    public View current() {
         return view;
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.controller;
 
+import hushcount.server.cluster.ClockOffset;
 import java.util.HashMap;
 import java.util.Map;
 import hushcount.server.cluster.NodeMemory;
@@ -109,7 +110,7 @@ final class PaperCluster {
                         Program.VERSION,
                         List.of(),
                         false,
-                        memory,
+ClockOffset.NONE, memory,
                         crowded.contains(node) ? 0 : Math.max(0, memory.roomBytes()),
                         topology.ledgers().stream()
                                 .filter(shard -> shard.placement().heldBy(node))

@@ -35,9 +35,20 @@ class SampledClockTest {
         assertThat(agreed(NOW, Map.of())).isEmpty();
     }
 
+    @Test
+    void onlyTheNodeWhoseClockIsWrongIsTold() {
+        assertThat(clock(NOW - DAY, Map.of("a", NOW, "b", NOW)).offsetFrom(GROUP).warning())
+                .hasValueSatisfying(warning -> assertThat(warning).contains("86400 s behind"));
+        assertThat(clock(NOW, Map.of("a", NOW - DAY, "b", NOW + 900)).offsetFrom(GROUP).warning()).isEmpty();
+    }
+
     private record Stopped(long nanoTime, long currentTimeMillis) implements Clock {}
 
     private static OptionalLong agreed(long own, Map<String, Long> others) {
+        return clock(own, others).agreedMillis(GROUP);
+    }
+
+    private static SampledClock clock(long own, Map<String, Long> others) {
         Peers peers = new Peers() {
             @Override
             public String self() {
@@ -56,6 +67,6 @@ class SampledClockTest {
             @Override
             public void register(int method, RpcHandler handler) {}
         };
-        return new SampledClock(new Stopped(0, own), peers).agreedMillis(GROUP);
+        return new SampledClock(new Stopped(0, own), peers);
     }
 }

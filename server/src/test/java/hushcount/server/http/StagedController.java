@@ -50,6 +50,9 @@ final class StagedController extends StagedViews implements ControllerClient {
 
     volatile int lostThrough;
     volatile boolean reachable = true;
+    /** Whether the node has had a view since its start. */
+    volatile boolean joined = true;
+
     private final NodeAddress self;
 
     StagedController(NodeAddress self, Parameters parameters) throws GeneralSecurityException {
@@ -63,6 +66,11 @@ final class StagedController extends StagedViews implements ControllerClient {
 
     static int minute(String time) {
         return Minutes.of(Instant.parse(time).toEpochMilli());
+    }
+
+    @Override
+    public View current() {
+        return joined ? super.current() : null;
     }
 
     /** Lets the node hear of what was set. */

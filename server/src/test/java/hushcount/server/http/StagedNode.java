@@ -88,6 +88,7 @@ final class StagedNode implements AutoCloseable {
     final StagedCounters counters = new StagedCounters();
     final Set<Long> countedIds = ConcurrentHashMap.newKeySet();
     final List<Long> awaitedTimes = new CopyOnWriteArrayList<>();
+    final List<String> problems = new CopyOnWriteArrayList<>();
     final NodeAddress address;
     final String url;
     final HttpClient client;
@@ -138,7 +139,7 @@ final class StagedNode implements AutoCloseable {
                 ingest,
                 new StagedBackups(),
                 millis -> CompletableFuture.runAsync(() -> awaitedTimes.add(millis)),
-                () -> true,
+                new StagedHealth(),
                 registry);
         url = (plain ? "http" : "https") + "://127.0.0.1:" + address.port();
         client = HttpClient.newBuilder()
@@ -150,6 +151,33 @@ final class StagedNode implements AutoCloseable {
     static Parameters parameters(List<String> key, List<KeySpec> rollups) {
         Parameters usual = Parameters.DEFAULT;
         return Parameters.of(usual.epsilon(), usual.delta(), usual.lookups(), usual.caps(), key, rollups);
+    }
+
+    private final class StagedHealth implements NodeHealth {
+        @Override
+        public boolean isReady() {
+            return true;
+        }
+
+        @Override
+        public List<String> warnings() {
+            return problems;
+        }
+
+        @Override
+        public List<String> problems() {
+            return problems;
+        }
+
+        @Override
+        public List<String> controllerMembers() {
+            return List.of(address.id());
+        }
+
+        @Override
+        public List<Token> lastKnownTokens() {
+            return controller.tokens;
+        }
     }
 
     private final class FalliblePeers implements Peers {

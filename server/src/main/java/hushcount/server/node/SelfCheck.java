@@ -1,0 +1,59 @@
+package hushcount.server.node;
+
+import hushcount.server.cluster.NodeMemory;
+import hushcount.server.cluster.NodeReport.LedgerCopy;
+import hushcount.server.config.Token;
+import hushcount.server.http.NodeHealth;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A node's own findings, for when the controller cannot give the cluster's. */
+record SelfCheck(Services services) implements NodeHealth {
+    @Override
+    public boolean isReady() {
+        return services.ready.getAsBoolean();
+    }
+
+    @Override
+    public List<String> warnings() {
+        List<String> warnings = new ArrayList<>();
+        NodeMemory memory = services.ledger.memory();
+        if (memory.nearlyFull() || services.ledger.hasUnloadedCopies()) {
+            warnings.add(memory.full() ? "memory_full" : "memory_nearly_full");
+        }
+        if (!services.disk.hasRoom()) {
+            warnings.add("disk_nearly_full");
+        }
+        if (services.clockOffset().warning().isPresent()) {
+            warnings.add("clock_wrong");
+        }
+        return warnings;
+    }
+
+    @Override
+    public List<String> problems() {
+        List<String> problems = new ArrayList<>();
+        if (!services.disk.hasRoom()) {
+            problems.add("its disk is full, with " + (services.disk.freeBytes() >> 20) + " MiB free; grow it");
+        }
+        services.ledger.memory().warning().ifPresent(problems::add);
+        services.clockOffset().warning().ifPresent(problems::add);
+        services.controller.trouble().ifPresent(trouble -> problems.add("controller: " + trouble));
+        for (LedgerCopy copy : services.ledger.report()) {
+            if (copy.trouble() != null) {
+                problems.add("ledger " + copy.shard() + ": " + copy.trouble());
+            }
+        }
+        return problems;
+    }
+
+    @Override
+    public List<String> controllerMembers() {
+        return services.rosters.controllerMembers();
+    }
+
+    @Override
+    public List<Token> lastKnownTokens() {
+        return services.tokens.get();
+    }
+}

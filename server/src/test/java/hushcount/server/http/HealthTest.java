@@ -1,0 +1,38 @@
+package hushcount.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class HealthTest extends WithStagedNode {
+    @Test
+    void aNodeWithoutAViewGivesItsMetricsAndItsOwnAccountAndNothingElse() throws Exception {
+        node.controller.joined = false;
+        node.problems.add("its disk is full");
+        assertThat(ask("monitor", "/metrics").status()).isEqualTo(200);
+        assertThat(ask("operator", "/v1/status").refusal()).matches("503 .*since its start.*its disk is full.*: n1.");
+
+        assertThat(ask("analyst", "/metrics").status()).isEqualTo(403);
+        assertThat(ask("stranger", "/v1/status").refusal()).startsWith("503").doesNotContain("disk");
+        assertThat(ask("operator", "/v1/verdicts").status()).isEqualTo(503);
+    }
+
+    @Test
+    void aNodeThatIsCutOffNamesWhatItFinds() throws Exception {
+        node.controller.reachable = false;
+        node.problems.add("its clock is wrong");
+        assertThat(ask("operator", "/v1/status").refusal())
+                .matches("503 .*cannot reach.*its clock is wrong.*seen here is 2026-03-06T05:00:00Z.");
+    }
+
+    @Test
+    void aWarningLeavesANodeReady() throws Exception {
+        assertThat(node.get("/readyz").json().has("warnings")).isFalse();
+        node.problems.add("memory_nearly_full");
+        assertThat(node.get("/readyz").json().path("warnings").path(0).asString()).isEqualTo("memory_nearly_full");
+    }
+
+    private StagedNode.Answer ask(String token, String path) throws Exception {
+        return node.send(node.request(token, path));
+    }
+}
