@@ -105,7 +105,7 @@ record LogSegment(Path file, long first, long last) {
 
     /** Shows the visitor each entry that passes its checks. */
     Contents read(Visitor visitor) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
+        byte[] bytes = FileChannels.readInPieces(file);
         List<TermIndex> entries = new ArrayList<>();
         int offset = HEADER.length;
         if (bytes.length < offset || !Arrays.equals(bytes, 0, offset, HEADER, 0, offset)) {
