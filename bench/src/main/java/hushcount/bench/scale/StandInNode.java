@@ -1,9 +1,9 @@
 package hushcount.bench.scale;
 
-import hushcount.server.cluster.ClockOffset;
-import hushcount.server.cluster.NodeMemory;
 import hushcount.env.Environment;
+import hushcount.server.cluster.ClockOffset;
 import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.NodeMemory;
 import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.NodeReport.CounterCopy;
 import hushcount.server.cluster.NodeReport.LedgerCopy;
@@ -73,7 +73,15 @@ final class StandInNode implements AutoCloseable {
         View view = link.current();
         if (view == null) {
             return new NodeReport(
-                    self, Program.VERSION, List.of(), false, ClockOffset.NONE, MEMORY, ROOM_BYTES, List.of(), List.of());
+                    self,
+                    Program.VERSION,
+                    List.of(),
+                    false,
+                    ClockOffset.NONE,
+                    MEMORY,
+                    ROOM_BYTES,
+                    List.of(),
+                    List.of());
         }
         Topology topology = view.topology();
         int over = Minutes.of(System.currentTimeMillis()) - 1;
@@ -82,7 +90,8 @@ final class StandInNode implements AutoCloseable {
                 Program.VERSION,
                 List.of(),
                 false,
-ClockOffset.NONE, MEMORY,
+                ClockOffset.NONE,
+                MEMORY,
                 ROOM_BYTES,
                 topology.ledgers().stream()
                         .filter(shard -> shard.placement().heldBy(self))

@@ -13,6 +13,7 @@ public record ClockOffset(long seconds) {
     public Optional<String> warning() {
         return Math.abs(seconds) <= TOLERATED_SECONDS
                 ? Optional.empty()
-                : Optional.of("its clock is " + Math.abs(seconds) + " s " + (seconds > 0 ? "ahead of" : "behind") + " its peers'; set it right");
+                : Optional.of("its clock is " + Math.abs(seconds) + " s " + (seconds > 0 ? "ahead of" : "behind")
+                        + " its peers'; set it right");
     }
 }

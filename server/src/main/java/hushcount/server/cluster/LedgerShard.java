@@ -22,7 +22,8 @@ public record LedgerShard(
         @Nullable Rescue rescue,
         @Nullable String storing) {
     /** A shard whose copies all decide. */
-    public LedgerShard(int id, HashRange range, Placement placement, int parent, int splitChild, @Nullable Rescue rescue) {
+    public LedgerShard(
+            int id, HashRange range, Placement placement, int parent, int splitChild, @Nullable Rescue rescue) {
         this(id, range, placement, parent, splitChild, rescue, null);
     }
 
@@ -39,7 +40,14 @@ public record LedgerShard(
     public record Place(long seq, long head, int sealedMinute) {}
 
     public LedgerShard with(Placement moved) {
-        return new LedgerShard(id, range, moved, parent, splitChild, rescue, moved.members().stream().filter(this::isOnlyStoredBy).findAny().orElse(null));
+        return new LedgerShard(
+                id,
+                range,
+                moved,
+                parent,
+                splitChild,
+                rescue,
+                moved.members().stream().filter(this::isOnlyStoredBy).findAny().orElse(null));
     }
 
     public LedgerShard withStoring(@Nullable String node) {

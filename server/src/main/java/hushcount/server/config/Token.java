@@ -1,12 +1,12 @@
 package hushcount.server.config;
 
-import java.util.Optional;
-import java.util.List;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
 
 /** A bearer token as the cluster keeps it: only its hash. */
 public record Token(String name, Role role, String sha256) {

@@ -110,8 +110,9 @@ final class CapPlanner {
     private CapChooser.Memory memory(ControllerState state) {
         Roster roster = state.topology().roster();
         List<Long> holders = roster.withoutSpared(roster.nodes()).stream()
-                .map(node ->
-                        census.report(node.id()).map(report -> report.memory().shareBytes()).orElseGet(env::memoryBytes))
+                .map(node -> census.report(node.id())
+                        .map(report -> report.memory().shareBytes())
+                        .orElseGet(env::memoryBytes))
                 .toList();
         long smallest = holders.stream().min(Long::compare).orElse(0L);
         int copies = state.topology().ledgers().getFirst().placement().target().size();

@@ -118,7 +118,9 @@ public final class ControllerService implements AutoCloseable {
 
     /** Why this node's replica, if it has one, does not work. */
     public Optional<String> trouble() {
-        return Optional.ofNullable(replica).map(local -> local.status().problem()).filter(problem -> !problem.isEmpty());
+        return Optional.ofNullable(replica)
+                .map(local -> local.status().problem())
+                .filter(problem -> !problem.isEmpty());
     }
 
     /** What deciding has cost on this node. Messages are read and answered on other threads. */

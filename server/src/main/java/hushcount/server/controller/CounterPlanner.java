@@ -18,7 +18,8 @@ record CounterPlanner(ControllerState state, Census census, NodePool pool) {
             if (placement.moving() && mayFinish(placements.size(), placement)) {
                 placements.add(Placement.on(placement.target()));
             } else {
-                placements.add(mover.stuck(placement, cargo(placement)) ? Placement.on(placement.members()) : placement);
+                placements.add(
+                        mover.stuck(placement, cargo(placement)) ? Placement.on(placement.members()) : placement);
             }
         }
         for (int shard = 0; shard < placements.size(); shard++) {
@@ -51,7 +52,8 @@ record CounterPlanner(ControllerState state, Census census, NodePool pool) {
                 1,
                 placement.members().stream()
                         .flatMap(node -> census.report(node).stream())
-                        .mapToLong(report -> report.memory().counterBytes() / Math.max(1, report.counters().size()))
+                        .mapToLong(report -> report.memory().counterBytes()
+                                / Math.max(1, report.counters().size()))
                         .max()
                         .orElse(0));
     }

@@ -242,7 +242,9 @@ record Diagnosis(ControllerState state, Census census) {
     }
 
     private List<LedgerShard> onlyStoredBy(String node) {
-        return state.topology().ledgers().stream().filter(shard -> shard.isOnlyStoredBy(node)).toList();
+        return state.topology().ledgers().stream()
+                .filter(shard -> shard.isOnlyStoredBy(node))
+                .toList();
     }
 
     private String stateOf(String node, int copies) {

@@ -29,7 +29,9 @@ public final class LastKnownTokens {
     public LastKnownTokens(Path file, List<Token> first) throws IOException {
         this.file = file;
         try {
-            tokens = Files.exists(file) ? Json.read(AtomicFile.read(file, FORMAT), Saved.class).tokens() : first;
+            tokens = Files.exists(file)
+                    ? Json.read(AtomicFile.read(file, FORMAT), Saved.class).tokens()
+                    : first;
         } catch (DamagedFileException e) {
             LOG.warn("{} is damaged, so no token is taken until the controller answers", file);
             tokens = List.of();

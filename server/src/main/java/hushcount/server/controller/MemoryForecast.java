@@ -33,7 +33,8 @@ final class MemoryForecast {
 
     boolean staysNearlyFull(String node) {
         return reported(node)
-                .filter(memory -> memory.afterFreeing(leavingBytes.getOrDefault(node, 0L)).nearlyFull())
+                .filter(memory ->
+                        memory.afterFreeing(leavingBytes.getOrDefault(node, 0L)).nearlyFull())
                 .isPresent();
     }
 

@@ -56,7 +56,13 @@ final class Mover {
      * @param usable the nodes that may be given a copy
      * @param unwanted nodes whose copies should go elsewhere
      */
-    Mover(List<NodeAddress> usable, Census census, MemoryForecast forecast, Predicate<String> unwanted, int copies, Throttle throttle) {
+    Mover(
+            List<NodeAddress> usable,
+            Census census,
+            MemoryForecast forecast,
+            Predicate<String> unwanted,
+            int copies,
+            Throttle throttle) {
         this.loads = new Loads(usable);
         this.census = census;
         this.forecast = forecast;
@@ -90,7 +96,8 @@ final class Mover {
         return placement.arriving().stream()
                 .anyMatch(node -> unwanted.test(node)
                         || census.report(node)
-                                .filter(report -> report.diskNearlyFull() || (cargo.needsRoom() && report.memory().critical()))
+                                .filter(report -> report.diskNearlyFull()
+                                        || (cargo.needsRoom() && report.memory().critical()))
                                 .isPresent());
     }
 
@@ -164,7 +171,8 @@ final class Mover {
     }
 
     private boolean isSteady(Placement placement) {
-        return !placement.moving() && placement.target().stream().allMatch(node -> census.up(node) && !unwanted.test(node));
+        return !placement.moving()
+                && placement.target().stream().allMatch(node -> census.up(node) && !unwanted.test(node));
     }
 
     private boolean hasFreeTurn(String node) {

@@ -1,7 +1,5 @@
 package hushcount.server.controller;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import hushcount.server.cluster.LedgerShard;
 import hushcount.server.cluster.NodeReport.LedgerCopy;
 import hushcount.server.cluster.Placement;
@@ -14,8 +12,10 @@ import hushcount.wire.HashRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -102,7 +102,9 @@ final class Planner {
 
     private Placement controller(List<String> committed) {
         Mover mover = pool.controllerMover(LEDGER_MOVES);
-        return mover.repair(settleGroup(state.topology().roster().controller(), committed, mover, Cargo.CONTROLLER), Cargo.CONTROLLER);
+        return mover.repair(
+                settleGroup(state.topology().roster().controller(), committed, mover, Cargo.CONTROLLER),
+                Cargo.CONTROLLER);
     }
 
     private List<LedgerShard> ledgers() {
@@ -125,7 +127,8 @@ final class Planner {
                 mover.countTraffic(shard.placement(), cargo);
             }
         }
-        shards.replaceAll(shard -> storing.unload(storing.load(shard, cargo(shard).neededBytes())));
+        shards.replaceAll(
+                shard -> storing.unload(storing.load(shard, cargo(shard).neededBytes())));
         shards.replaceAll(shard -> mayMove(shard) ? shard.with(mover.repair(shard.placement(), cargo(shard))) : shard);
         shards.replaceAll(shard -> mayMove(shard) && shard.rescue() == null ? relieve(shard, mover) : shard);
         shards.replaceAll(shard -> healthy(shard) ? splitOrBalance(shard, mover) : shard);
@@ -135,11 +138,13 @@ final class Planner {
 
     /** A node goes on reporting a copy for a moment after its move has ended. */
     private void releaseMovedCopies(List<LedgerShard> shards) {
-        Map<Integer, Placement> placements = shards.stream().collect(Collectors.toMap(LedgerShard::id, LedgerShard::placement));
+        Map<Integer, Placement> placements =
+                shards.stream().collect(Collectors.toMap(LedgerShard::id, LedgerShard::placement));
         for (NodeAddress node : pool.forShards()) {
             census.report(node.id()).stream()
                     .flatMap(report -> report.ledgers().stream())
-                    .filter(copy -> placements.containsKey(copy.shard()) && !placements.get(copy.shard()).heldBy(node.id()))
+                    .filter(copy -> placements.containsKey(copy.shard())
+                            && !placements.get(copy.shard()).heldBy(node.id()))
                     .forEach(copy -> pool.forecast().release(node.id(), copy.bytes()));
         }
     }
@@ -195,8 +200,10 @@ final class Planner {
     private static List<LedgerShard> halves(LedgerShard shard) {
         List<HashRange> ranges = shard.range().split(2);
         return List.of(
-                new LedgerShard(shard.id(), ranges.getFirst(), shard.placement(), shard.parent(), 0, null, shard.storing()),
-                new LedgerShard(shard.splitChild(), ranges.getLast(), shard.placement(), shard.id(), 0, null, shard.storing()));
+                new LedgerShard(
+                        shard.id(), ranges.getFirst(), shard.placement(), shard.parent(), 0, null, shard.storing()),
+                new LedgerShard(
+                        shard.splitChild(), ranges.getLast(), shard.placement(), shard.id(), 0, null, shard.storing()));
     }
 
     /** Ends a Raft group's move if the group has committed it, or calls it off if it cannot be and was not. */

@@ -1,14 +1,14 @@
 package hushcount.server.controller;
 
-import java.util.Comparator;
-import hushcount.server.cluster.ClockOffset;
 import hushcount.env.Clock;
+import hushcount.server.cluster.ClockOffset;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;

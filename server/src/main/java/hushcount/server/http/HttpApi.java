@@ -75,7 +75,7 @@ public final class HttpApi implements AutoCloseable {
                                         ingest,
                                         awaitTime,
                                         views,
- health,
+                                        health,
                                         registry)
                                 .routes(),
                         new BackupEndpoints(backups).routes(),
@@ -83,7 +83,10 @@ public final class HttpApi implements AutoCloseable {
                 .flatMap(List::stream)
                 .toList();
         Router router = new Router(
-                routes, new Tokens(views, releases, controller, health), config.genesis().onTestClock(), registry);
+                routes,
+                new Tokens(views, releases, controller, health),
+                config.genesis().onTestClock(),
+                registry);
         QueuedThreadPool threads = new QueuedThreadPool(MOST_THREADS, 4);
         threads.setName("http");
         threads.setDaemon(true);

@@ -1,15 +1,14 @@
 package hushcount.server.http;
 
-import java.time.temporal.ChronoUnit;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.View;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.env.Environment;
 import hushcount.server.cluster.AdminRequest;
+import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.ControllerClient;
 import hushcount.server.cluster.Publication;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.cluster.Status;
+import hushcount.server.cluster.View;
 import hushcount.server.config.Json;
 import hushcount.server.config.Minutes;
 import hushcount.server.ingest.IngestService;
@@ -21,6 +20,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -58,7 +58,9 @@ final class OperatorEndpoints {
             .build()
             .readerFor(AdminRequest.class);
 
-    private record Ready(String status, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {}
+    private record Ready(
+            String status,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {}
 
     private final Releases releases;
     private final ControllerClient controller;
@@ -76,7 +78,7 @@ final class OperatorEndpoints {
             IngestService ingest,
             LongFunction<CompletableFuture<Void>> awaitTime,
             ClusterView views,
- NodeHealth health,
+            NodeHealth health,
             PrometheusRegistry registry) {
         this.releases = releases;
         this.controller = controller;

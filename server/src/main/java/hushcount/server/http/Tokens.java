@@ -1,7 +1,7 @@
 package hushcount.server.http;
 
-import hushcount.server.cluster.ClusterView;
 import hushcount.env.Environment;
+import hushcount.server.cluster.ClusterView;
 import hushcount.server.cluster.ControllerClient;
 import hushcount.server.cluster.Refusal;
 import hushcount.server.config.Token;

@@ -1,7 +1,7 @@
 package hushcount.server.ledger;
 
-import hushcount.server.cluster.NodeMemory;
 import hushcount.env.Environment;
+import hushcount.server.cluster.NodeMemory;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.Footprint;
 import hushcount.server.store.MemoryShares;
@@ -27,6 +27,7 @@ final class Capacity {
     private volatile long largestCopyBytes;
     /** What the process's footprint leaves for listeners, those that it holds included. */
     private volatile long mostListenerBytes = Long.MAX_VALUE;
+
     private volatile boolean hasDisk = true;
 
     Capacity(Environment env, DiskGuard disk, LongSupplier listenerBytes) {
@@ -75,7 +76,9 @@ final class Capacity {
         long counters = counterBytes.getAsLong();
         long spare = Math.min(mostListenerBytes, shares.listenersAndCounters() - counters) - listenerBytes.getAsLong();
         // Scaled to the tables' limit, so that both warn at the same share of theirs.
-        double countersLeft = countersHaveRoom.getAsBoolean() ? 1 - (double) counters / shares.countersBeforeRefusing() : 0;
-        return new NodeMemory(shares.machine(), Math.min(spare, (long) (countersLeft * shares.listenersAndCounters())), counters);
+        double countersLeft =
+                countersHaveRoom.getAsBoolean() ? 1 - (double) counters / shares.countersBeforeRefusing() : 0;
+        return new NodeMemory(
+                shares.machine(), Math.min(spare, (long) (countersLeft * shares.listenersAndCounters())), counters);
     }
 }

@@ -1,11 +1,10 @@
 package hushcount.server.ledger;
 
-import hushcount.server.cluster.NodeMemory;
-import java.util.LongSummaryStatistics;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.ClusterView;
+import hushcount.server.cluster.NodeMemory;
 import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.View;
 import hushcount.server.cluster.Worker;
@@ -33,6 +32,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -234,13 +234,18 @@ public final class LedgerService implements AutoCloseable {
     }
 
     private LongSummaryStatistics copyBytes() {
-        return copies.values().stream().mapToLong(copy -> copy.machine.listenerBytes()).summaryStatistics();
+        return copies.values().stream()
+                .mapToLong(copy -> copy.machine.listenerBytes())
+                .summaryStatistics();
     }
 
     private List<Integer> fullShards() {
         return capacity.hasMemory()
                 ? List.of()
-                : copies.values().stream().filter(copy -> !copy.machine.storesOnly()).map(copy -> copy.shard.id()).toList();
+                : copies.values().stream()
+                        .filter(copy -> !copy.machine.storesOnly())
+                        .map(copy -> copy.shard.id())
+                        .toList();
     }
 
     private void measure() {

@@ -1,9 +1,5 @@
 package hushcount.server.ledger;
 
-import java.util.function.Supplier;
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
 import hushcount.env.Clock;
 import hushcount.server.cluster.Placement;
 import hushcount.server.peer.PeerMethod;
@@ -11,11 +7,15 @@ import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Whether a shard's other nodes have room for more events. Followers take all that a leader logs, so it must ask. */
 final class Room {

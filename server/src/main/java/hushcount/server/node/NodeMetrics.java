@@ -32,8 +32,14 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
                 .register(registry)
                 .addLabelValues(Program.VERSION, Integer.toString(DataFolder.FORMAT.version()));
         gauge("memory_share_bytes", "The memory that the node counts on", Environment.SYSTEM::memoryBytes);
-        gauge("memory_spare_bytes", "How much more the node's tables may take", () -> services.ledger.memory().spareBytes());
-        gauge("memory_nearly_full", "1 if the node's copies should move, for lack of memory", () -> services.ledger.memory().nearlyFull() ? 1 : 0);
+        gauge(
+                "memory_spare_bytes",
+                "How much more the node's tables may take",
+                () -> services.ledger.memory().spareBytes());
+        gauge(
+                "memory_nearly_full",
+                "1 if the node's copies should move, for lack of memory",
+                () -> services.ledger.memory().nearlyFull() ? 1 : 0);
         registerReleaseDelay();
         ofView(
                 "next_release_due_timestamp_seconds",
@@ -45,8 +51,14 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
                 view -> view.progress().halted() ? 1 : 0);
         gauge("disk_free_bytes", "Free space for the data directory", disk::freeBytes);
         gauge("disk_nearly_full", "1 if the node refuses events for lack of space", () -> disk.hasRoom() ? 0 : 1);
-        gauge("clock_offset_seconds", "How far the node's clock is ahead of the nearest of its peers'", () -> services.clockOffset().seconds());
-        gauge("joined", "1 once the node has reached the controller since its start", () -> views.current() == null ? 0 : 1);
+        gauge(
+                "clock_offset_seconds",
+                "How far the node's clock is ahead of the nearest of its peers'",
+                () -> services.clockOffset().seconds());
+        gauge(
+                "joined",
+                "1 once the node has reached the controller since its start",
+                () -> views.current() == null ? 0 : 1);
         gauge("peer_connections", "Connections that other nodes hold to this one", peers::connections);
         CounterWithCallback.builder()
                 .name("hushcount_peer_calls_total")

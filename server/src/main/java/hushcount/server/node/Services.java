@@ -1,15 +1,12 @@
 package hushcount.server.node;
 
-import java.util.stream.Stream;
-import java.time.Duration;
-import hushcount.server.controller.LastKnownTokens;
-import hushcount.server.cluster.Worker;
-import hushcount.server.cluster.ClockOffset;
 import hushcount.env.Environment;
+import hushcount.server.cluster.ClockOffset;
 import hushcount.server.cluster.ClusterClock;
 import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.TestClock;
 import hushcount.server.cluster.View;
+import hushcount.server.cluster.Worker;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.NodeAddress;
 import hushcount.server.config.NodeConfig;
@@ -17,6 +14,7 @@ import hushcount.server.config.NodeDirectory;
 import hushcount.server.controller.ControllerLink;
 import hushcount.server.controller.ControllerService;
 import hushcount.server.controller.Inquest;
+import hushcount.server.controller.LastKnownTokens;
 import hushcount.server.controller.RosterKeeper;
 import hushcount.server.controller.SampledClock;
 import hushcount.server.controller.SealedBackups;
@@ -32,10 +30,12 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.PublicKey;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** All of a node but its sockets. It runs the same on a real machine and on a simulated one. */
 public final class Services implements AutoCloseable {

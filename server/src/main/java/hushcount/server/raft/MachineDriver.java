@@ -45,7 +45,8 @@ final class MachineDriver extends BaseStateMachine {
     private volatile boolean leads;
 
     /** The machine must be in the state of the files' snapshot, unless the run only stores and so never calls it. */
-    MachineDriver(ReplicatedMachine machine, boolean storesOnly, ReplicaParts parts, Proposals proposals, Health health) {
+    MachineDriver(
+            ReplicatedMachine machine, boolean storesOnly, ReplicaParts parts, Proposals proposals, Health health) {
         this.machine = machine;
         this.storesOnly = storesOnly;
         this.parts = parts;
@@ -65,7 +66,9 @@ final class MachineDriver extends BaseStateMachine {
     }
 
     long appliedIndex() {
-        return storesOnly ? ReplicaStanding.NOTHING.getIndex() : applied.position().getIndex();
+        return storesOnly
+                ? ReplicaStanding.NOTHING.getIndex()
+                : applied.position().getIndex();
     }
 
     /** The bytes applied since the last capture. */

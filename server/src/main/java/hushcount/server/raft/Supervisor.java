@@ -176,16 +176,19 @@ final class Supervisor {
     }
 
     private void askForLeadersSnapshot(RatisRun current) {
-        current.leaderHint().filter(leader -> !leader.equals(parts.link().self())).ifPresent(leader -> {
-            var _ = parts.link()
-                    .standing(leader, 0)
-                    .thenAccept(answer -> answer.ifPresent(its -> fetcher.offer(leader, its.snapshotIndex())));
-        });
+        current.leaderHint()
+                .filter(leader -> !leader.equals(parts.link().self()))
+                .ifPresent(leader -> {
+                    var _ = parts.link()
+                            .standing(leader, 0)
+                            .thenAccept(answer -> answer.ifPresent(its -> fetcher.offer(leader, its.snapshotIndex())));
+                });
     }
 
     private void takeCopiedSnapshot(RatisRun current) throws IOException, InterruptedException {
         long index = SnapshotLabel.checkedIndex(files.incoming());
-        if (index > coveredIndex(current) && index <= current.driver().getLastAppliedTermIndex().getIndex()) {
+        if (index > coveredIndex(current)
+                && index <= current.driver().getLastAppliedTermIndex().getIndex()) {
             parts.snapshotter().adopt(files.incoming(), current);
         } else {
             installIfAhead(files.incoming(), coveredIndex(current));

@@ -1,10 +1,10 @@
 package hushcount.server.store;
 
 import java.io.EOFException;
-import java.nio.file.Path;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 
 /** Reads and writes at a place in a file, where one call of the channel may do only a part. */
 public final class FileChannels {

@@ -23,7 +23,8 @@ class FullMemoryTest {
         assertThat(storing(cluster)).containsExactly("n1", "n1");
         Diagnosis diagnosis = new Diagnosis(cluster.state, cluster.census);
         assertThat(diagnosis.nodes()).extracting(NodeStatus::state).containsExactly("full", "up", "up");
-        assertThat(diagnosis.problems()).anyMatch(problem -> problem.matches("n1, ledger . and 1 more: .* only stores.*"));
+        assertThat(diagnosis.problems())
+                .anyMatch(problem -> problem.matches("n1, ledger . and 1 more: .* only stores.*"));
 
         cluster.ledgerLimits.clear();
         cluster.settle();
@@ -35,7 +36,8 @@ class FullMemoryTest {
         PaperCluster cluster = allAt(9, FULL);
         cluster.settle();
         assertThat(storing(cluster)).hasSize(18);
-        assertThat(cluster.ledgerLimits.keySet()).noneMatch(node -> cluster.memory(node).critical());
+        assertThat(cluster.ledgerLimits.keySet())
+                .noneMatch(node -> cluster.memory(node).critical());
     }
 
     @Test
@@ -51,7 +53,9 @@ class FullMemoryTest {
 
         cluster.settle();
         assertThat(storing(cluster)).isEmpty();
-        assertThat(cluster.state.topology().ledgers()).filteredOn(shard -> shard.placement().heldBy("n1")).hasSize(4);
+        assertThat(cluster.state.topology().ledgers())
+                .filteredOn(shard -> shard.placement().heldBy("n1"))
+                .hasSize(4);
     }
 
     @Test
@@ -70,8 +74,11 @@ class FullMemoryTest {
         cluster.down.add("n1");
         cluster.waitUntilGone();
         cluster.settle();
-        assertThat(cluster.state.topology().ledgers()).filteredOn(shard -> shard.placement().heldBy("n1")).hasSize(3);
-        assertThat(List.of("n2", "n3", "n4")).allMatch(node -> cluster.memory(node).roomBytes() > 0);
+        assertThat(cluster.state.topology().ledgers())
+                .filteredOn(shard -> shard.placement().heldBy("n1"))
+                .hasSize(3);
+        assertThat(List.of("n2", "n3", "n4"))
+                .allMatch(node -> cluster.memory(node).roomBytes() > 0);
     }
 
     @Test

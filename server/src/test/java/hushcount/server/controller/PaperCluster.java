@@ -1,14 +1,12 @@
 package hushcount.server.controller;
 
-import hushcount.server.cluster.ClockOffset;
-import java.util.HashMap;
-import java.util.Map;
-import hushcount.server.cluster.NodeMemory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.DaySecret;
 import hushcount.server.cluster.AdminRequest;
+import hushcount.server.cluster.ClockOffset;
 import hushcount.server.cluster.LedgerShard;
+import hushcount.server.cluster.NodeMemory;
 import hushcount.server.cluster.NodeReport;
 import hushcount.server.cluster.NodeReport.CounterCopy;
 import hushcount.server.cluster.NodeReport.LedgerCopy;
@@ -24,8 +22,10 @@ import hushcount.server.config.Token;
 import hushcount.wire.Program;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -110,7 +110,8 @@ final class PaperCluster {
                         Program.VERSION,
                         List.of(),
                         false,
-ClockOffset.NONE, memory,
+                        ClockOffset.NONE,
+                        memory,
                         crowded.contains(node) ? 0 : Math.max(0, memory.roomBytes()),
                         topology.ledgers().stream()
                                 .filter(shard -> shard.placement().heldBy(node))

@@ -37,9 +37,14 @@ class SampledClockTest {
 
     @Test
     void onlyTheNodeWhoseClockIsWrongIsTold() {
-        assertThat(clock(NOW - DAY, Map.of("a", NOW, "b", NOW)).offsetFrom(GROUP).warning())
+        assertThat(clock(NOW - DAY, Map.of("a", NOW, "b", NOW))
+                        .offsetFrom(GROUP)
+                        .warning())
                 .hasValueSatisfying(warning -> assertThat(warning).contains("86400 s behind"));
-        assertThat(clock(NOW, Map.of("a", NOW - DAY, "b", NOW + 900)).offsetFrom(GROUP).warning()).isEmpty();
+        assertThat(clock(NOW, Map.of("a", NOW - DAY, "b", NOW + 900))
+                        .offsetFrom(GROUP)
+                        .warning())
+                .isEmpty();
     }
 
     private record Stopped(long nanoTime, long currentTimeMillis) implements Clock {}

@@ -29,7 +29,8 @@ class HealthTest extends WithStagedNode {
     void aWarningLeavesANodeReady() throws Exception {
         assertThat(node.get("/readyz").json().has("warnings")).isFalse();
         node.problems.add("memory_nearly_full");
-        assertThat(node.get("/readyz").json().path("warnings").path(0).asString()).isEqualTo("memory_nearly_full");
+        assertThat(node.get("/readyz").json().path("warnings").path(0).asString())
+                .isEqualTo("memory_nearly_full");
     }
 
     private StagedNode.Answer ask(String token, String path) throws Exception {

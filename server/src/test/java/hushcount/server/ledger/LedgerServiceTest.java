@@ -18,6 +18,7 @@ import hushcount.server.ledger.feed.DeltaFeed;
 import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.ledger.outbox.Slice;
+import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.store.Directories;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
@@ -25,6 +26,7 @@ import hushcount.wire.Ingest;
 import hushcount.wire.MalformedException;
 import hushcount.wire.Stamp;
 import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -118,6 +120,32 @@ class LedgerServiceTest {
             ledgers.set(new Progress(null, horizon, horizon - 1, Minutes.startMillis(horizon), 0));
             until(() -> !onDisk(event.listenerHash()));
             until(() -> pull(ledgers.on("a"), START).join() == DeltaFeed.DeadEnd.TRIMMED);
+        }
+    }
+
+    @Test
+    void anUnloadedCopyMakesAMajorityButNeitherJudgesNorFeedsUntilItHasLoaded() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
+            LedgerShard shard = new LedgerShard(1, HashRange.ALL, Placement.on(THREE), 0, 0, null);
+            until(() -> ledgers.copy("a", 1).filter(LedgerCopy::leader).isPresent());
+            ledgers.send(1, new Event(1, 1, T0, "x"));
+            ledgers.on("a").shareMemory(() -> Long.MAX_VALUE / 2, () -> true);
+            ledgers.place(shard.withStoring("a"));
+            until(() -> ledgers.on("a").replicaStatus(1).orElseThrow().role() == ReplicaStatus.Role.STORING);
+            assertThat(ledgers.copy("a", 1).orElseThrow().bytes()).isZero();
+
+            ledgers.network.isolate("c");
+            Event meanwhile = new Event(2, 2, T0, "y");
+            until(() -> ledgers.offer("b", 1, meanwhile) instanceof Ingest.Judged);
+            assertThat(ledgers.offer("a", 1, meanwhile)).isInstanceOf(Ingest.NotLeader.class);
+            ledgers.setClock(NOON + 1);
+            assertThat(Fixtures.sums(minuteAfter(ledgers.on("a"), START).slices()))
+                    .isEqualTo(Map.of("x/US", 1L, "y/US", 1L));
+
+            ledgers.on("a").shareMemory(() -> 0, () -> true);
+            ledgers.place(shard);
+            until(() -> ledgers.offer("a", 1, meanwhile) instanceof Ingest.Judged(Verdicts verdicts)
+                    && verdicts.verdict(0) == Verdict.DUPLICATE);
         }
     }
 

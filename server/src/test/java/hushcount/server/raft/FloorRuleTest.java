@@ -37,7 +37,14 @@ class FloorRuleTest {
     @Test
     void duringAChangeBothSetsOfMembersMustBeHeard() {
         var changing = new ReplicaStanding(
-                3, TermIndex.valueOf(3, 9), new Membership(ids("abd"), ids("abc")), true, Gate.State.OPEN, true, -1, -1);
+                3,
+                TermIndex.valueOf(3, 9),
+                new Membership(ids("abd"), ids("abc")),
+                true,
+                Gate.State.OPEN,
+                true,
+                -1,
+                -1);
         var answers = new HashMap<>(Map.of("a", BLANK, "b", changing, "c", follower(8, "abc")));
         assertThat(assess("a", answers, "abc")).isEqualTo(new Waiting("waiting to hear from d"));
         answers.put("d", follower(8, "abc"));

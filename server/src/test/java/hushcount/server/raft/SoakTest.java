@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Random faults under load. For a longer run: {@code ./mvnw -pl server -am test -Dtest=SoakTest -Dsoak.rounds=200}. The seed
  * fixes the faults, but not the threads' timing. One disk at a time forgets, which is the most that the gate can cover.
+ * In half of the rounds, one member only stores.
  */
 @Lengthy
 @Execution(ExecutionMode.CONCURRENT)
@@ -49,6 +50,7 @@ class SoakTest {
     void losesNothingAcknowledged(int size) throws Exception {
         long seed = Long.getLong("soak.seed", 1);
         var random = new Random(31 * seed + size);
+        var unloads = new Random(seed);
         var done = new AtomicBoolean();
         try (var group = new TestGroup(Rig.ratis(root), NODES.subList(0, size).toArray(String[]::new)).startAll();
                 var writers = Executors.newCachedThreadPool()) {
@@ -63,7 +65,11 @@ class SoakTest {
                     }));
             try {
                 for (int round = 0; round < Integer.getInteger("soak.rounds", 25); round++) {
+                    NumberList unloaded =
+                            group.node(pick(group.members(), unloads)).machine();
+                    unloaded.storesOnly = unloads.nextBoolean();
                     round(group, random);
+                    unloaded.storesOnly = false;
                 }
             } catch (AssertionError e) {
                 // At once, since the other sizes may run for a long time yet.

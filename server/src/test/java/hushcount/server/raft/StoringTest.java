@@ -14,10 +14,14 @@ class StoringTest extends RaftContract {
             group.assertNothingLost();
             String storing = group.leader();
             unload(group, storing);
-            group.stop(group.others(group.leader()).stream().filter(node -> !node.equals(storing)).findFirst().orElseThrow());
+            group.stop(group.others(group.leader()).stream()
+                    .filter(node -> !node.equals(storing))
+                    .findFirst()
+                    .orElseThrow());
             group.write(5, SMALL);
             assertThat(group.node(storing).machine().numbers()).isEmpty();
-            assertThat(group.node(storing).replica().propose(NumberList.entry(-1, SMALL))).isCompletedExceptionally();
+            assertThat(group.node(storing).replica().propose(NumberList.entry(-1, SMALL)))
+                    .isCompletedExceptionally();
 
             load(group, storing);
             group.assertNothingLost();

@@ -233,7 +233,7 @@ final class TestGroup implements AutoCloseable {
     void awaitOpen(String name) {
         await(
                 name + " to pass the gate",
-                () -> Set.of(ReplicaStatus.Role.FOLLOWER, ReplicaStatus.Role.LEADER)
+                () -> Set.of(ReplicaStatus.Role.STORING, ReplicaStatus.Role.FOLLOWER, ReplicaStatus.Role.LEADER)
                         .contains(status(name).role()));
     }
 

@@ -16,6 +16,7 @@ class FileChannelsTest {
     void readsAFileOfAnyLengthInPieces(int length, @TempDir Path folder) throws IOException {
         byte[] bytes = new byte[length];
         new Random(length).nextBytes(bytes);
-        assertThat(FileChannels.readInPieces(Files.write(folder.resolve("file"), bytes))).isEqualTo(bytes);
+        assertThat(FileChannels.readInPieces(Files.write(folder.resolve("file"), bytes)))
+                .isEqualTo(bytes);
     }
 }

@@ -125,7 +125,9 @@ final class ModelLeader {
     /** Hands over to the first of these that answers and applies its log. */
     void resignTo(List<String> successors) {
         successors.stream()
-                .filter(node -> followers.containsKey(node) && isHeard(followers.get(node)) && followers.get(node).appliedIndex >= 0)
+                .filter(node -> followers.containsKey(node)
+                        && isHeard(followers.get(node))
+                        && followers.get(node).appliedIndex >= 0)
                 .findFirst()
                 .ifPresent(this::handOver);
     }

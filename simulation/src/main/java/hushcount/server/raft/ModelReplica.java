@@ -176,7 +176,8 @@ final class ModelReplica implements Replica {
     @Override
     public ReplicaStatus status() {
         long snapshot = files.snapshotLabel().position().getIndex();
-        ReplicaStatus.Role following = run != null && run.storesOnly ? ReplicaStatus.Role.STORING : ReplicaStatus.Role.FOLLOWER;
+        ReplicaStatus.Role following =
+                run != null && run.storesOnly ? ReplicaStatus.Role.STORING : ReplicaStatus.Role.FOLLOWER;
         ReplicaStatus.Role working = isLeader() ? ReplicaStatus.Role.LEADER : following;
         return running()
                 .map(voter -> new ReplicaStatus(
@@ -289,7 +290,8 @@ final class ModelReplica implements Replica {
     private void askForLeadersSnapshot(ModelVoter voter) {
         voter.leaderHint().filter(leader -> !leader.equals(link.self())).ifPresent(leader -> {
             var _ = standingOf(leader, 0)
-                    .thenAccept(answer -> answer.filter(its -> voter.health.isUp() && its.snapshotIndex() > coveredIndex(voter))
+                    .thenAccept(answer -> answer.filter(
+                                    its -> voter.health.isUp() && its.snapshotIndex() > coveredIndex(voter))
                             .ifPresent(_ -> snapshots.fetchFrom(leader)));
         });
     }
