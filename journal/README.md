@@ -11,6 +11,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | | [self-set-caps.md](self-set-caps.md) | Choosing each day's caps, pacing heavy listeners, and rollups' own caps |
 | | [plan.md](plan.md) | Forecasting a large day from a small sample |
 | Ingest | [client.md](client.md) | Hashing in the producer, batching without a fixed delay, and finding a silent leader |
+| | [client-runs.md](client-runs.md) | Encoding each event once, what that gave, and going on beside a stuck shard |
 | | [event-parsing.md](event-parsing.md) | Why JSON and CSV have parsers of their own |
 | | [rpc.md](rpc.md) | Selector threads against virtual threads, dead peers, and certificates |
 | Ledgers | [ledger.md](ledger.md) | One kind of log entry, pacing, splits, and the rows' way to the counters |

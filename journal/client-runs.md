@@ -45,15 +45,16 @@ processes or more).
 | Checking short values while they are copied | The loop | 80 | 70 |
 | One reservation for a whole event; a UUID's four words spelled out; columns that need no clearing | The loop | 75 | 66 |
 | One thread for all the callbacks of a step | The callbacks' threads | 26 | 5 to 9 |
+| Waking every 20 ms instead of 5 under a heavy stream, which adds 25 ms to the median verdict | The whole process, side by side | 300, 316 | 251, 270 |
 
 All together, side by side with the release, `bench/run client --seconds 20`:
 
 | Stand-in nodes | Release 1.0.0 | Now | Ratio |
 |---|---|---|---|
-| 3, with 9 shards | 408, 387, 345 | 316, 289, 275 | 0.77, 0.75, 0.80 |
-| 16, with 48 shards | 417 | 346 | 0.83 |
+| 3, with 9 shards | 338, 355, 433 | 262, 232, 296 | 0.77, 0.65, 0.68 |
+| 16, with 48 shards, before the last change | 417 | 346 | 0.83 |
 
-**The aim, a ratio of 0.43, is missed.** Of the 290 that remain, about 145 are on the caller's thread, 125 on the engine's and the
+**The aim, a ratio of 0.43, is missed.** Of the 290 that remained before the last change, about 145 were on the caller's thread, 125 on the engine's and the
 network's, and 20 in the compiler.
 
 ## Wrong guesses
@@ -88,3 +89,7 @@ On nine local nodes with two paused, so that 6 of 18 shards were stuck, one run 
 
 A profile of the HTTP threads put 268 of 1,726 ns in reading a record's members. Records mostly repeat their member names in order, so each
 place now compares two words with the last record's. Parsing alone fell from 274, 335 and 307 ns an event to 237, 185 and 200.
+
+**The whole path over HTTP shows no gain yet.** Side by side, once, with `bench/run peer --cases HTTP --rate 250k --minutes 3` at a load
+average of 60, the release made 124,000 events per CPU-second, and this code 117,400, with the new ledger tables and without the compiler lists.
+At that rate the compiler and the work for each message outweigh the work for each event.

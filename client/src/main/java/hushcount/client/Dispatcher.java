@@ -34,6 +34,7 @@ final class Dispatcher {
     private final Lanes lanes;
     private final Pacer pacer;
     private final Courier courier;
+    private final StepPace pace = new StepPace();
     private final Set<Submission> unfinished = new LinkedHashSet<>();
     private ShardIndex shards;
     private long nextScanMillis;
@@ -80,6 +81,7 @@ final class Dispatcher {
     void accept(Submission submission, List<EventRun> runs) {
         followRoute();
         unfinished.add(submission);
+        pace.accepted(submission.verdicts.size());
         var unused = submission.result.whenComplete((verdicts, failure) -> unfinished.remove(submission));
         runs.forEach(run -> lanes.add(new PendingRun(submission, run)));
     }
@@ -124,8 +126,14 @@ final class Dispatcher {
         sendShared(ready, now);
     }
 
+    /** How long to sleep before the next step, unless idle. */
+    long nextSleepMillis() {
+        return pace.nextSleepMillis();
+    }
+
     /** For when no more events can come until some have verdicts. */
     void stopGathering() {
+        pace.hurry();
         for (ShardLane lane : lanes.all()) {
             lane.stopGathering();
         }

@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * outside the cluster use {@link HushcountClient}, which adds the network.
  */
 public final class IngestEngine implements AutoCloseable {
-    /** While busy, the engine does not wake for each message: waking costs as much as hundreds of events. */
-    static final long BUSY_STEP_MILLIS = 5;
-
     private static final long IDLE_STEP_MILLIS = 5_000;
 
     private final Environment env;
@@ -127,9 +124,9 @@ public final class IngestEngine implements AutoCloseable {
         try {
             while (true) {
                 if (dispatcher.isIdle()) {
-                    posted.await(Duration.ofMillis(deliveries.isBusy() ? BUSY_STEP_MILLIS : IDLE_STEP_MILLIS));
+                    posted.await(Duration.ofMillis(deliveries.isBusy() ? StepPace.USUAL_MILLIS : IDLE_STEP_MILLIS));
                 } else {
-                    env.sleep(Duration.ofMillis(BUSY_STEP_MILLIS));
+                    env.sleep(Duration.ofMillis(dispatcher.nextSleepMillis()));
                 }
                 runInbox();
                 if (memory.hasQueuedThreads()) {

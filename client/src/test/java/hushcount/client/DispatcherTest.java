@@ -151,6 +151,20 @@ class DispatcherTest {
     }
 
     @Test
+    void aHeavyStreamIsSteppedSeldomButACallerThatWaitsIsNotKeptWaiting() {
+        for (int millis = 0; millis < 400; millis += 2) {
+            sim.send(500);
+            sim.run(2);
+        }
+        assertThat(sim.steps).isLessThan(25);
+
+        sim.run(1000);
+        for (int round = 0; round < 5; round++) {
+            assertThat(sim.await(sim.send(5000))).isBetween(20L, 26L);
+        }
+    }
+
+    @Test
     void anIdleClientSendsAtOnceToEveryNode() {
         Simulation sim = new Simulation(1, 48, 144, null);
 

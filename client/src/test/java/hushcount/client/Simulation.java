@@ -32,6 +32,7 @@ final class Simulation implements Transport {
     ToIntFunction<Ingest.Part> latencyMillis = _ -> 20;
     double lostAnswers;
     int requests;
+    int steps;
     int eventsOnTheWire;
     long heldBytes;
     long now;
@@ -39,6 +40,7 @@ final class Simulation implements Transport {
     private final TreeMap<Long, List<Runnable>> agenda = new TreeMap<>();
     private final Queue<Runnable> inbox = new ArrayDeque<>();
     private final BlockPool blocks = new BlockPool(FakeLedgers.HASHER);
+    private long nextStepMillis;
     private int eventsMade;
 
     Simulation(long seed, int nodeCount, int shardCount, Duration deadline) {
@@ -89,11 +91,13 @@ final class Simulation implements Transport {
             while (!agenda.isEmpty() && agenda.firstKey() <= now) {
                 agenda.pollFirstEntry().getValue().forEach(Runnable::run);
             }
-            if (dispatcher.isIdle() ? !inbox.isEmpty() || now % 1000 == 0 : now % IngestEngine.BUSY_STEP_MILLIS == 0) {
+            if (dispatcher.isIdle() ? !inbox.isEmpty() || now % 1000 == 0 : now >= nextStepMillis) {
                 while (!inbox.isEmpty()) {
                     inbox.remove().run();
                 }
                 dispatcher.step();
+                steps++;
+                nextStepMillis = now + (dispatcher.isIdle() ? 0 : dispatcher.nextSleepMillis());
             }
         }
     }

@@ -1,0 +1,38 @@
+package hushcount.client;
+
+/**
+ * How long a busy engine sleeps between steps. It does not wake for each message, since waking costs as much as hundreds
+ * of events. Under a heavy stream, whose batches gather for longer anyway, it wakes less often still.
+ */
+final class StepPace {
+    static final long USUAL_MILLIS = 5;
+
+    private static final long STREAMING_MILLIS = 20;
+    private static final int STREAM_EVENTS_PER_MILLI = 200;
+    /** A caller that waits for each answer sends in no two steps in a row. */
+    private static final int STEPS_OF_A_STREAM = 3;
+
+    private long events;
+    private int heavySteps;
+
+    void accepted(int count) {
+        events += count;
+    }
+
+    /** For when the caller cannot go on until it has verdicts. */
+    void hurry() {
+        heavySteps = 0;
+    }
+
+    /** Call it once a step. */
+    long nextSleepMillis() {
+        heavySteps =
+                events >= STREAM_EVENTS_PER_MILLI * sleepMillis() ? Math.min(heavySteps + 1, STEPS_OF_A_STREAM) : 0;
+        events = 0;
+        return sleepMillis();
+    }
+
+    private long sleepMillis() {
+        return heavySteps == STEPS_OF_A_STREAM ? STREAMING_MILLIS : USUAL_MILLIS;
+    }
+}
