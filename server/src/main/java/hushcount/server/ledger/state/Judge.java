@@ -120,7 +120,8 @@ final class Judge {
                 refuse(event, Verdict.EARLY);
             } else if (book == null || !book.hasAllFields()) {
                 refuse(event, Verdict.RETRY);
-            } else {
+            } else if (eventBooks[event] != book) {
+                // Storing a reference costs more than comparing one.
                 eventBooks[event] = book;
             }
         }

@@ -2,7 +2,7 @@ package hushcount.server.ledger.table;
 
 /** A run of events as the table sees them: as many as it pays to fetch from memory together. */
 public final class EventBlock {
-    public static final int CAPACITY = 128;
+    public static final int CAPACITY = 256;
 
     final long[] hashes = new long[CAPACITY];
     final int[] tags = new int[CAPACITY];

@@ -5,11 +5,12 @@ import java.util.Arrays;
 /**
  * A listener's first events, each with its id, key and minute in 14 bytes. They fill the listener's record and then a
  * chain of chunks, and never move. 16 bits of an event's id and of its key, its marks, lie apart from its rest, so a
- * search reads one cache line of each chunk. A piece is a record or a chunk, named by the address of its marks.
+ * search reads one cache line of each chunk. A piece is named by the address of its marks.
  *
  * <pre>
- * record: head (32), 11 events' marks (4 each), spare (6), their rests from the back
- * chunk:  link (4), spare (4), 13 events' marks, spare (2), their rests from the back
+ * record: head (24), a piece with room for 11 events
+ * chunk:  a piece with room for 13
+ * piece:  link (4), 13 events' marks (4 each), their rests
  * rest:   minute (2), the id's other bits (6), the key's other bits (2)
  * </pre>
  *
@@ -25,7 +26,7 @@ final class EventLists {
     static final int MOST_EVENTS = IN_RECORD + 13 * IN_CHUNK;
 
     private static final int BYTES = Head.RECORD_BYTES;
-    private static final int LINK_BEFORE_MARKS = 8;
+    private static final int LINK_BEFORE_MARKS = 4;
     private static final int REST_BYTES = 10;
     private static final int MARK_MASK = 0xffff;
     private static final long EACH_LANE = 0x0001_0001_0001_0001L;
@@ -48,7 +49,7 @@ final class EventLists {
     }
 
     static long firstPiece(long head) {
-        return head + Head.BYTES;
+        return head + Head.BYTES + LINK_BEFORE_MARKS;
     }
 
     /** 0 after the last piece. */
@@ -91,9 +92,14 @@ final class EventLists {
         return rest(piece, Math.min(placeOf(matches), IN_CHUNK - 1));
     }
 
-    /** Where the rest of a listener's next event will lie, or some other place in the newest piece if that is full. */
-    long nextRest(long head) {
-        return rest(newestPiece(head), placeOfEvent(Head.listed(head)));
+    /** Whether the newest piece of a list with so many events is full. */
+    static boolean needsChunk(int listed) {
+        return listed >= IN_RECORD && placeOfEvent(listed) == 0;
+    }
+
+    /** The last byte that a listener's next event will take, if it needs no chunk. */
+    long endOfNextRest(long head) {
+        return rest(newestPiece(head), placeOfEvent(Head.listed(head))) + REST_BYTES - 1;
     }
 
     /** Returns the complement of the id's minute, unless that is before the first live one; else the key's {@link Plays}. */
@@ -128,12 +134,13 @@ final class EventLists {
     void append(long head, long id, int key, int minute) {
         int listed = Head.listed(head);
         int place = placeOfEvent(listed);
-        if (place == 0 && listed > 0) {
+        if (needsChunk(listed)) {
             int link = takeChunk();
             setLink(piece(link), link(firstPiece(head)));
             setLink(firstPiece(head), link);
         }
-        long piece = newestPiece(head);
+        // A new record is not in the cache, and a store need not wait for it as a load of its link would.
+        long piece = listed < IN_RECORD ? firstPiece(head) : newestPiece(head);
         long rest = rest(piece, place);
         Memory.putInt(piece, Integer.BYTES * place, marksOf(id, key));
         Memory.putLong(rest, 0, (id & ~MARK_MASK) | minute);
@@ -143,7 +150,7 @@ final class EventLists {
 
     void removeLast(long head) {
         int listed = Head.listed(head) - 1;
-        if (placeOfEvent(listed) == 0 && listed > 0) {
+        if (needsChunk(listed)) {
             setLink(firstPiece(head), link(newestPiece(head)));
             deadChunks++;
         }
@@ -175,7 +182,6 @@ final class EventLists {
             spare[spareCount++] = link;
             deadChunks++;
         }
-        setLink(firstPiece(head), 0);
         Memory.clear(head + Head.BYTES, BYTES - Head.BYTES);
         Head.setListed(head, Head.UNPACKED);
     }
@@ -234,9 +240,8 @@ final class EventLists {
         return key << Character.SIZE | ((int) id & MARK_MASK);
     }
 
-    /** Records and chunks both start on a cache line, and have their marks in it. */
     private static long rest(long piece, int place) {
-        return (piece & -Memory.LINE_BYTES) + (BYTES - REST_BYTES * (place + 1));
+        return piece + (IN_CHUNK * Integer.BYTES + REST_BYTES * (long) place);
     }
 
     private static int minute(long piece, int place) {

@@ -73,7 +73,7 @@ final class FingerprintTable {
 
     /** One of the two lines where an entry may be, in a table that has lines. */
     long line(long code, int choice) {
-        return lines.address(lineNumber(code, choice, lines.size()));
+        return lines.at((long) LINE_BYTES * lineNumber(code, choice, lines.size()));
     }
 
     private static int lineNumber(long code, int choice, int lineCount) {

@@ -5,11 +5,11 @@ package hushcount.server.ledger.table;
  * and then to the {@link PlayFilter}.
  *
  * <pre>
- * head: listener hash (8), cap state (8), listener tag (4), listed events or UNPACKED (4), the list's link (4), spare (4)
+ * head: listener hash (8), cap state (8), listener tag (4), listed events or UNPACKED (4)
  * </pre>
  */
 final class Head {
-    static final int BYTES = 32;
+    static final int BYTES = 24;
     static final int RECORD_BYTES = 3 * Memory.LINE_BYTES;
     /** In place of the number of listed events, once ids and keys are in tables or a filter. */
     static final int UNPACKED = -1;

@@ -96,14 +96,10 @@ public final class ListenerDay implements AutoCloseable {
      * @param countedKeys a bit for each key index on which it counted
      */
     public void writeStates(Admission admission, int countedKeys, int minuteOfDay) {
-        for (int key = 0; key < lookups.length; key++) {
-            Lookup lookup = lookups[key];
+        lookups[0].write(admission.capStates[0], (countedKeys & 1) != 0, minuteOfDay);
+        for (int key = 1; key < lookups.length; key++) {
             long capState = key < admission.capStates.length ? admission.capStates[key] : 0;
-            if ((countedKeys >>> key & 1) != 0) {
-                lookup.count(capState, minuteOfDay);
-            } else if (capState != lookup.capState()) {
-                lookup.setCapState(capState);
-            }
+            lookups[key].write(capState, (countedKeys >>> key & 1) != 0, minuteOfDay);
         }
     }
 

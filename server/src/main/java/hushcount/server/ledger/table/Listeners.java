@@ -51,7 +51,7 @@ final class Listeners {
     }
 
     /** Producers choose both hash and tag, but lack the salt. The top bit is set, so that no mark is 0. */
-    long code(long hash, int tag) {
+    static long code(long hash, int tag, long salt) {
         return Scramble.of((hash ^ salt) + tag * 0x9e3779b97f4a7c15L) | Long.MIN_VALUE;
     }
 
@@ -71,7 +71,7 @@ final class Listeners {
     }
 
     int find(long hash, int tag) {
-        long code = code(hash, tag);
+        long code = code(hash, tag, salt);
         for (int step = 0; ; step++) {
             long bucket = bucket(code, step);
             for (long matches = compare(Memory.getLong(bucket, MARKS), code); matches != 0; matches &= matches - 1) {
@@ -100,7 +100,7 @@ final class Listeners {
         if (size() > MOST_IN_BUCKET * buckets.size()) {
             reindex();
         } else {
-            index(code(hash, tag), number);
+            index(code(hash, tag, salt), number);
         }
         return number;
     }
@@ -113,7 +113,7 @@ final class Listeners {
         // A loop this short keeps many records' cache misses under way at once.
         for (int number = 0; number < codes.length; number++) {
             long head = records.address(number);
-            codes[number] = code(Head.hash(head), Head.tag(head));
+            codes[number] = code(Head.hash(head), Head.tag(head), salt);
         }
         for (int number = NONE + 1; number < codes.length; number++) {
             index(codes[number], number);
@@ -138,7 +138,7 @@ final class Listeners {
     }
 
     private long bucket(long code, int step) {
-        return buckets.address((int) (code >>> Integer.SIZE) + step & buckets.size() - 1);
+        return buckets.at(BUCKET_BYTES * (((code >>> Integer.SIZE) + step) & (buckets.size() - 1)));
     }
 
     private static long markOf(long code) {

@@ -19,7 +19,7 @@ final class Lookup {
     private EventBlock block = new EventBlock(0);
 
     // By event.
-    private final Slot[] slots = new Slot[CAPACITY];
+    private final int[] places = new int[CAPACITY];
     private final long[] codes = new long[CAPACITY];
     private final long[] buckets = new long[CAPACITY];
     private final int[] numbers = new int[CAPACITY];
@@ -30,12 +30,20 @@ final class Lookup {
 
     // The events whose lists go on, and their next pieces.
     private final int[] walkers = new int[CAPACITY];
+    private final int[] links = new int[CAPACITY];
     private final long[] pieces = new long[CAPACITY];
     private final long[] wanted = new long[MOST_WANTED + 1];
     private int wantedCount;
 
     @SuppressWarnings("UnusedVariable") // Keeps the JIT from dropping the loads.
     private int touched;
+
+    /** Called through an interface, each is compiled alone. As one method they pass the JIT's limits for inlining. */
+    private final Runnable[] steps = {
+        this::makeCodes, this::findBuckets, this::guessHeads, this::scanRecords, this::scanChunks, this::touchWanted
+    };
+
+    private int walking;
 
     private int event;
     private int found;
@@ -48,57 +56,102 @@ final class Lookup {
     /** Must come before the block's first {@link #turnTo}, with no tidying in between. */
     void fetch(EventBlock events) {
         block = events;
-        int count = block.size();
-        findBuckets(count);
-        touch(buckets, count, 0);
-        guessHeads(count);
-        touch(heads, count, table.layout.hasLists() ? LINE_BYTES : 0);
         wantedCount = 0;
-        int walking = checkHeads(count);
-        while ((walking = scanPieces(walking)) > 0) {
-            touch(pieces, walking, 0);
+        walking = 0;
+        for (Runnable step : steps) {
+            step.run();
         }
-        touch(wanted, wantedCount, 0);
     }
 
-    private void findBuckets(int count) {
+    private void makeCodes() {
+        for (int at = 0, count = block.size(); at < count; at++) {
+            codes[at] = Listeners.code(block.hashes[at], block.tags[at], table.salt);
+        }
+    }
+
+    private void findBuckets() {
+        int count = block.size();
         for (int at = 0; at < count; at++) {
-            Slot slot = table.of(block.hashes[at]);
-            slots[at] = slot;
-            codes[at] = slot.listeners.code(block.hashes[at], block.tags[at]);
-            buckets[at] = slot.listeners.home(codes[at]);
+            places[at] = table.placeOf(block.hashes[at]);
+            buckets[at] = slot(at).listeners.home(codes[at]);
         }
+        touch(buckets, count);
     }
 
-    private void guessHeads(int count) {
+    private void guessHeads() {
+        int count = block.size();
         for (int at = 0; at < count; at++) {
             numbers[at] = Listeners.guess(buckets[at], codes[at]);
-            heads[at] = slots[at].listeners.head(numbers[at]);
+            heads[at] = slot(at).listeners.head(numbers[at]);
+        }
+        if (table.layout.hasLists()) {
+            touchRecords(count);
+        } else {
+            touch(heads, count);
         }
     }
 
-    /** Returns how many events have a list to search. */
-    private int checkHeads(int count) {
-        int walking = 0;
-        for (int at = 0; at < count; at++) {
-            Slot slot = slots[at];
-            if ((Head.difference(heads[at], block.hashes[at], block.tags[at]) & -numbers[at] >> (Integer.SIZE - 1))
-                    != 0) {
-                numbers[at] = slot.listeners.find(block.hashes[at], block.tags[at]);
-                heads[at] = slot.listeners.head(numbers[at]);
+    private void scanRecords() {
+        for (int at = 0, count = block.size(); at < count; at++) {
+            long head = heads[at];
+            if ((Head.difference(head, block.hashes[at], block.tags[at]) & (-numbers[at] >> (Integer.SIZE - 1))) != 0) {
+                numbers[at] = slot(at).listeners.find(block.hashes[at], block.tags[at]);
+                heads[at] = head = slot(at).listeners.head(numbers[at]);
             }
-            clearAt[at] = Head.listed(heads[at]);
-            if (clearAt[at] == Head.UNPACKED) {
+            int listed = Head.listed(head);
+            if (listed == Head.UNPACKED) {
                 clearAt[at] = MUST_SEARCH;
-                wantUnpacked(slot, at);
+                wantUnpacked(slot(at), at);
             } else {
+                clearAt[at] = listed;
                 patterns[at] = EventLists.pattern(block.ids[at], block.key(at, keyIndex));
-                want(slot.lists.nextRest(heads[at]));
-                pieces[walking] = EventLists.firstPiece(heads[at]);
-                walkers[walking++] = at;
+                wantRoom(slot(at), at, listed);
+                walking = scan(at, EventLists.firstPiece(head), walking);
             }
         }
-        return walking;
+    }
+
+    private void scanChunks() {
+        for (int left = walking; left > 0; ) {
+            for (int walker = 0; walker < left; walker++) {
+                pieces[walker] = slot(walkers[walker]).lists.piece(links[walker]);
+            }
+            touch(pieces, left);
+            int goingOn = 0;
+            for (int walker = 0; walker < left; walker++) {
+                goingOn = scan(walkers[walker], pieces[walker], goingOn);
+            }
+            left = goingOn;
+        }
+    }
+
+    /** Compares one piece of an event's list. If the list goes on, it adds to the walkers, and returns their number. */
+    private int scan(int at, long piece, int goingOn) {
+        long matches = EventLists.compare(piece, patterns[at]);
+        if (matches != 0) {
+            clearAt[at] = MUST_SEARCH;
+            want(EventLists.restOfMatch(piece, matches));
+        }
+        int link = EventLists.link(piece);
+        walkers[goingOn] = at;
+        links[goingOn] = link;
+        return goingOn + (-link >>> (Integer.SIZE - 1));
+    }
+
+    /** A store that misses the cache holds up the stores after it, so the place of the event is fetched too. */
+    private void wantRoom(Slot slot, int at, int listed) {
+        if (numbers[at] == NONE) {
+            wantTwoLines(slot.listeners.records.upcoming());
+        } else if (EventLists.needsChunk(listed)) {
+            wantTwoLines(slot.lists.chunks.upcoming());
+        } else {
+            want(slot.lists.endOfNextRest(heads[at]));
+        }
+    }
+
+    private void wantTwoLines(long address) {
+        want(address);
+        want(address + LINE_BYTES);
     }
 
     private void wantUnpacked(Slot slot, int at) {
@@ -120,40 +173,34 @@ final class Lookup {
         }
     }
 
-    /** Compares one piece of each list, and returns how many lists go on. */
-    private int scanPieces(int walking) {
-        int goingOn = 0;
-        for (int walker = 0; walker < walking; walker++) {
-            int at = walkers[walker];
-            long piece = pieces[walker];
-            long matches = EventLists.compare(piece, patterns[at]);
-            if (matches != 0) {
-                clearAt[at] = MUST_SEARCH;
-                want(EventLists.restOfMatch(piece, matches));
-            }
-            int link = EventLists.link(piece);
-            walkers[goingOn] = at;
-            pieces[goingOn] = link;
-            goingOn += -link >>> (Integer.SIZE - 1);
-        }
-        for (int walker = 0; walker < goingOn; walker++) {
-            pieces[walker] = slots[walkers[walker]].lists.piece((int) pieces[walker]);
-        }
-        return goingOn;
-    }
-
     private void want(long address) {
         wanted[wantedCount] = address;
         wantedCount = Math.min(wantedCount + 1, MOST_WANTED);
     }
 
-    /** A neighbouring line costs half as much if it is asked for at the same time. */
-    private void touch(long[] addresses, int count, int neighbour) {
+    private void touchWanted() {
+        touch(wanted, wantedCount);
+    }
+
+    private void touch(long[] addresses, int count) {
         int sum = 0;
         for (int at = 0; at < count; at++) {
-            sum += Memory.getByte(addresses[at], 0) + Memory.getByte(addresses[at], neighbour);
+            sum += Memory.getByte(addresses[at], 0);
         }
         touched += sum;
+    }
+
+    /** A neighbouring line costs half as much if it is asked for at the same time. */
+    private void touchRecords(int count) {
+        int sum = 0;
+        for (int at = 0; at < count; at++) {
+            sum += Memory.getByte(heads[at], 0) + Memory.getByte(heads[at], LINE_BYTES);
+        }
+        touched += sum;
+    }
+
+    private Slot slot(int at) {
+        return table.at(places[at]);
     }
 
     /** Returns the minute of the day in which the event's id was counted, or a negative number. */
@@ -161,7 +208,7 @@ final class Lookup {
         event = at;
         if (numbers[at] == NONE) {
             // The guess may have missed the listener, or an earlier event of the block may have entered it.
-            setListener(slots[at].listeners.find(block.hashes[at], block.tags[at]));
+            setListener(slot(at).listeners.find(block.hashes[at], block.tags[at]));
         }
         found = Head.listed(heads[at]) == clearAt[at] ? 0 : search(block.ids[at]);
         return ~found;
@@ -176,17 +223,27 @@ final class Lookup {
         return found;
     }
 
-    /** Enters the listener if need be. */
-    void setCapState(long state) {
-        if (numbers[event] == NONE) {
-            setListener(slots[event].enter(block.hashes[event], block.tags[event]));
+    /** Stores the listener's cap state, and the event if it counted. */
+    void write(long capState, boolean counted, int minute) {
+        if (counted) {
+            add(capState, block.ids[event], block.key(event, keyIndex), minute);
+        } else if (capState != capState()) {
+            setCapState(slot(event), capState);
         }
-        slots[event].setCapState(heads[event], state);
     }
 
-    void count(long capState, int minute) {
-        setCapState(capState);
-        slots[event].add(numbers[event], heads[event], block.ids[event], block.key(event, keyIndex), found, minute);
+    private void add(long capState, long id, int key, int minute) {
+        Slot slot = slot(event);
+        setCapState(slot, capState);
+        slot.add(numbers[event], heads[event], id, key, found, minute);
+    }
+
+    /** Enters the listener if need be. */
+    private void setCapState(Slot slot, long state) {
+        if (numbers[event] == NONE) {
+            setListener(slot.enter(block.hashes[event], block.tags[event]));
+        }
+        slot.setCapState(heads[event], state);
     }
 
     boolean wasTallied() {
@@ -195,17 +252,15 @@ final class Lookup {
 
     /** Records a capped event under the complement of its id, so that it is no duplicate if it comes again. */
     void noteTallied(int minute) {
-        setCapState(capState());
-        int kept = EventLists.UNCOUNTED | (table.layout.bounded() ? minute : 0);
-        slots[event].add(numbers[event], heads[event], ~block.ids[event], 0, 0, kept);
+        add(capState(), ~block.ids[event], 0, EventLists.UNCOUNTED | (table.layout.bounded() ? minute : 0));
     }
 
     private int search(long id) {
-        return slots[event].search(numbers[event], heads[event], id, block.key(event, keyIndex));
+        return slot(event).search(numbers[event], heads[event], id, block.key(event, keyIndex));
     }
 
     private void setListener(int number) {
         numbers[event] = number;
-        heads[event] = slots[event].listeners.head(number);
+        heads[event] = slot(event).listeners.head(number);
     }
 }

@@ -31,6 +31,7 @@ final class PagePool implements AutoCloseable {
     private final BitSet gaps = new BitSet();
     private final BitSet keptForDumps = new BitSet();
     private final List<Dump> dumps = new ArrayList<>();
+    private boolean beingDumped;
     private boolean closed;
 
     /** Returns the number of a page of zeros. */
@@ -67,21 +68,23 @@ final class PagePool implements AutoCloseable {
 
     /** Must precede each change to bytes that mattered before it. They lie within one page. */
     void beforeWrite(long address, int bytes) {
-        for (int dump = 0; dump < dumps.size(); dump++) {
-            dumps.get(dump).beforeWrite(address, bytes);
+        if (beingDumped) {
+            dumps.forEach(dump -> dump.beforeWrite(address, bytes));
         }
     }
 
     boolean isBeingDumped() {
-        return !dumps.isEmpty();
+        return beingDumped;
     }
 
     void beginDump(Dump dump) {
         dumps.add(dump);
+        beingDumped = true;
     }
 
     void endDump(Dump dump) {
         if (dumps.remove(dump) && dumps.isEmpty()) {
+            beingDumped = false;
             gaps.or(keptForDumps);
             keptForDumps.clear();
             if (closed) {

@@ -182,8 +182,8 @@ final class PlayFilter {
 
     long line(long head, int filter, int key) {
         long spread = Integer.toUnsignedLong(key);
-        return lines.address(
-                Memory.getInt(describe(head, filter), 0) + (int) ((spread * lineCount(head, filter)) >>> Integer.SIZE));
+        long line = Memory.getInt(describe(head, filter), 0) + ((spread * lineCount(head, filter)) >>> Integer.SIZE);
+        return lines.at(LINE_BYTES * line);
     }
 
     private void makeRoom(long head, int inNewest, int minute) {

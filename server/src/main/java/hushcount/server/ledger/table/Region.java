@@ -9,6 +9,7 @@ import java.util.Arrays;
 /** An array of equal units that grows at its end, in pages. Units refer to each other by number, never by address. */
 final class Region {
     private static final int RECIPROCAL_BITS = 40;
+    private static final int MOST_FORESEEN = 64;
 
     final PagePool pool;
     private final int unitBytes;
@@ -20,6 +21,7 @@ final class Region {
     private int[] numbers = {};
     private int pages;
     private int size;
+    private int foreseen;
 
     Region(PagePool pool, int unitBytes) {
         this.pool = pool;
@@ -42,6 +44,11 @@ final class Region {
         return pageAddress(page) + (unit - page * perPage) * (long) unitBytes;
     }
 
+    /** A quicker {@link #address}, by bytes from the start, if the size of a unit is a power of two. */
+    long at(long offset) {
+        return pageAddress((int) (offset >>> PAGE_BITS)) | (offset & (PAGE_BYTES - 1));
+    }
+
     /** Appends units of zeros, and returns the number of the first. */
     int add(int units) {
         int first = size;
@@ -50,6 +57,12 @@ final class Region {
             addPage();
         }
         return first;
+    }
+
+    /** Where one of the next units will probably lie, and a further one with each call. It is always safe to read. */
+    long upcoming() {
+        foreseen = foreseen < size || foreseen > size + MOST_FORESEEN ? size : foreseen + 1;
+        return foreseen < pages * perPage ? address(foreseen) : pool.address(0);
     }
 
     private void addPage() {

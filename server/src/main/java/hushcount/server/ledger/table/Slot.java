@@ -80,9 +80,9 @@ final class Slot {
         return layout.hasLists() ? 0 : Head.UNPACKED;
     }
 
-    /** It covers a dump's need to know of the head's other changes for the same event, so it comes before them. */
+    /** It also tells dumps of the head and the list's link, so it comes before an event's other changes. */
     void setCapState(long head, long state) {
-        pool.beforeWrite(head, Head.BYTES);
+        pool.beforeWrite(head, layout.hasLists() ? Head.BYTES + Integer.BYTES : Head.BYTES);
         Head.setCapState(head, state);
     }
 
@@ -196,7 +196,9 @@ final class Slot {
         EventLists old = lists;
         lists = new EventLists(pool);
         for (int listener = 0; listener < listeners.size(); listener++) {
-            lists.adopt(listeners.head(listener), old);
+            if (Head.listed(listeners.head(listener)) != Head.UNPACKED) {
+                lists.adopt(listeners.head(listener), old);
+            }
         }
         old.chunks.clear();
         return true;

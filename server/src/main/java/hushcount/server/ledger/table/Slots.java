@@ -21,10 +21,14 @@ final class Slots implements AutoCloseable {
 
     final Layout layout;
     private final PagePool pool = new PagePool();
-    private final long salt;
+    final long salt;
     private final List<Slot> slots = new ArrayList<>();
     /** For each equal step of hashes from the first, the place of the slot in which it begins. */
-    private final int[] guide = new int[1 << GUIDE_BITS];
+    private final char[] guide = new char[1 << GUIDE_BITS];
+    /** The slots again, and their last hashes, as the look-ups of events read them. */
+    private Slot[] byPlace = {};
+
+    private long[] lastHashes = {};
 
     private int guideShift;
     private long firstHash;
@@ -49,12 +53,16 @@ final class Slots implements AutoCloseable {
 
     /** The hash must be in the table's range. */
     Slot of(long hash) {
-        return slots.get(placeOf(hash));
+        return at(placeOf(hash));
     }
 
-    private int placeOf(long hash) {
+    Slot at(int place) {
+        return byPlace[place];
+    }
+
+    int placeOf(long hash) {
         int place = guide[(int) ((hash - firstHash) >>> guideShift)];
-        while (!slots.get(place).range.contains(hash)) {
+        while (Long.compareUnsigned(hash, lastHashes[place]) > 0) {
             place++;
         }
         return place;
@@ -142,6 +150,8 @@ final class Slots implements AutoCloseable {
     }
 
     private void drawGuide() {
+        byPlace = slots.toArray(Slot[]::new);
+        lastHashes = slots.stream().mapToLong(slot -> slot.range.last()).toArray();
         firstHash = slots.getFirst().range.first();
         long span = last().range.last() - firstHash;
         guideShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(span) - GUIDE_BITS);
@@ -149,7 +159,7 @@ final class Slots implements AutoCloseable {
             while (!slots.get(place).range.contains(firstHash + ((long) step << guideShift))) {
                 place++;
             }
-            guide[step] = place;
+            guide[step] = (char) place;
         }
     }
 }

@@ -91,6 +91,7 @@ class LargeCapsTest {
     void aListenersVerdictsDoNotDependOnTheOthers() {
         Caps caps = new Caps(2_500, 2, 0, Repeats.SPACED);
         Listening listening = new Listening(100, 3_000, 0, MINUTES, true);
+        int user = 57;
         List<Event> own = new ArrayList<>();
         List<Verdict> seen = new ArrayList<>();
         SplittableRandom random = new SplittableRandom(1);
@@ -98,17 +99,17 @@ class LargeCapsTest {
                 Ledger inCrowd = empty()) {
             for (int minute = FIRST; minute < FIRST + MINUTES; minute++) {
                 List<Event> all = listening.eventsIn(minute);
-                all.stream().filter(event -> event.user() == 0).forEach(own::add);
+                all.stream().filter(event -> event.user() == user).forEach(own::add);
                 Event old = own.get(Math.max(0, own.size() - 1 - random.nextInt(400)));
-                all.add(new Event(0, old.id(), Minutes.startMillis(minute), old.track()));
+                all.add(new Event(user, old.id(), Minutes.startMillis(minute), old.track()));
                 List<Verdict> crowded = judge(inCrowd, caps, minute, all);
                 List<Verdict> lone = judge(
                         alone,
                         caps,
                         minute,
-                        all.stream().filter(event -> event.user() == 0).toList());
+                        all.stream().filter(event -> event.user() == user).toList());
                 assertThat(IntStream.range(0, all.size())
-                                .filter(index -> all.get(index).user() == 0)
+                                .filter(index -> all.get(index).user() == user)
                                 .mapToObj(crowded::get))
                         .containsExactlyElementsOf(lone);
                 seen.add(lone.getLast());
@@ -141,7 +142,6 @@ class LargeCapsTest {
         try (Ledger ledger = empty()) {
             for (int step = 0; step < bytes.length; step++) {
                 judge(ledger, new Caps(2_600, 4, 0), FIRST + step, listening.eventsIn(FIRST + step));
-                while (ledger.tidy()) {}
                 bytes[step] = ledger.listenerBytes();
             }
         }
@@ -171,6 +171,7 @@ class LargeCapsTest {
                     .getFirst();
             IntStream.range(0, some.size()).mapToObj(verdicts::verdict).forEach(all::add);
         }
+        while (ledger.tidy()) {}
         return all;
     }
 }
