@@ -13,7 +13,9 @@ enum Scenario {
     /** At a large delta the guarantee is tight for events that a few thousand trials can see. */
     ONE_PLAY(plain(new Caps(1, 1, 0)), 0),
     REPEATS(plain(new Caps(4, 2, 0)), 0),
-    DEFAULTS(Parameters.DEFAULT, 0),
+    /** The first day's caps without pacing, so that the target can spend all its points before the crash. */
+    DEFAULTS(Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed()), 0),
+    SELF_SET(Parameters.DEFAULT, 0),
     /** Repeats that get the spaced discount, and one that arrives after a later one. */
     SPACED_WITH_ROLLUP(
             Parameters.of(

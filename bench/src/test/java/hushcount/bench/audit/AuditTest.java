@@ -39,6 +39,13 @@ class AuditTest {
         assertThat(defaults.attack(Bug.CAP_OFF_BY_ONE).shift()).isGreaterThan(defaults.allowedShift());
     }
 
+    /** Pacing puts some of its points off, so it gets less close. */
+    @Test
+    void underSelfSetCapsThatListenerFitsTheBudgetToo() {
+        Audit selfSet = new Audit(Scenario.SELF_SET);
+        assertThat(selfSet.attack(Bug.NONE).shift()).isBetween(0.85 * selfSet.allowedShift(), selfSet.allowedShift());
+    }
+
     /** The answers are scipy's beta.ppf(risk, hits, trials - hits + 1). */
     @ParameterizedTest
     @CsvSource({

@@ -117,7 +117,9 @@ final class CapPlanner {
         long smallest = holders.stream().min(Long::compare).orElse(0L);
         int copies = state.topology().ledgers().getFirst().placement().target().size();
         return new CapChooser.Memory(
-                new MemoryShares(smallest).plannedForListeners() * holders.size() / copies, ListenerBytes::atMost);
+                new MemoryShares(smallest).plannedForListeners() * holders.size() / copies,
+                (day, events) ->
+                        ListenerBytes.atMost(day, state.policy().settings().lateness(), events));
     }
 
     private static Caps capsOf(Day day) {

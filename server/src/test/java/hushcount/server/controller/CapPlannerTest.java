@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.env.Environment;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Parameters;
+import hushcount.server.cluster.AdminRequest;
 import hushcount.server.config.Minutes;
+import hushcount.server.config.Settings;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.ledger.table.ListenerBytes;
@@ -21,6 +23,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster's first whole day has a plan, and the next one's is due. */
 class CapPlannerTest {
@@ -103,16 +107,19 @@ class CapPlannerTest {
         assertThat(afterSeconds(11)).contains(Parameters.DEFAULT);
     }
 
-    @Test
-    void theCapsAreWhatTheNodesConfiguredMemoryHolds() {
-        long listeners = 300_000;
+    @ParameterizedTest
+    @ValueSource(ints = {1, 24})
+    void theCapsAreWhatTheNodesConfiguredMemoryHolds(int latenessHours) {
+        long listeners = 150_000;
+        Duration lateness = Duration.ofHours(latenessHours);
+        cluster.order(new AdminRequest.ApplyConfig(new Settings(Parameters.DEFAULT, lateness, Duration.ZERO, 0)));
         publish(Activity.MINUTE + 1);
         assertThat(afterSeconds(0)).isEmpty();
 
         Parameters day = answeredWith(listeners);
 
         // Each of the three nodes has a copy of every listener.
-        assertThat(listeners * ListenerBytes.atMost(day, day.caps().points()))
+        assertThat(listeners * ListenerBytes.atMost(day, lateness, day.caps().points()))
                 .isBetween(PaperCluster.MEMORY_BYTES / 4, PaperCluster.MEMORY_BYTES * 2 / 5);
     }
 }

@@ -1,6 +1,7 @@
 package hushcount.server.ledger.table;
 
 import hushcount.privacy.Parameters;
+import java.time.Duration;
 import java.util.stream.IntStream;
 
 /** What a listener's day takes in one copy of the tables, for planning. It reads no table. */
@@ -21,15 +22,16 @@ public final class ListenerBytes {
 
     /**
      * For a listener whose counted events all have keys of their own, which takes the most. With large caps it holds for
-     * the mean of many listeners at the day's peak, and for a lateness of up to an hour.
+     * the mean of many listeners at the day's peak.
      */
-    public static long atMost(Parameters day, int countedEvents) {
+    public static long atMost(Parameters day, Duration lateness, int countedEvents) {
+        double liveShare = Math.clamp(LIVE_SHARE * lateness.toMinutes() / 60, LIVE_SHARE, 1);
         return (long) IntStream.range(0, day.keys().size())
-                .mapToDouble(key -> IN_INDEX + inTable(Layout.of(day, key), countedEvents))
+                .mapToDouble(key -> IN_INDEX + inTable(Layout.of(day, key), liveShare, countedEvents))
                 .sum();
     }
 
-    private static double inTable(Layout layout, int events) {
+    private static double inTable(Layout layout, double liveShare, int events) {
         if (!layout.hasLists()) {
             return Head.BYTES + PER_ENTRY * events;
         }
@@ -38,7 +40,7 @@ public final class ListenerBytes {
             return listed;
         }
         double perEvent =
-                layout.bounded() ? PER_FILTERED_PLAY + (layout.ids() ? LIVE_SHARE * PER_ENTRY : 0) : 2 * PER_ENTRY;
+                layout.bounded() ? PER_FILTERED_PLAY + (layout.ids() ? liveShare * PER_ENTRY : 0) : 2 * PER_ENTRY;
         // Every listener passes through a full list.
         return Math.max(listed, Head.RECORD_BYTES + perEvent * events);
     }
