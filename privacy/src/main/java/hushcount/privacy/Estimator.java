@@ -53,9 +53,9 @@ public final class Estimator {
     /** A measured share's variance depends on the share. Starting from the prior's, it settles in so many rounds. */
     private static final int ROUNDS = 3;
 
-    /** A day's published tallies of everyone, or of one group. */
+    /** A day's published values of some reserved keys, such as the tiers of one group's tallies. */
     public interface Published {
-        long tally(int tier, int minute);
+        long tally(int position, int minute);
     }
 
     /**
@@ -87,16 +87,27 @@ public final class Estimator {
     private final Calibration calibration;
     private final int keyIndex;
     private final TallyReader tallies;
+    private final HeavyListening heavyListening;
     private final @Nullable Estimator ofAll;
     private final Map<Integer, Day> days = new HashMap<>();
     private final Map<Integer, Scaling> periods = new HashMap<>();
 
-    /** For the main key or a rollup, from the tallies over everyone. It serves keys that belong to no group. */
-    public Estimator(Calibration calibration, int keyIndex, Published everyones) {
-        this(calibration, keyIndex, everyones, null);
+    /**
+     * For the main key or a rollup, from the tallies over everyone. It serves keys that belong to no group.
+     *
+     * @param activity the values of {@link HeavyListening#keys}
+     */
+    public Estimator(Calibration calibration, int keyIndex, Published everyones, Published activity) {
+        this(calibration, keyIndex, everyones, new HeavyListening(calibration, activity), null);
     }
 
-    private Estimator(Calibration calibration, int keyIndex, Published published, @Nullable Estimator ofAll) {
+    private Estimator(
+            Calibration calibration,
+            int keyIndex,
+            Published published,
+            HeavyListening heavyListening,
+            @Nullable Estimator ofAll) {
+        this.heavyListening = heavyListening;
         this.calibration = calibration;
         this.keyIndex = keyIndex;
         this.ofAll = ofAll;
@@ -110,7 +121,7 @@ public final class Estimator {
     }
 
     public Estimator ofGroup(Published groups) {
-        return new Estimator(calibration, keyIndex, groups, this);
+        return new Estimator(calibration, keyIndex, groups, heavyListening, this);
     }
 
     /** The last minute so far that ends a span of 32; early in the day, when that would be too far back, the minute. */
@@ -178,7 +189,7 @@ public final class Estimator {
             double usedShare = 1 / (1 + trend.ratio());
             Belief prior = loosened(everyones == null ? new Belief(usedShare, kept.variance()) : everyones.keptLately);
             Belief lately = keptShare(halfway(minute), minute, prior);
-            boolean fallsShort = (everyones != null && everyones.fallsShort)
+            boolean fallsShort = (everyones != null ? everyones.fallsShort : isUnconfirmed(trend.ratio(), minute))
                     || tallies.surelyExceeds(MOST_SHORTFALL * (1 + trend.ratio()) - 1, minute);
             boolean frozen = fallsShort || isFrozen(kept, kept) || isFrozen(lately, kept);
             double anchorVariance = square(calibration.stddev(keyIndex, anchor(minute))
@@ -186,6 +197,13 @@ public final class Estimator {
             Scaling scaling = scaling(trend.ratio(), kept, tallies.overflow(minute, 1 / kept.mean() - 1), frozen);
             return new Day(trend, kept, lately, scaling, anchorVariance, fallsShort);
         });
+    }
+
+    /** Where many listeners are known to be far past the caps, it is for the tallies to show that a ratio is not too low. */
+    private boolean isUnconfirmed(double ratio, int minute) {
+        Belief measured = tallies.through(minute).ratio();
+        return (heavyListening.isCommon(anchor(minute)) || heavyListening.isCommon(minute))
+                && 1 + measured.mean() + Interval.Z_95 * measured.stddev() > MOST_SHORTFALL * (1 + ratio);
     }
 
     private Scaling scalingBetween(int since, int minute) {

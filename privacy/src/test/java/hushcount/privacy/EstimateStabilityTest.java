@@ -58,7 +58,8 @@ class EstimateStabilityTest {
         for (int day = 0; day < DAYS; day++) {
             Publisher publisher = new Publisher(new DayPlan(Fixtures.DAY + day, CALIBRATION, Fixtures.SECRET));
             long[] counts = Fixtures.published(publisher, Fixtures.key(1), exact.clone());
-            Estimator estimator = new Estimator(CALIBRATION, 0, tallies(publisher, List.of(), counted, capped, 1))
+            Estimator estimator = new Estimator(
+                            CALIBRATION, 0, tallies(publisher, List.of(), counted, capped, 1), (_, _) -> 0)
                     .ofGroup(tallies(publisher, List.of("US"), counted, capped, 0.2));
             long[] estimates = IntStream.range(0, MINUTES)
                     .mapToLong(minute -> estimator

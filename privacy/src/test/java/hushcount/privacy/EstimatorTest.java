@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EstimatorTest {
     private static final int MINUTE = 655;
@@ -17,7 +18,7 @@ class EstimatorTest {
     private static final Calibration CALIBRATION = Calibration.of(PARAMETERS);
     private static final TallyRule RULE = new TallyRule(PARAMETERS, 0);
 
-    private final Estimator ofAll = new Estimator(CALIBRATION, 0, tallies(1e9, 1.02e9, 2.5e8, 2.55e8));
+    private final Estimator ofAll = new Estimator(CALIBRATION, 0, tallies(1e9, 1.02e9, 2.5e8, 2.55e8), (_, _) -> 0);
 
     /** Tallies of so many counted and capped events, before the present minute and at it. */
     private static Estimator.Published tallies(double counted, double countedNow, double capped, double cappedNow) {
@@ -50,7 +51,7 @@ class EstimatorTest {
 
     @Test
     void aSuddenFloodOfCappedEventsIsFollowed() {
-        assertThat(refused(new Estimator(CALIBRATION, 0, tallies(1e9, 1e9, 0, 5e8))))
+        assertThat(refused(new Estimator(CALIBRATION, 0, tallies(1e9, 1e9, 0, 5e8), (_, _) -> 0)))
                 .isCloseTo(1 / 3.0, within(0.001));
     }
 
@@ -63,7 +64,8 @@ class EstimatorTest {
 
     @Test
     void withoutNoiseOrCappedEventsTheEstimateIsTheCount() {
-        Estimator exact = new Estimator(Calibration.of(PARAMETERS.withEpsilon(1e7)), 0, tallies(30, 90, 0, 0));
+        Estimator exact =
+                new Estimator(Calibration.of(PARAMETERS.withEpsilon(1e7)), 0, tallies(30, 90, 0, 0), (_, _) -> 0);
         assertThat(LongStream.of(0, 7, 8, 1L << 40)
                         .map(count -> exact.total(MINUTE, count / 2, count).value()))
                 .containsExactly(0L, 7L, 8L, 1L << 40);
@@ -74,8 +76,8 @@ class EstimatorTest {
     void aLargeKeysIntervalAllowsForBiasWhereEventsAreRefused() {
         Estimate estimate = ofAll.total(MINUTE, 1_000_000L, 1_020_000);
         assertThat((double) estimate.high() / estimate.value()).isBetween(1.04, 1.2);
-        Estimate uncapped =
-                new Estimator(CALIBRATION, 0, tallies(1e9, 1.02e9, 0, 0)).total(MINUTE, 1_000_000L, 1_020_000);
+        Estimate uncapped = new Estimator(CALIBRATION, 0, tallies(1e9, 1.02e9, 0, 0), (_, _) -> 0)
+                .total(MINUTE, 1_000_000L, 1_020_000);
         assertThat((double) uncapped.high() / uncapped.value()).isBetween(1.0, 1.003);
     }
 
@@ -111,6 +113,15 @@ class EstimatorTest {
         assertThat(total.high() < day.raw(MINUTES - 1)).isEqualTo(flagged);
         assertThat(total.saturated()).isEqualTo(flagged);
         assertThat(day.change(1379, 1439).saturated()).isEqualTo(flagged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 4000, 8000, 15_000, 30_000})
+    void heavyListenersEstimateIsBoundedOrFlaggedInAnAudienceTooSmallForTheTallies(int listeners) {
+        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT), 2016, listeners);
+        assertThat(IntStream.of(655, 719, 1000, MINUTES - 1))
+                .allMatch(minute ->
+                        day.total(minute).saturated() || day.total(minute).high() >= day.raw(minute));
     }
 
     @Test

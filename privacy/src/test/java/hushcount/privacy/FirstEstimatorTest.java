@@ -22,7 +22,7 @@ class FirstEstimatorTest {
             long[][] everyones = {series(pace, 20_000), series(pace / 3, 20_000)};
             long[][] groups = {series(pace / 5, 7000), series(pace / 10, 7000)};
             long[] key = series(pace / 50, 200);
-            Estimator ofAll = new Estimator(FIRST, 0, (tier, minute) -> everyones[tier][minute]);
+            Estimator ofAll = new Estimator(FIRST, 0, (tier, minute) -> everyones[tier][minute], (_, _) -> 0);
             Estimator ofGroup = ofAll.ofGroup((tier, minute) -> groups[tier][minute]);
             for (int minute = 0; minute < MINUTES; minute++) {
                 long atAnchor = key[Estimator.anchor(minute)];

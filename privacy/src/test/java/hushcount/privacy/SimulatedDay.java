@@ -20,8 +20,14 @@ final class SimulatedDay {
     private final Estimator estimator;
 
     SimulatedDay(Calibration calibration, int meanEvents, double listeners) {
+        this(calibration, meanEvents, listeners, Fixtures.DAY);
+    }
+
+    /** The day decides the noise. */
+    SimulatedDay(Calibration calibration, int meanEvents, double listeners, int day) {
         List<byte[]> tallyKeys = Tallies.keys(calibration.parameters(), 0, List.of());
         long[][] tallies = new long[tallyKeys.size()][MINUTES];
+        long[][] activity = new long[Activity.LEVELS][MINUTES];
         long[] all = new long[MINUTES];
         long[] counted = new long[MINUTES];
         SplittableRandom random = new SplittableRandom(1);
@@ -36,20 +42,28 @@ final class SimulatedDay {
                 admission.keyStates[0] = 0;
                 long id = random.nextLong();
                 boolean fits = admission.fit(minute, id) == CapRule.Fit.FITS;
-                admission.ask(minute, _ -> {});
+                admission.ask(minute, level -> activity[level][minute]++);
                 int countedKeys = fits ? admission.count(minute, id) : 0;
                 all[minute]++;
                 counted[minute] += countedKeys;
                 admission.tally(countedKeys, id, hash, (_, tier) -> tallies[tier][minute]++);
             }
         }
-        Publisher publisher = Fixtures.publisher(calibration);
+        Publisher publisher = new Publisher(new DayPlan(day, calibration, Fixtures.SECRET));
         double scale = listeners / SAMPLE;
         raw = running(all, scale * KEY_SHARE);
         counts = Fixtures.published(publisher, Fixtures.key(1), running(counted, scale * KEY_SHARE));
         Arrays.setAll(
                 tallies, tier -> Fixtures.published(publisher, tallyKeys.get(tier), running(tallies[tier], scale)));
-        estimator = new Estimator(calibration, 0, (tier, minute) -> tallies[tier][minute]);
+        Arrays.setAll(
+                activity,
+                level -> Fixtures.published(publisher, Activity.keys().get(level), running(activity[level], scale)));
+        List<Integer> levels = HeavyListening.levels(calibration.parameters());
+        estimator = new Estimator(
+                calibration,
+                0,
+                (tier, minute) -> tallies[tier][minute],
+                (position, minute) -> activity[levels.get(position)][minute]);
     }
 
     private static long[] running(long[] byMinute, double scale) {

@@ -5,6 +5,7 @@ import static hushcount.privacy.Tree.MINUTES;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Estimate;
 import hushcount.privacy.Estimator;
+import hushcount.privacy.HeavyListening;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
@@ -13,10 +14,12 @@ import hushcount.privacy.Tallies;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** What analysts would read of a trial's keys, from the product's own noise, listing and estimates. One per thread. */
 public final class Releases {
+    private final Trial trial;
     private final TallySource tallySource;
     private final Simulation simulation;
     private final int bounding;
@@ -43,6 +46,7 @@ public final class Releases {
 
     Releases(Simulation simulation, Trial trial, TallySource tallySource) {
         this.simulation = simulation;
+        this.trial = trial;
         this.tallySource = tallySource;
         bounding = simulation.indexOf(trial);
         keyIndex = trial.keyIndex();
@@ -136,7 +140,7 @@ public final class Releases {
         Estimator estimator = estimators.get(group);
         if (estimator == null) {
             estimator = group == simulation.groups()
-                    ? new Estimator(calibration, keyIndex, tallies(0, group, List.of()))
+                    ? new Estimator(calibration, keyIndex, tallies(0, group, List.of()), activity())
                     : estimatorOf(simulation.groups())
                             .ofGroup(tallies(group, group + 1, List.of(Integer.toString(group))));
             estimators.put(group, estimator);
@@ -145,12 +149,24 @@ public final class Releases {
     }
 
     private Estimator.Published tallies(int firstGroup, int endGroup, List<String> name) {
-        List<byte[]> keys = Tallies.keys(calibration.parameters(), keyIndex, name);
-        long[][] tallies = new long[keys.size()][];
-        for (int tier = 0; tier < tallies.length; tier++) {
-            tallies[tier] = tallySource.tally(firstGroup, endGroup, tier, simulation.scale());
-            publisher.publishSeries(keys.get(tier), 0, keys.get(tier).length, 0, MINUTES - 1, tallies[tier]);
+        return published(
+                Tallies.keys(calibration.parameters(), keyIndex, name),
+                tier -> tallySource.tally(firstGroup, endGroup, tier, simulation.scale()));
+    }
+
+    private Estimator.Published activity() {
+        List<Integer> levels = HeavyListening.levels(calibration.parameters());
+        return published(
+                HeavyListening.keys(calibration.parameters()),
+                position -> trial.activity(levels.get(position), simulation.scale()));
+    }
+
+    private Estimator.Published published(List<byte[]> keys, IntFunction<long[]> exact) {
+        long[][] series = new long[keys.size()][];
+        for (int position = 0; position < series.length; position++) {
+            series[position] = exact.apply(position);
+            publisher.publishSeries(keys.get(position), 0, keys.get(position).length, 0, MINUTES - 1, series[position]);
         }
-        return (tier, minute) -> tallies[tier][minute];
+        return (position, minute) -> series[position][minute];
     }
 }

@@ -29,7 +29,8 @@ public final class Trial implements Bounding {
     /** By group, then tier, then minute. */
     private final AtomicLongArray tallies;
 
-    private final AtomicLongArray activity = new AtomicLongArray(Activity.LEVELS);
+    /** By level, then minute. */
+    private final AtomicLongArray activity = new AtomicLongArray(Activity.LEVELS * MINUTES);
 
     /** The seed decides the noise. */
     public Trial(Parameters parameters, Population population, long seed) {
@@ -68,7 +69,7 @@ public final class Trial implements Bounding {
             admission.keyStates[0] = mainStates[diary.firstOnMainKey(event)];
             admission.keyStates[followed] = keyStates[diary.firstOnKey(event)];
             boolean fits = admission.fit(minute, fingerprint) == CapRule.Fit.FITS;
-            admission.ask(minute, level -> activity.addAndGet(level, minute <= Activity.MINUTE ? 1 : 0));
+            admission.ask(minute, level -> activity.incrementAndGet(level * MINUTES + minute));
             int countedKeys = fits ? admission.count(minute, fingerprint) : 0;
             counted[event] = (countedKeys >>> followed & 1) != 0;
             mainStates[diary.firstOnMainKey(event)] = admission.keyStates[0];
@@ -112,13 +113,22 @@ public final class Trial implements Bounding {
                         0,
                         keys.get(level).length,
                         Activity.MINUTE,
-                        Math.round(scale * activity.get(level))))
+                        activity(level, scale)[Activity.MINUTE]))
                 .toList();
         Parameters today = plan.calibration().parameters();
         return CapChooser.choose(
                 today,
                 new CapChooser.Yesterday(today.caps(), Activity.published(plan.calibration(), published), true),
                 CapChooser.Memory.UNLIMITED);
+    }
+
+    /** The exact running number of listeners who have reached a level of {@link Activity}. */
+    long[] activity(int level, double scale) {
+        long[] counts = IntStream.range(0, MINUTES)
+                .mapToLong(minute -> activity.get(level * MINUTES + minute))
+                .toArray();
+        Simulation.accumulate(counts, scale);
+        return counts;
     }
 
     /** A tier's exact running tally over the groups from {@code first} up to {@code end}. */

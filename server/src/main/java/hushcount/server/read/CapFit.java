@@ -67,7 +67,9 @@ public final class CapFit {
         double refused = new Estimator(
                         release.calibration(),
                         0,
-                        (tier, at) -> Objects.requireNonNullElse(tallies.count(tier, midnight + at), 0L))
+                        (tier, at) -> Objects.requireNonNullElse(tallies.count(tier, midnight + at), 0L),
+                        // Activity decides only whether an estimate is saturated.
+                        (_, _) -> 0)
                 .total(minute, null, 0)
                 .refusedShare();
         return refused <= MOST_REFUSED_SHARE ? Optional.empty() : Optional.of(describe(release, refused));

@@ -1,6 +1,7 @@
 package hushcount.server.read;
 
 import hushcount.privacy.Estimator;
+import hushcount.privacy.HeavyListening;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
@@ -54,15 +55,23 @@ final class DayFigures {
     private Estimator estimatorOf(Group group) {
         Estimator estimator = byGroup.get(group);
         if (estimator == null) {
-            int first = tallyKeys.size();
-            tallyKeys.addAll(Tallies.keys(release.parameters(), group.keyIndex, group.values));
-            Estimator.Published published = (tier, minute) -> tally(first + tier, minute);
+            Estimator.Published published = want(Tallies.keys(release.parameters(), group.keyIndex, group.values));
             estimator = group.values.isEmpty()
-                    ? new Estimator(release.calibration(), group.keyIndex, published)
+                    ? new Estimator(
+                            release.calibration(),
+                            group.keyIndex,
+                            published,
+                            want(HeavyListening.keys(release.parameters())))
                     : estimatorOf(new Group(group.keyIndex, List.of())).ofGroup(published);
             byGroup.put(group, estimator);
         }
         return estimator;
+    }
+
+    private Estimator.Published want(List<byte[]> reserved) {
+        int first = tallyKeys.size();
+        tallyKeys.addAll(reserved);
+        return (position, minute) -> tally(first + position, minute);
     }
 
     /** Nothing was counted before the cluster's first minute. */
