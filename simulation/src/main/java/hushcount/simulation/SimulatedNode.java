@@ -1,4 +1,5 @@
 package hushcount.simulation;
+import hushcount.server.ledger.state.Image;
 
 import hushcount.env.Environment;
 import hushcount.server.cluster.Refusal;
