@@ -1,4 +1,5 @@
 package hushcount.simulation;
+import hushcount.privacy.Parameters;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
@@ -96,7 +97,7 @@ final class CountJudge {
         }
     }
 
-    /** Under fixed caps an event is refused only if, on one of the days that it may have been judged on, it does not fit. */
+    /** Under exact caps an event is refused only if, on one of the days that it may have been judged on, it does not fit. */
     private void judgeRefusals(List<Play> own) {
         for (Play refused : own) {
             if (refused.capped
@@ -105,7 +106,7 @@ final class CountJudge {
                     && own.stream().noneMatch(play -> play.mayBeLost)) {
                 boolean fits = plans.values().stream()
                         .allMatch(plan ->
-                                !plan.calibration().parameters().caps().selfSet()
+                                isExact(plan.calibration().parameters())
                                         && new Spending(
                                                         plan.calibration(),
                                                         0,
@@ -125,7 +126,12 @@ final class CountJudge {
         }
     }
 
-    private static List<Play> countedOn(int day, List<Play> plays) {
+    /** Pacing and the filters of large caps may refuse an event that fits. */
+private static boolean isExact(Parameters parameters) {
+return !parameters.caps().selfSet() && !parameters.hasLargeCaps();
+}
+
+private static List<Play> countedOn(int day, List<Play> plays) {
         return plays.stream()
                 .filter(play -> play.isSurelyCounted() && Minutes.day(play.minute) == day)
                 .toList();
