@@ -29,7 +29,7 @@ final class Analyst {
 
     record Download(int minute, int keyIndex, Set<List<String>> keys) {}
 
-    private record Answer(List<String> fields, boolean wholePeriod, List<Map<String, @Nullable Object>> rows) {}
+    private record Answer(List<String> fields, long readableMinutes, List<Map<String, @Nullable Object>> rows) {}
 
     private record Cell(int minute, List<String> key, String column) {}
 
@@ -126,7 +126,7 @@ final class Analyst {
         });
         Answer first = answers.putIfAbsent(question, answer);
         world.check(
-                first == null || first.equals(answer) || first.wholePeriod() != answer.wholePeriod(),
+                first == null || first.equals(answer) || first.readableMinutes() != answer.readableMinutes(),
                 Promise.P1_ONE_VALUE,
                 () -> question + " gave " + first + ", and then " + answer);
         if (question.kind() != Question.Kind.SUM && question.kind() != Question.Kind.PERIODS) {
@@ -156,7 +156,7 @@ final class Analyst {
             }
             rows.add(row);
         }
-        return new Answer(question.fields(release), question.seesWholePeriod(release), rows);
+        return new Answer(question.fields(release), question.readableMinutes(release), rows);
     }
 
     /** Different questions must agree too, wherever they show the same key and minute. */

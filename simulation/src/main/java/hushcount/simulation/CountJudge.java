@@ -128,7 +128,7 @@ final class CountJudge {
 
     /** Pacing and the filters of large caps may refuse an event that fits. */
 private static boolean isExact(Parameters parameters) {
-return !parameters.caps().selfSet() && !parameters.hasLargeCaps();
+return !parameters.caps().selfSet() && !parameters.hasLargeCaps(0);
 }
 
 private static List<Play> countedOn(int day, List<Play> plays) {

@@ -37,8 +37,8 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
     private static final int PERIOD_MINUTES = 3;
 
     /** A change rightly covers less once the day before has expired, or is lost. */
-    boolean seesWholePeriod(Release release) {
-        return release.view().standing(minute - PERIOD_MINUTES) instanceof View.Published;
+    long readableMinutes(Release release) {
+return IntStream.rangeClosed(minute - PERIOD_MINUTES, minute).filter(earlier -> release.view().standing(earlier) instanceof View.Published).count();
     }
 
     List<String> fields(Release release) {

@@ -24,8 +24,36 @@ final class Recovery {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Start(int minute, byte[] position) {}
 
-    /** Forgets whatever is not published. */
-    static Start reload(ShardStore store, View view) throws IOException {
+    /** The copy's newest file cannot be continued under the controller's plans. */
+static final class UnknownPlanException extends IOException {
+private static final long serialVersionUID = 1;
+
+UnknownPlanException(int day) {
+super("its counts of " + Minutes.formatDay(day) + " were published under a plan or secret that the controller does not have");
+}
+}
+
+/**
+ * A copy that lags saves minutes that it cannot check yet, so its file may be under a wrong secret. It is replaced only
+ * by one that matches a release: if the controller is the one that is wrong, no peer has such a file.
+ */
+static Start reloadOrReplace(ShardStore store, View view, PeerFiles peers) throws IOException {
+try {
+return reload(store, view);
+} catch (UnknownPlanException unknown) {
+if (view.progress().halted()) { throw unknown; }
+try {
+peers.fetchNewest(store, view, 0);
+} catch (IOException none) {
+unknown.addSuppressed(none);
+throw unknown;
+}
+return reload(store, view);
+}
+}
+
+/** Forgets whatever is not published. */
+private static Start reload(ShardStore store, View view) throws IOException {
         store.save(view);
         NavigableSet<Integer> days = store.directory.logs();
         store.liveDays().forEach(day -> days.add(day.identity().day()));
@@ -60,8 +88,7 @@ final class Recovery {
         boolean retained = identity.day() >= view.schedule().firstRetainedDay();
         if (identity.origin() != view.topology().origin().firstMinute()
                 || (retained && ShardStore.planOf(view, identity).isEmpty())) {
-            throw new IOException("its counts of " + Minutes.formatDay(identity.day())
-                    + " were published under a plan or secret that the controller does not have");
+            throw new UnknownPlanException(identity.day());
         }
         return new Start(commit.lastSinceEpoch() + 1, commit.position());
     }

@@ -119,7 +119,7 @@ public final class ShardCopy {
             if (fetching) {
                 peers.fetchNewest(store, view, pastMinute);
             }
-            resume(view, Recovery.reload(store, view), fetching);
+            resume(view, Recovery.reloadOrReplace(store, view, peers), fetching);
         } catch (IOException | RuntimeException | InternalError | OutOfMemoryError e) {
             failed(e, fetching);
         }
