@@ -1,9 +1,9 @@
 package hushcount.simulation;
-import hushcount.privacy.Parameters;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
 import hushcount.server.config.Minutes;
 import java.util.ArrayList;
@@ -105,33 +105,30 @@ final class CountJudge {
                     && refused.minute == Play.NOT_COUNTED
                     && own.stream().noneMatch(play -> play.mayBeLost)) {
                 boolean fits = plans.values().stream()
-                        .allMatch(plan ->
-                                isExact(plan.calibration().parameters())
-                                        && new Spending(
-                                                        plan.calibration(),
-                                                        0,
-                                                        own.stream()
-                                                                .filter(play -> play.equals(refused)
-                                                                        || play.isInDoubt()
-                                                                        || (play.isSurelyCounted()
-                                                                                && (Minutes.day(play.minute)
-                                                                                                == plan.day()
-                                                                                        || !plans.containsKey(
-                                                                                                Minutes.day(
-                                                                                                        play.minute)))))
-                                                                .toList())
-                                                .surelyFits());
+                        .allMatch(plan -> isExact(plan.calibration().parameters())
+                                && new Spending(
+                                                plan.calibration(),
+                                                0,
+                                                own.stream()
+                                                        .filter(play -> play.equals(refused)
+                                                                || play.isInDoubt()
+                                                                || (play.isSurelyCounted()
+                                                                        && (Minutes.day(play.minute) == plan.day()
+                                                                                || !plans.containsKey(
+                                                                                        Minutes.day(play.minute)))))
+                                                        .toList())
+                                        .surelyFits());
                 world.check(!fits, Promise.P4_CAPS, () -> refused + " was capped, although it fits");
             }
         }
     }
 
     /** Pacing and the filters of large caps may refuse an event that fits. */
-private static boolean isExact(Parameters parameters) {
-return !parameters.caps().selfSet() && !parameters.hasLargeCaps(0);
-}
+    private static boolean isExact(Parameters parameters) {
+        return !parameters.caps().selfSet() && !parameters.hasLargeCaps(0);
+    }
 
-private static List<Play> countedOn(int day, List<Play> plays) {
+    private static List<Play> countedOn(int day, List<Play> plays) {
         return plays.stream()
                 .filter(play -> play.isSurelyCounted() && Minutes.day(play.minute) == day)
                 .toList();

@@ -38,7 +38,9 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
 
     /** A change rightly covers less once the day before has expired, or is lost. */
     long readableMinutes(Release release) {
-return IntStream.rangeClosed(minute - PERIOD_MINUTES, minute).filter(earlier -> release.view().standing(earlier) instanceof View.Published).count();
+        return IntStream.rangeClosed(minute - PERIOD_MINUTES, minute)
+                .filter(earlier -> release.view().standing(earlier) instanceof View.Published)
+                .count();
     }
 
     List<String> fields(Release release) {

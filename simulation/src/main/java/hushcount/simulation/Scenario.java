@@ -41,8 +41,8 @@ public record Scenario(
 
     private static final List<String> SETTINGS = List.of(
             "",
-ROLLUPS,
-"[privacy]\nepsilon = 20.0\n[caps]\npoints = 1200\nper_key = 5\n",
+            ROLLUPS,
+            "[privacy]\nepsilon = 20.0\n[caps]\npoints = 1200\nper_key = 5\n",
             "[privacy]\nepsilon = 20.0\n[retention]\ndays = 1\n" + ROLLUPS,
             "[privacy]\nepsilon = 20.0\n[caps]\npoints = 12\nper_key = 2\n[time]\nlateness = \"30m\"\n",
             "[privacy]\nepsilon = 20.0\nlookups = \"listed\"\n[caps]\npoints = 14\nper_key = 3\nper_hour = 9\nrepeats = \"spaced\"\n");

@@ -1,5 +1,4 @@
 package hushcount.simulation;
-import hushcount.server.ledger.state.Image;
 
 import hushcount.env.Environment;
 import hushcount.server.cluster.Refusal;

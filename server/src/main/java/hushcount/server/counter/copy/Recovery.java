@@ -25,35 +25,38 @@ final class Recovery {
     record Start(int minute, byte[] position) {}
 
     /** The copy's newest file cannot be continued under the controller's plans. */
-static final class UnknownPlanException extends IOException {
-private static final long serialVersionUID = 1;
+    static final class UnknownPlanException extends IOException {
+        private static final long serialVersionUID = 1;
 
-UnknownPlanException(int day) {
-super("its counts of " + Minutes.formatDay(day) + " were published under a plan or secret that the controller does not have");
-}
-}
+        UnknownPlanException(int day) {
+            super("its counts of " + Minutes.formatDay(day)
+                    + " were published under a plan or secret that the controller does not have");
+        }
+    }
 
-/**
- * A copy that lags saves minutes that it cannot check yet, so its file may be under a wrong secret. It is replaced only
- * by one that matches a release: if the controller is the one that is wrong, no peer has such a file.
- */
-static Start reloadOrReplace(ShardStore store, View view, PeerFiles peers) throws IOException {
-try {
-return reload(store, view);
-} catch (UnknownPlanException unknown) {
-if (view.progress().halted()) { throw unknown; }
-try {
-peers.fetchNewest(store, view, 0);
-} catch (IOException none) {
-unknown.addSuppressed(none);
-throw unknown;
-}
-return reload(store, view);
-}
-}
+    /**
+     * A copy that lags saves minutes that it cannot check yet, so its file may be under a wrong secret. It is replaced only
+     * by one that matches a release: if the controller is the one that is wrong, no peer has such a file.
+     */
+    static Start reloadOrReplace(ShardStore store, View view, PeerFiles peers) throws IOException {
+        try {
+            return reload(store, view);
+        } catch (UnknownPlanException unknown) {
+            if (view.progress().halted()) {
+                throw unknown;
+            }
+            try {
+                peers.fetchNewest(store, view, 0);
+            } catch (IOException none) {
+                unknown.addSuppressed(none);
+                throw unknown;
+            }
+            return reload(store, view);
+        }
+    }
 
-/** Forgets whatever is not published. */
-private static Start reload(ShardStore store, View view) throws IOException {
+    /** Forgets whatever is not published. */
+    private static Start reload(ShardStore store, View view) throws IOException {
         store.save(view);
         NavigableSet<Integer> days = store.directory.logs();
         store.liveDays().forEach(day -> days.add(day.identity().day()));
