@@ -85,6 +85,11 @@ On nine local nodes with two paused, so that 6 of 18 shards were stuck, one run 
 | Counted while `send` had 2 million events, of which 1.33 million were for healthy shards | 0.33 million | All 1.33 million |
 | Counted after the nodes resumed | All, once | All, once |
 
+That took away a brake. A slow shard used to have only its share of a producer's memory waiting for it, and could now have all of it, in
+batches of 3 MiB. Twelve one-core servers that were offered 2.7 million events a second acknowledged 0.92 million, where the release
+made 1.80, with four times the duplicates (one run each; the compiler lists had gone too). The likely cause is batches that outlast the leader's 3 s
+and are then judged twice. So the window now follows the time that answers take.
+
 ## The parser behind HTTP
 
 A profile of the HTTP threads put 268 of 1,726 ns in reading a record's members. Records mostly repeat their member names in order, so each

@@ -144,7 +144,7 @@ final class ShardLane {
         }
         finished.batch.judge(verdicts, waiting::addLast);
         if (verdicts.count(Verdict.RETRY) < verdicts.size()) {
-            window.judged();
+            window.judged(finished.batch.count(), now - finished.sentMillis);
             backoff.succeeded();
             stall.noteVerdict();
         } else {

@@ -10,16 +10,30 @@ final class Window {
     /** More than a batch holds. */
     private static final int MOST_EVENTS = 1 << 20;
 
-    private int events = MOST_EVENTS;
+    private static final int FIRST_EVENTS = 16_384;
+    /** A leader gives up on a batch after 3 s, though it may still judge it. Its resend is then work done twice. */
+    private static final long PROMPT_MILLIS = 750;
+    /** Slow answers shrink it no further, since they may be slow whatever their size. */
+    private static final int FEWEST_EVENTS_IF_SLOW = 4_096;
+
+    private int events = FIRST_EVENTS;
     /** It grows quickly up to this, and slowly beyond. */
-    private int safeEvents = MOST_EVENTS;
+    private int safeEvents = FIRST_EVENTS;
 
     int events() {
         return events;
     }
 
-    void judged() {
-        events = events < safeEvents ? Math.min(8 * events, safeEvents) : Math.min(events + events / 4, MOST_EVENTS);
+    /** Beyond what is known to be safe, it grows only while it is used and the answers are prompt. */
+    void judged(int sentEvents, long tookMillis) {
+        if (tookMillis > PROMPT_MILLIS && sentEvents > FEWEST_EVENTS_IF_SLOW) {
+            safeEvents = (int) Math.max(FEWEST_EVENTS_IF_SLOW, sentEvents * PROMPT_MILLIS / tookMillis);
+            events = safeEvents;
+        } else if (events < safeEvents) {
+            events = Math.min(8 * events, safeEvents);
+        } else if (2 * sentEvents > events) {
+            events = Math.min(events + events / 4, MOST_EVENTS);
+        }
     }
 
     /** The leader had no room for so many. If even the least that is worth sending was too much, it takes nothing now. */

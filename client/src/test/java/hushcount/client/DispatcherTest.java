@@ -229,6 +229,26 @@ class DispatcherTest {
     }
 
     @Test
+    void anOverloadedShardGetsBatchesThatItAnswersInTimeAndAFastOneLargeOnes() {
+        Simulation sim = new Simulation(1, 3, 1, null);
+        List<Integer> sizes = new ArrayList<>();
+        sim.latencyMillis = part -> {
+            sizes.add(part.batch().count());
+            return part.batch().count() / 10;
+        };
+        sim.await(sim.send(200_000));
+        assertThat(sizes).as("events, at ten a millisecond").allMatch(events -> events < 20_000);
+        assertThat(sizes.subList(2, sizes.size())).allMatch(events -> events < 10_000);
+
+        sim.latencyMillis = part -> {
+            sizes.add(part.batch().count());
+            return 20;
+        };
+        sim.await(sim.send(400_000));
+        assertThat(sizes).anyMatch(events -> events > 50_000);
+    }
+
+    @Test
     void aSlowLeaderIsNotSentItsEventsAgain() {
         sim.latencyMillis = _ -> 5000;
 
