@@ -31,6 +31,13 @@ final class MemoryForecast {
         return census.report(node).map(NodeReport::roomBytes).orElse(0L) > comingBytes.getOrDefault(node, 0L) + bytes;
     }
 
+    /** Far less than a fit: the node would not have to unload anything at once. */
+    boolean canBear(String node, long bytes) {
+        return reported(node)
+                .filter(memory -> !memory.afterFreeing(-comingBytes.getOrDefault(node, 0L) - bytes).critical())
+                .isPresent();
+    }
+
     boolean staysNearlyFull(String node) {
         return reported(node)
                 .filter(memory ->

@@ -32,14 +32,20 @@ final class StoringPlanner {
         }
     }
 
-    /** Lets the storing copy decide again if it fits, or if it is the last one, which a rescue will need. */
+    /**
+     * Lets the storing copy decide again if it fits, if a fuller node needs to take its turn, or if it is the last one,
+     * which a rescue will need.
+     */
     LedgerShard load(LedgerShard shard, long bytes) {
         String node = shard.storing();
         if (node == null) {
             return shard;
         }
         boolean stays = shard.placement().target().contains(node);
-        if (!stays || !(forecast.fits(node, bytes) || others(shard, node).allMatch(census::gone))) {
+        boolean relieves = census.ledgerBytes(node, shard) == 0
+                && forecast.canBear(node, bytes)
+                && others(shard, node).anyMatch(other -> shouldUnload(other, shard));
+        if (!stays || !(forecast.fits(node, bytes) || relieves || others(shard, node).allMatch(census::gone))) {
             return shard;
         }
         forecast.promise(List.of(node), bytes);
@@ -52,12 +58,15 @@ final class StoringPlanner {
             return shard;
         }
         LedgerShard next = shard.withStoring(shard.placement().members().stream()
-                .filter(node -> census.up(node) && memoryOf(node).critical())
-                .filter(node -> others(shard, node).anyMatch(other -> decides(other, shard)))
+                .filter(node -> shouldUnload(node, shard))
                 .min(Comparator.comparingLong(node -> memoryOf(node).spareBytes()))
                 .orElse(null));
         count(next);
         return next;
+    }
+
+    private boolean shouldUnload(String node, LedgerShard shard) {
+        return census.up(node) && memoryOf(node).critical() && others(shard, node).anyMatch(other -> decides(other, shard));
     }
 
     private NodeMemory memoryOf(String node) {

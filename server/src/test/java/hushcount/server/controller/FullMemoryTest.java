@@ -41,6 +41,20 @@ class FullMemoryTest {
     }
 
     @Test
+    void aNodeThatCanJustBearItsCopiesAgainMakesWayForAFullerOne() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        cluster.ledgerLimits.put("n1", 0L);
+        cluster.settle();
+        cluster.ledgerLimits.put("n1", 4 * SHARD_BYTES);
+        cluster.settle();
+        assertThat(storing(cluster)).hasSize(6).containsOnly("n1");
+
+        cluster.ledgerLimits.put("n2", FULL);
+        cluster.settle();
+        assertThat(storing(cluster)).containsExactlyInAnyOrder("n1", "n1", "n1", "n1", "n2", "n2");
+    }
+
+    @Test
     void aNearlyFullNodeIsNamedAndItsCopiesMoveWhereverThereIsRoom() {
         PaperCluster cluster = new PaperCluster(6, 3);
         cluster.settle();
