@@ -41,9 +41,9 @@ Local clusters on a 32-core machine at a load of 50 to 70, `generate --shape eve
 
 | Nodes' shares, MiB | Events a second | What happened |
 |---|---|---|
-| 700, 2,500, 2,500 | 20,000 | The warning came at 75 s, the first unloading at 100 s, and all six copies only stored from 116 s. The rate never fell: the worst p99 of any 5 s was 0.72 s. A fourth node was added at 145 s, and at 170 s `status` showed no problem. |
+| 700, 2,500, 2,500 | 20,000 | The warning came at 75 s, the first unloading at 100 s, and all six copies only stored from 116 s (before the fix of the buffers, below). The rate never fell: the worst p99 of any 5 s was 0.72 s. A fourth node was added at 145 s, and at 170 s `status` showed no problem. |
 | 800, 800, 800 | 20,000 | Each unloaded two copies. Ingest stopped at 326 MiB of listeners, where three deciding copies would have stopped at about 230. Releases went on. |
-| The same, and then 2,500 | 10,000 | The fourth node took 18 s to start, and ingest had stopped for 8 s when it took its first copies. Its six copies were in place 35 s after `add-node`. Ingest went on until 540 MiB. |
+| The same, and then 2,500 | 10,000 | The fourth node took over 13 s to start, and ingest had stopped for 8 s when it took its first copies. Its six copies were in place 35 s after `add-node`. Ingest went on until 540 MiB. |
 
 The simulation's `FULL_MEMORY` fault now keeps a node full until a batch sent after it filled has every verdict. `SoakTest` has a storing member in
 half of its rounds.

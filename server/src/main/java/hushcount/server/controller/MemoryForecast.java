@@ -34,7 +34,8 @@ final class MemoryForecast {
     /** Far less than a fit: the node would not have to unload anything at once. */
     boolean canBear(String node, long bytes) {
         return reported(node)
-                .filter(memory -> !memory.afterFreeing(-comingBytes.getOrDefault(node, 0L) - bytes).critical())
+                .filter(memory -> !memory.afterFreeing(-comingBytes.getOrDefault(node, 0L) - bytes)
+                        .critical())
                 .isPresent();
     }
 

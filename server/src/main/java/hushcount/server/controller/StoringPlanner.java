@@ -45,7 +45,10 @@ final class StoringPlanner {
         boolean relieves = census.ledgerBytes(node, shard) == 0
                 && forecast.canBear(node, bytes)
                 && others(shard, node).anyMatch(other -> shouldUnload(other, shard));
-        if (!stays || !(forecast.fits(node, bytes) || relieves || others(shard, node).allMatch(census::gone))) {
+        if (!stays
+                || !(forecast.fits(node, bytes)
+                        || relieves
+                        || others(shard, node).allMatch(census::gone))) {
             return shard;
         }
         forecast.promise(List.of(node), bytes);
@@ -66,7 +69,9 @@ final class StoringPlanner {
     }
 
     private boolean shouldUnload(String node, LedgerShard shard) {
-        return census.up(node) && memoryOf(node).critical() && others(shard, node).anyMatch(other -> decides(other, shard));
+        return census.up(node)
+                && memoryOf(node).critical()
+                && others(shard, node).anyMatch(other -> decides(other, shard));
     }
 
     private NodeMemory memoryOf(String node) {
