@@ -39,6 +39,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | Testing | [generator.md](generator.md) | Synthetic events as a function of their index |
 | | [fault-checker.md](fault-checker.md) | Judging the promises from outside, and planted bugs |
 | | [late-first-tries.md](late-first-tries.md) | A refused event that was counted, and the fence that makes refusals final |
+| | [full-memory.md](full-memory.md) | A copy that only stores, moves by memory, and what a node says without a controller |
 | | [simulation.md](simulation.md) | Running whole nodes from a seed, and what that found |
 | | [whole-day.md](whole-day.md) | Checking runs on machines that share no files, and what a full day asks of one node |
 | | [scale.md](scale.md) | What grows with the cluster, and the prediction for 800 servers |
