@@ -67,3 +67,45 @@ and rollups go at once, and its ids as they expire.
 
 Format 1 is read into exact tables, with its notes undone there. `FormatOneTest` replays a log that the first release wrote, to the
 same verdicts and digests. The limit of 10 GB for a table is gone, so a format-1 log that had met it would replay differently, and its day be withheld.
+
+## Memory
+
+`bench/run listeners` has [the figures](../docs/results.md#a-listeners-state). The aim for spaced repeats is met. That for the n² rule is
+met as a mean over the day, and missed by 9% at the peak of the daily rhythm, where ids take 1.9 KB and filters 3.0.
+
+| Change | Gain by itself |
+|---|---|
+| Counting the time cells as part of a spaced filter's size, not on top of it | 0.9 KB of 3.7 by arithmetic, for about 1.5% more refusals |
+| Expecting repeats to grow dearer, with 9 and 10.5 bits a play for 8.5 and 11.5 | 0.2 KB of 3.3, for 2.3 filters a listener in place of 1.7. Half of that expectation was kept. |
+
+## Time: the aim is missed
+
+The roofline is cache lines, at about 13 ns each when fetched together, plus the work that is not the tables'.
+
+| ns an event, on a quiet machine | 8 events a listener | 30 | 3,000 |
+|---|---|---|---|
+| Lines: index, record, chunks or id lines and filters, and the place written | 3.5 | 4.7 | 8 |
+| Their cost | 45 | 60 | 105 |
+| Reading the batch, hashing keys, rows and tallies (profile) | 105 | 105 | 105 |
+| Roofline, with no time for deciding | 150 | 165 | 210 |
+| Sheets, median of three | 289 | 311 | 860 |
+| Slots, at first, alternating with those | 327 | 381 | 487 |
+
+So 200 ns was out of reach for heavy listeners unless rows get cheaper, and left 50 ns for a light listener's tables and caps.
+The wrong guess was that a list which never moves would be much quicker than a sheet. It saves the moves, about 30 ns, but
+needs as many lines, and its code is no shorter. The caps also do more than they did, with tiers of tallies and a rule for each rollup.
+
+What followed was measured on overloaded machines, where one run differs from the next by 15%. Only the first two changes stand out by themselves.
+
+| Change | Result |
+|---|---|
+| A table for much played keys, long strides for a growing id table, and its minutes in one word | 1,580 to 790 ns at 3,000 events |
+| Pages of 64 KB, four bytes for each one's address, and an empty record in place of a branch for new listeners | Finding a record had waited 30 ns for the page's address. With masks that let the JIT drop bounds checks, and fewer halvings: 640 to 500 ns at 8 events. |
+| Not fetching the line that an event only writes | **Lost** in five pairs of six, by about 10%. A store that misses stalls the stores behind it. |
+| Fetching a record's third line with the first two | No better than fetching just the line that is needed |
+| Blocks of 64, 128 or 256 events | 256 was best at 30 events in three runs of three |
+| Fetching new records and chunks ahead, rests from the front, and the steps of a look-up compiled apart | Together with the larger blocks, from 1.13 and 1.23 times the sheets' time to 1.04 and 1.01, though on different machines |
+
+Light listeners thus cost what they did, and heavy ones 0.6 times. Writing a snapshot takes a quarter of the time at 8 events, a
+third at 30 and a fifth at 3,000. The slowest entry, which halves a slot, takes two to three times as long as with sheets.
+What is left to try is deciding a whole block in passes over arrays, so that the caps' rule and the rows compile to short loops as the look-up does.
