@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hushcount.env.Environment;
 import hushcount.server.cluster.AdminRequest;
 import hushcount.server.cluster.Progress;
+import hushcount.server.cluster.TestClock;
 import hushcount.server.cluster.View;
 import hushcount.server.config.Genesis;
 import hushcount.server.config.Json;
@@ -28,7 +29,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -156,7 +156,16 @@ class TenureTest implements Peers {
         tenure = new Tenure(
                 Environment.SYSTEM,
                 new Tenure.Office(
-                        genesis, this, replica, replica.machine, board, _ -> OptionalLong.empty(), null, null),
+                        genesis,
+                        this,
+                        replica,
+                        replica.machine,
+                        board,
+                        new TestClock(
+                                PaperCluster.START.toEpochMilli(),
+                                () -> replica.machine.state().progress()),
+                        null,
+                        null),
                 roster);
     }
 
