@@ -21,12 +21,13 @@ final class BaselineSearch {
     private static final List<Double> SELECTION_SHARES = List.of(0.3, 0.4, 0.5, 0.6);
     private static final List<EventCap> WITH_PER_KEY = Stream.of(
                     caps(1, 12, 24, 40),
-                    caps(2, 64, 160),
-                    caps(3, 160, 256),
-                    caps(4, 128, 160, 200, 256, 384),
-                    caps(5, 160, 200, 256, 384),
-                    caps(6, 160, 256, 384),
-                    caps(8, 256))
+                    caps(2, 64),
+                    caps(4, 160, 200, 256),
+                    caps(5, 256),
+                    caps(6, 160, 200, 256),
+                    caps(8, 128, 160, 200, 256, 320),
+                    caps(12, 160, 200, 256, 320),
+                    caps(16, 256))
             .flatMap(caps -> caps)
             .toList();
     private static final List<EventCap> AS_PUBLISHED =
