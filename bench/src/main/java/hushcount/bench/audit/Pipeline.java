@@ -122,8 +122,30 @@ final class Pipeline implements AutoCloseable {
         try (Ledger old = ledger;
                 Image image = old.image()) {
             ledger = Ledger.restore(GENESIS, Objects.requireNonNull(image.next()));
-            for (byte[] piece = image.next(); piece != null && bug != Bug.FORGOTTEN_CAPS; piece = image.next()) {
-                ledger.load(piece);
+            if (bug == Bug.FORGOTTEN_CAPS && image.next() != null) {
+                loadAStrangersTables();
+            } else {
+                loadTables(image);
+            }
+        }
+    }
+
+    private void loadTables(Image image) {
+        for (byte[] piece = image.next(); piece != null; piece = image.next()) {
+            ledger.load(piece);
+        }
+    }
+
+    /** Those of a ledger that has seen nobody but one listener who is in no trial. */
+    private void loadAStrangersTables() {
+        List<String> fields = calibration.parameters().fields();
+        EventBatch.Writer event = new EventBatch.Writer(fields).add(0, -1, 0, millis(0));
+        fields.forEach(event::value);
+        try (Ledger other = Ledger.empty(GENESIS, ORIGIN, ORIGIN.shards().getFirst())) {
+            other.apply(new Entry(List.of(rules), millis(0), 0, List.of(event.finish())));
+            try (Image image = other.image()) {
+                Objects.requireNonNull(image.next());
+                loadTables(image);
             }
         }
     }
