@@ -7,6 +7,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 |---|---|---|
 | Privacy | [noise-shape.md](noise-shape.md) | Why the noise is a Haar tree and not a square-root factorization, and how it is derived |
 | | [repeats-and-threshold.md](repeats-and-threshold.md) | What a repeat costs, and where the listing threshold and floor lie |
+| | [estimate-intervals.md](estimate-intervals.md) | Tallies that follow a listener all day, intervals, saturation and movers |
 | | [estimates.md](estimates.md) | Estimating raw counts, and how the default caps were chosen |
 | | [self-set-caps.md](self-set-caps.md) | Choosing each day's caps, pacing heavy listeners, and rollups' own caps |
 | | [plan.md](plan.md) | Forecasting a large day from a small sample |

@@ -32,7 +32,7 @@ final class ReadEndpoints {
 
     private static final int MOST_CATALOGUE_MEBIBYTES = 32;
     private static final int HEAP_PER_CATALOGUE_BYTE = 3;
-    private static final int HEAP_PER_KEY = 360;
+    private static final int HEAP_PER_KEY = 420;
     private static final int HEAP_PER_POINT = 320;
     /** Smaller reads never queue behind large ones. */
     private static final int BULK_ROWS = 2000;
