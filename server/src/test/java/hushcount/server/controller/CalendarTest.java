@@ -164,17 +164,17 @@ class CalendarTest {
     }
 
     @Test
-void aNewLeaderTakesSilenceForAnUnsavedReleaseUntilTheNodesHaveHadTimeToReport() {
-publishMinutes(2);
-Census unheard = new Census();
-unheard.advance(0, cluster.state.topology().roster());
-assertThat(Agreement.isSaving(cluster.state, unheard)).isTrue();
-unheard.advance(Census.GONE_AFTER_MILLIS, cluster.state.topology().roster());
-assertThat(Agreement.isSaving(cluster.state, unheard)).isFalse();
-}
+    void aNewLeaderTakesSilenceForAnUnsavedReleaseUntilTheNodesHaveHadTimeToReport() {
+        publishMinutes(2);
+        Census unheard = new Census();
+        unheard.advance(0, cluster.state.topology().roster());
+        assertThat(Agreement.isSaving(cluster.state, unheard)).isTrue();
+        unheard.advance(Census.GONE_AFTER_MILLIS, cluster.state.topology().roster());
+        assertThat(Agreement.isSaving(cluster.state, unheard)).isFalse();
+    }
 
-@Test
-void aRestoreReopensNoDayAndReplacesNoRelease() {
+    @Test
+    void aRestoreReopensNoDayAndReplacesNoRelease() {
         publishMinutes(2);
         ControllerState midDay = cluster.state;
         publishMinutes(58);
