@@ -5,7 +5,8 @@ import static java.lang.constant.ConstantDescs.CD_long;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
-import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
@@ -59,8 +60,8 @@ public final class Miscounter implements ClassFileTransformer {
             return null;
         }
         ClassTransform misreading = ClassTransform.transformingMethodBodies(
-                method -> method.methodName().equalsString("delta"), (code, element) -> {
-                    if (element instanceof ReturnInstruction) {
+                method -> method.methodName().stringValue().startsWith("read"), (code, element) -> {
+                    if (element instanceof ArrayStoreInstruction store && store.typeKind() == TypeKind.LONG) {
                         code.invokestatic(
                                 ClassDesc.of(Miscounter.class.getName()),
                                 "misread",
