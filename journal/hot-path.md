@@ -2,7 +2,8 @@
 
 Two aims: hold 1.5 million events a second on one 32-core machine, and reach twice Flink's events per CPU-second, which
 was thought to mean 400,000. The first holds in most runs, not all. **The second is missed:** we are about level with Flink, and make
-some 325,000 on a quiet host. Current figures are in [the manual](../docs/performance.md).
+some 325,000 on a quiet host. Current figures are in [the manual](../docs/performance.md). The latest profile is
+[below](#where-the-time-is-now), with [what to do next](#what-to-do-next).
 
 Profiles came from a machine that other work kept at a load of 50 to 200, so shares mean more than times. "Quiet" runs
 had a virtual machine to themselves, on a host with other tenants. They are single runs of `bench/run main`.
@@ -159,7 +160,7 @@ some 48 entries a second and their timers, in cold code and thread switches.
 | 12 bytes an event, with a 56-bit id | A false duplicate once in decades weakens P2. |
 | 13 bytes, with a 29-bit key | 3% of a node's memory, for eight times as many caps that are too tight. |
 
-## Where the time is now
+## Where the time was after that round
 
 From a profile of e1a2708 on the shared machine at 750,000 events a second, where messages weigh twice as much as at the full rate:
 
@@ -208,6 +209,78 @@ break the 5 s allowed after a failure, so it is not shipped.
 | Both followers only store | Every failover would pay that replay, and the release would wait too. |
 | Followers apply the leader's verdicts | They must still insert, and finding the listener is the cost. |
 | Followers apply in large sorted batches | A listener's events are minutes apart, so a batch holds one of them. |
+
+## Where the time is now
+
+One run of `bench/run peer --cases HUSHCOUNT --rate 550k` at fe61835, with the new listener tables, counters and client, and without
+the compiler's lists. `perf record -e cpu-clock -F 399 -g` followed all four processes, which ran with `-XX:+PreserveFramePointer`,
+and `jcmd PID Compiler.perfmap` named the frames. The table holds the measured minute's 76,000 samples, less the generator's, sorted
+by thread and stack.
+
+The machine's load was about 60 on 32 cores, and the run made 169,300 events per CPU-second. **Compare shares, not times:** the last
+column is an earlier profile of the release at the same rate, which came to 2,938 ns.
+
+| Part | ns an event | Of that, page faults | Share | The release's share |
+|---|---|---|---|---|
+| Client, with its TLS (the release's is without) | 371 | 13 | 7% | 7% |
+| TLS, sockets, checks, log and sync | 372 | 3 | 7% | 11% |
+| Ledgers, with rows | 1,745 | 262 | 31% | 32% |
+| Counters | 784 | 173 | 14% | 19% |
+| Outbox, feed and snapshots | 196 | 15 | 3% | 4% |
+| Raft, wake-ups, timers and all else | 893 | 1 | 16% | 16% |
+| Compilers: 1,087 on the nodes, 141 in the client | 1,228 | 8 | 22% | 10%, with the collector |
+| The nodes' collector | 60 | 20 | 1% | |
+| All | 5,649 | 495 | | |
+
+- **Compiling is the one part that grew.** Nine tenths of it is the optimizing compiler. It took 30 to 36 CPU-seconds of the minute at
+  250,000, 400,000 and 550,000 events a second alike, so at 1.5 million its share should be near a tenth.
+- In a flight recording of one node's first 95 s, the optimizing compiler made 1,735 methods. By elapsed time, 24% went to the ledger,
+  15% to counters and 14% to TLS and its ciphers. `Judge.charge`, `ListenerDay.writeStates`, `Lookup.count` and `Lookup.setCapState`
+  were each compiled two or three times, with up to 7 KB of much the same bytecode inlined.
+- The largest method is `ListenerDay.fetch`, at 5%, whose job is to wait for memory. `Judge` follows with 8% in four methods.
+- Page faults are nearly all the clearing of pages for tables that grow. This virtual machine's first use of a page is part of that.
+- **The wrong guess was that copies, allocation or polling hid a cheap gain.** Each copy of an entry's bytes is 0.1 to 0.2%. The work for
+  each message is flat: thread switches are 2%, the interpreter 2.4%, and no method is over 0.5%.
+
+### Compiler options
+
+The clusters of a row ran side by side, at a load of 110 to 190, so only the figures within a row compare. At 250,000 events a
+second, acknowledgements stalled for seconds in every cluster.
+
+| The nodes' CPU-seconds in the minute | Usual | Changed | Of that, compiling and threads that ended |
+|---|---|---|---|
+| **`TypeProfileLevel=0` and no `UseTypeSpeculation`**, at 400,000 a second, without stalls | 144 | 138 | 34 to 30 |
+| The same at 250,000 | 117 | 114 | 35 to 32 |
+| Again | 124 | 119 | 36 to 33 |
+| Again, two clusters each | 111, 111 | 100, 108 | 35, 32 to 26, 30 |
+| No `UseOnStackReplacement` | 117 | 139 | 35 to 36 |
+| `MaxInlineLevel=9`, for both compilers | 124 | 130 | 36 to 34 |
+| `MinInlineFrequencyRatio=0.05`, `InlineFrequencyRatio=0.6` | 124 | 122 | 36 to 30 |
+
+The first was kept, for 3 to 4%. It does not slow applying: with the nodes' collector, `bench/run ledger --each 8 --events 40000000` took
+394 to 465 ns of user time against 420 to 473, and less in all six pairs. Two shorter pairs with G1 had gone the other way, by 8 and 12%.
+No run on a quiet machine, or of more than a minute, has checked it.
+
+Four more ran once, in clusters that fell far behind, so they are only hints. Trap limits of 0, and `InlineSmallCode=1000` with
+`MaxInlineLevel=9`, each saved a quarter of the compiling and made applying a fifth slower. `CICompilerCount=2` saved nothing, and the
+quick compiler's usual thresholds compiled more.
+
+### What to do next
+
+The gains are estimates from the profile, as shares of the whole at 550,000 a second. Twice Flink needs about 45% less than the release
+took. These steps add up to 30 to 38%, so the ledger's and counters' own work must shrink too.
+
+| | Step | Gain | The catch |
+|---|---|---|---|
+| 0 | Run `peer` on a quiet machine, for one minute and for ten | | It tells the lasting cost from the compiler's. The ratio to Flink is unknown since the tables changed. |
+| 1 | [One ledger copy of three only stores](#a-copy-that-only-stores) | 10% | It changes replication. A takeover needs recent checkpoints. |
+| 2 | Less work for each message: one heartbeat and one sync for a node's groups, and fewer hand-overs between threads | 8 to 12% | It means a Raft of our own. Less at the full rate. |
+| 3 | Compile the ledger's and counters' loops once: keep rare branches (a new page, a split, a minute's end) out of the inlined path | 3 to 6% | Only a node's first minutes gain. Count compilations with `jdk.Compilation`. |
+| 4 | Two counter copies, not three | 4% | A failure then waits for a load. |
+| 5 | Fewer bytes for each event and key, since each fresh byte is cleared first | Up to 4% | Touching pages before the load would only move the cost out of the benchmark. |
+| 6 | Let `PagePool.shrink` leave a halved slot's pages to the next halving, which now takes fresh ones | 0.7% | Up to a slot more memory for each table. |
+| 7 | Stop Ratis's pause monitors, one thread for each replica | 0.6% | They also make a paused leader step down. |
+| 8 | Apply an entry from Ratis's bytes, without the copy in `MachineDriver.apply` | 0.2% | Too small to measure on a shared machine. |
 
 ## Runs along the way
 
