@@ -61,6 +61,10 @@ tenth of them left. `far` 2 with 900 minutes catches those in time, and costs al
 With a constant silent spell in the pace, very heavy listeners faded: by 22:00 under one event an hour counted. The spell now shrinks
 as the demand grows.
 
+It is still front-loaded: over half of a heavy listener's first-day points go before it starts. A second, quicker trigger
+(12 times, 30 minutes) raised Tidewell's evening counts by a third and its useful share from 8.07 to 8.41, but cost albums 1.4%. Less
+patience at large caps was a wrong guess: at 5,400 points it took Tidewell from 16.5 to 14.2, and to 11.4 with an earlier start.
+
 ## When the plan waits
 
 A plan is frozen at 23:00 from the release of 22:55. A test clock may jump over both, so the controller waits while releases
@@ -77,6 +81,11 @@ advance, and gives up after ten seconds without one. Days that were over before 
 Self-set caps take 0.325. Fixed caps keep 0.2, since other points and shares did not win back both the keys and the errors
 on DP-SQLP's benchmark. The steadier count made large keys' estimates swing a little more than their counts. A tighter prior for a
 group's pace mended that at no cost (9.49 before and after, six regions).
+
+## The baseline's search was too narrow
+
+With at most 4 events a key, as sufficed on the former generator, tuned DP-SQLP had 5.1% on the albums day, and we had 2.75 times
+that. Its best setting was at the search's edge. It now goes up to 16.
 
 ## A projection flatters frozen counts
 
