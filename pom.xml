@@ -11,6 +11,7 @@
     <module>fixtures</module>
     <module>privacy</module>
     <module>client</module>
+    <module>formats</module>
     <module>generator</module>
     <module>server</module>
     <module>simulation</module>
@@ -46,6 +47,11 @@
       <dependency>
         <groupId>hushcount</groupId>
         <artifactId>hushcount-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>hushcount</groupId>
+        <artifactId>hushcount-formats</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -53,3 +53,4 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | | [fresh-start.md](fresh-start.md) | Following the manual as a new user |
 | | [design-review.md](design-review.md) | Repeated logic, dead code, and the manual against the program |
 | | [leaks-review.md](leaks-review.md) | A check of the mended wrong answers and leaks, and of two loosened tests |
+| | [layout.md](layout.md) | Modules, packages, and the classes that were renamed |

@@ -1,16 +1,16 @@
 package hushcount.bench;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
-import hushcount.server.cluster.Origin;
-import hushcount.server.config.Genesis;
-import hushcount.server.config.Minutes;
-import hushcount.server.config.Settings;
+import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;
+import hushcount.server.settings.Settings;
+import hushcount.server.view.Origin;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;

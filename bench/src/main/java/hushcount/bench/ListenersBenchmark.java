@@ -1,5 +1,6 @@
 package hushcount.bench;
 
+import hushcount.formats.Minutes;
 import hushcount.generator.ListenerDay;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
@@ -9,13 +10,12 @@ import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.RuleVersions;
 import hushcount.privacy.Tree;
-import hushcount.server.cluster.Origin;
-import hushcount.server.config.Genesis;
-import hushcount.server.config.Minutes;
-import hushcount.server.config.Settings;
+import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Ledger;
+import hushcount.server.settings.Settings;
+import hushcount.server.view.Origin;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;

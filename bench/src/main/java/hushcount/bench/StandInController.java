@@ -1,7 +1,7 @@
 package hushcount.bench;
 
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.View;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.View;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;

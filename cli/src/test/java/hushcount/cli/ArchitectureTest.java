@@ -24,15 +24,18 @@ class ArchitectureTest {
                     "http",
                     "ingest",
                     "read",
-                    "controller",
+                    "control",
                     "counter",
                     "ledger",
+                    "shuffle",
                     "raft",
-                    "cluster",
+                    "admin",
+                    "view",
                     "store",
                     "peer",
                     "tls",
-                    "config")
+                    "identity",
+                    "settings")
             .map(name -> "hushcount.server." + name + "..")
             .toList();
 

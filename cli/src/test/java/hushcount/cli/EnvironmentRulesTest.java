@@ -24,7 +24,7 @@ class EnvironmentRulesTest {
                     "hushcount.server.counter.tally..")
             .or(
                     nameMatching(
-                            ".*\\.controller\\.(Administration|Agreement|Calendar|Census|Diagnosis|Planner|CounterPlanner|Mover|Placements)(\\$.*)?"));
+                            ".*\\.control\\.(Administration|Agreement|Calendar|NodeReports|Diagnosis|Planner|CounterPlanner|Mover|Placements)(\\$.*)?"));
 
     private static final DescribedPredicate<JavaClass> SIMULATED = resideInAnyPackage(
                     "hushcount.server..", "hushcount.client..")

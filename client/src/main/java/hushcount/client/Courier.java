@@ -1,6 +1,7 @@
 package hushcount.client;
 
 import hushcount.client.ShardLane.Attempt;
+import hushcount.rpc.RpcException;
 import hushcount.wire.EventBatch;
 import hushcount.wire.Ingest;
 import hushcount.wire.Ingest.Outcome;
@@ -8,7 +9,6 @@ import hushcount.wire.Ingest.OutgoingPart;
 import hushcount.wire.MalformedException;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable.Node;
-import hushcount.wire.RpcException;
 import hushcount.wire.Stamp;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package hushcount.client;
 
 import hushcount.env.Environment;
+import hushcount.rpc.RpcException;
+import hushcount.rpc.RpcException.Kind;
 import hushcount.wire.RouteTable;
-import hushcount.wire.RpcException;
-import hushcount.wire.RpcException.Kind;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;

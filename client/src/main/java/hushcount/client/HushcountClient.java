@@ -1,7 +1,7 @@
 package hushcount.client;
 
 import hushcount.env.Environment;
-import hushcount.wire.TrustedCertificates;
+import hushcount.rpc.TrustedCertificates;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.net.URI;

@@ -1,11 +1,11 @@
 package hushcount.client;
 
+import hushcount.rpc.RpcConnection;
+import hushcount.rpc.RpcException;
 import hushcount.wire.Ingest;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import hushcount.wire.RouteTable.Node;
-import hushcount.wire.RpcConnection;
-import hushcount.wire.RpcException;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package hushcount.client;
 
+import hushcount.rpc.RpcException;
+import hushcount.rpc.RpcException.Kind;
 import hushcount.wire.RouteTable;
-import hushcount.wire.RpcException;
-import hushcount.wire.RpcException.Kind;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 

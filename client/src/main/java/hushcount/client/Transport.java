@@ -10,6 +10,6 @@ public interface Transport {
     /** Carries an encoded {@link hushcount.wire.Ingest} request, and its answer. */
     CompletableFuture<byte[]> ingest(RouteTable.Node node, Payload request, Duration timeout);
 
-    /** Fails with an {@link hushcount.wire.RpcException} of the kind {@code UNAUTHORIZED} if the token is refused. */
+    /** Fails with an {@link hushcount.rpc.RpcException} of the kind {@code UNAUTHORIZED} if the token is refused. */
     CompletableFuture<RouteTable> fetchRoute();
 }

@@ -36,11 +36,11 @@ public final class Payload {
         return whole.array();
     }
 
-    void addTo(Checksum checksum) {
+    public void addTo(Checksum checksum) {
         pieces.forEach(piece -> checksum.update(piece.bytes, piece.offset, piece.length));
     }
 
-    ByteBuffer[] buffersAfter(byte[] header) {
+    public ByteBuffer[] buffersAfter(byte[] header) {
         ByteBuffer[] buffers = new ByteBuffer[1 + pieces.size()];
         buffers[0] = ByteBuffer.wrap(header);
         for (int i = 0; i < pieces.size(); i++) {

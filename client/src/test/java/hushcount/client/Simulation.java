@@ -1,11 +1,11 @@
 package hushcount.client;
 
+import hushcount.rpc.RpcException;
+import hushcount.rpc.RpcException.Kind;
 import hushcount.wire.Ingest;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import hushcount.wire.RouteTable.Node;
-import hushcount.wire.RpcException;
-import hushcount.wire.RpcException.Kind;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -6,12 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.wire.RouteTable.Node;
 import hushcount.wire.RouteTable.Shard;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class FormatsTest {
@@ -152,7 +148,7 @@ class FormatsTest {
     void aDamagedRequestIsRefusedOrMeansExactlyItsBytes() {
         byte[] request = Ingest.encodeRequest(List.of(new Ingest.Part(1, batch()), new Ingest.Part(200, batch())));
 
-        fuzz(
+        Mutations.fuzz(
                 request,
                 bytes -> Ingest.encodeRequest(Ingest.decodeRequest(bytes).stream()
                         .map(part -> new Ingest.Part(part.shard(), rewrite(part.batch())))
@@ -170,7 +166,7 @@ class FormatsTest {
 
     @Test
     void aDamagedAnswerIsRefusedOrDecodes() {
-        fuzz(answer(), bytes -> {
+        Mutations.fuzz(answer(), bytes -> {
             assertThat(Ingest.decodeAnswer(bytes)).hasSize(bytes[1]);
             return bytes;
         });
@@ -180,44 +176,9 @@ class FormatsTest {
     void aDamagedRouteIsRefused() {
         byte[] sound = route().encode();
 
-        fuzz(sound, bytes -> {
+        Mutations.fuzz(sound, bytes -> {
             RouteTable.decode(bytes);
             return sound;
         });
-    }
-
-    @Test
-    void aDamagedFrameIsRefused() {
-        ByteBuffer[] frame = Frame.of(Frame.REQUEST, 77, "a payload").buffers();
-        byte[] sound = ByteBuffer.allocate(25).put(frame[0]).put(frame[1]).array();
-
-        fuzz(sound, bytes -> {
-            ByteReader in = new ByteReader(bytes);
-            Frame.Header header = new Frame.Header(in.readRaw(Frame.HEADER_BYTES));
-            header.with(in.readRaw(header.length));
-            in.expectEnd();
-            return sound;
-        });
-    }
-
-    /** For each mutation, the decoder must throw {@link MalformedException} and nothing else, or return its input. */
-    private static void fuzz(byte[] sound, UnaryOperator<byte[]> decoder) {
-        SplittableRandom random = new SplittableRandom(sound.length);
-        int refused = 0;
-        for (int round = 0; round < 10_000; round++) {
-            byte[] bytes =
-                    Arrays.copyOf(sound, random.nextInt(4) == 0 ? random.nextInt(1, sound.length + 9) : sound.length);
-            for (int edits = random.nextInt(4); edits > 0; edits--) {
-                int at = random.nextInt(bytes.length);
-                int run = random.nextInt(4) == 0 ? random.nextInt(12) : 1;
-                Arrays.fill(bytes, at, Math.min(bytes.length, at + run), (byte) random.nextInt(256));
-            }
-            try {
-                assertThat(decoder.apply(bytes)).isEqualTo(bytes);
-            } catch (MalformedException e) {
-                refused++;
-            }
-        }
-        assertThat(refused).isBetween(2_000, 9_000);
     }
 }

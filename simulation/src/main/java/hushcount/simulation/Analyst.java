@@ -1,12 +1,12 @@
 package hushcount.simulation;
 
-import hushcount.server.cluster.Refusal;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
+import hushcount.formats.output.RowFormat;
+import hushcount.server.admin.Refusal;
 import hushcount.server.read.PrivacyReport;
 import hushcount.server.read.Release;
 import hushcount.server.read.Table;
-import hushcount.server.read.format.RowFormat;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package hushcount.simulation;
 
-import hushcount.server.cluster.DayBackups;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
+import hushcount.server.admin.DayBackups;
 import hushcount.server.store.BackupCipher;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

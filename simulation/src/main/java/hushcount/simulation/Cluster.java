@@ -1,15 +1,15 @@
 package hushcount.simulation;
 
-import hushcount.server.cluster.AdminRequest;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.cluster.Status;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Genesis;
-import hushcount.server.config.NodeAddress;
-import hushcount.server.config.NodeConfig;
-import hushcount.server.config.Role;
-import hushcount.server.config.SettingsToml;
-import hushcount.server.config.Token;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
+import hushcount.server.admin.Status;
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.identity.NodeConfig;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Token;
+import hushcount.server.settings.SettingsToml;
+import hushcount.server.view.View;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,11 +1,11 @@
 package hushcount.simulation;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
-import hushcount.server.config.Minutes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,9 +1,9 @@
 package hushcount.simulation;
 
-import hushcount.server.cluster.AdminRequest;
-import hushcount.server.cluster.LedgerShard;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.View;
 import hushcount.simulation.disk.Disk;
 import java.time.Duration;
 import java.time.Instant;

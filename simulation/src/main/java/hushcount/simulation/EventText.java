@@ -1,11 +1,11 @@
 package hushcount.simulation;
 
 import hushcount.client.EventBuffer;
-import hushcount.server.config.Json;
-import hushcount.server.ingest.EventLayout;
-import hushcount.server.ingest.EventReader;
-import hushcount.server.ingest.GzipInput;
-import hushcount.server.ingest.ParsedEvent;
+import hushcount.formats.Json;
+import hushcount.formats.input.EventLayout;
+import hushcount.formats.input.EventReader;
+import hushcount.formats.input.GzipInput;
+import hushcount.formats.input.ParsedEvent;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package hushcount.simulation;
 
-import hushcount.server.cluster.AdminRequest;
-import hushcount.server.config.Role;
-import hushcount.server.config.SettingsToml;
-import hushcount.server.config.Token;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Token;
+import hushcount.server.settings.SettingsToml;
 import hushcount.simulation.disk.Disk;
 import java.time.Duration;
 import java.util.List;

@@ -1,9 +1,9 @@
 package hushcount.simulation;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
-import hushcount.server.cluster.Publication;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Minutes;
+import hushcount.server.view.Publication;
+import hushcount.server.view.View;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

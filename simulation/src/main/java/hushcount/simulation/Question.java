@@ -1,10 +1,10 @@
 package hushcount.simulation;
 
-import hushcount.server.cluster.View;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
+import hushcount.formats.output.RowFormat;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.Cadence;
-import hushcount.server.read.Catalogue;
+import hushcount.server.read.KeyListBody;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.Period;
@@ -12,7 +12,7 @@ import hushcount.server.read.Release;
 import hushcount.server.read.Selection;
 import hushcount.server.read.Table;
 import hushcount.server.read.Timeline;
-import hushcount.server.read.format.RowFormat;
+import hushcount.server.view.View;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -97,13 +97,13 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
                 .collect(Collectors.toMap(field -> field, field -> field.equals("track") ? someTrack : region));
     }
 
-    private Catalogue catalogue(List<String> fields, Map<String, Object> options) {
+    private KeyListBody catalogue(List<String> fields, Map<String, Object> options) {
         Map<String, Object> body = new TreeMap<>(options);
         body.put(
                 "keys",
                 IntStream.range(0, Workload.TRACKS)
                         .mapToObj(number -> keyOf(fields, Workload.track(number)))
                         .toList());
-        return Catalogue.parse(Json.write(body), List.of());
+        return KeyListBody.parse(Json.write(body), List.of());
     }
 }

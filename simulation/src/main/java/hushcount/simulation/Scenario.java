@@ -1,6 +1,6 @@
 package hushcount.simulation;
 
-import hushcount.server.config.Genesis;
+import hushcount.server.identity.Genesis;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -1,20 +1,20 @@
 package hushcount.simulation;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.cluster.View;
-import hushcount.server.config.NodeConfig;
-import hushcount.server.config.NodeDirectory;
-import hushcount.server.controller.RosterKeeper;
+import hushcount.rpc.RpcException;
+import hushcount.server.admin.Refusal;
+import hushcount.server.control.RosterKeeper;
+import hushcount.server.identity.NodeConfig;
+import hushcount.server.identity.NodeDirectory;
 import hushcount.server.node.Services;
 import hushcount.server.raft.ModelHost;
 import hushcount.server.read.Releases;
 import hushcount.server.store.Directories;
+import hushcount.server.view.View;
 import hushcount.simulation.disk.Disk;
 import hushcount.simulation.machine.Endpoint;
 import hushcount.simulation.machine.Machine;
 import hushcount.simulation.machine.SimulatedProcess;
-import hushcount.wire.RpcException;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,8 +1,8 @@
 package hushcount.simulation;
 
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
+import hushcount.rpc.RpcException;
 import hushcount.simulation.machine.Log;
-import hushcount.wire.RpcException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,9 +1,9 @@
 package hushcount.simulation;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Repeats;
-import hushcount.server.config.Minutes;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;

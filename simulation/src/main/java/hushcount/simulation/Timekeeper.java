@@ -1,7 +1,7 @@
 package hushcount.simulation;
 
-import hushcount.server.cluster.AdminRequest;
-import hushcount.server.cluster.Refusal;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.BooleanSupplier;

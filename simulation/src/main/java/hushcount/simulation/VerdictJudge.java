@@ -1,7 +1,7 @@
 package hushcount.simulation;
 
-import hushcount.server.config.Minutes;
-import hushcount.server.config.Settings;
+import hushcount.formats.Minutes;
+import hushcount.server.settings.Settings;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.util.ArrayList;

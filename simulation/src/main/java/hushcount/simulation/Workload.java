@@ -1,6 +1,6 @@
 package hushcount.simulation;
 
-import hushcount.server.config.Settings;
+import hushcount.server.settings.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;

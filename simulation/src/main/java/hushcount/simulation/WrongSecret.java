@@ -1,8 +1,8 @@
 package hushcount.simulation;
 
+import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
-import hushcount.wire.RpcHandler;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,9 +1,9 @@
 package hushcount.bench.audit;
 
 import hushcount.bench.audit.Game.Reading;
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeyCodec;
-import hushcount.server.config.Minutes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,7 @@
 package hushcount.bench.audit;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
-import hushcount.server.config.Minutes;
 import java.util.stream.IntStream;
 
 /** The covariance of the main key's noise over a day, from the standard deviations that analysts are told. */

@@ -1,10 +1,10 @@
 package hushcount.bench.audit;
 
 import hushcount.bench.audit.Scenario.Play;
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Tallies;
-import hushcount.server.config.Minutes;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.wire.EventBatch;
 import java.io.IOException;

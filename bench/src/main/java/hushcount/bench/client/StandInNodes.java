@@ -4,13 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import hushcount.rpc.RpcServer;
 import hushcount.server.tls.TlsFiles;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
 import hushcount.wire.IdHasher;
 import hushcount.wire.Ingest;
 import hushcount.wire.RouteTable;
-import hushcount.wire.RpcServer;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package hushcount.bench.counter;
 
-import hushcount.server.config.Genesis;
 import hushcount.server.counter.file.KeyHasher;
-import hushcount.server.ledger.outbox.Slice;
+import hushcount.server.identity.Genesis;
+import hushcount.server.shuffle.outbox.Slice;
 import hushcount.wire.ByteWriter;
 import java.util.HashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package hushcount.bench.faults;
 
 import hushcount.cli.Main;
 import hushcount.cli.local.LocalCluster;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;

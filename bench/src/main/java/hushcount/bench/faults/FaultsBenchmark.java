@@ -5,7 +5,7 @@ import hushcount.bench.faults.Judge.Ruling;
 import hushcount.bench.faults.Saboteur.Outage;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.local.LocalCluster;
-import hushcount.server.config.SettingsToml;
+import hushcount.server.settings.SettingsToml;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Files;

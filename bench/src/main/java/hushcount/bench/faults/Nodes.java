@@ -4,7 +4,7 @@ import hushcount.cli.api.Access;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.client.HushcountClient;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

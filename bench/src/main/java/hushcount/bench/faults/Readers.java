@@ -15,7 +15,7 @@ import hushcount.bench.faults.Keys.Scope;
 import hushcount.bench.faults.Question.Cell;
 import hushcount.bench.faults.Question.Cells;
 import hushcount.cli.api.Deadline;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;

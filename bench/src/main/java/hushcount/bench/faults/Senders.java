@@ -8,7 +8,7 @@ import hushcount.bench.faults.History.Status;
 import hushcount.bench.faults.Watch.Watched;
 import hushcount.client.Event;
 import hushcount.client.HushcountClient;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.net.URI;

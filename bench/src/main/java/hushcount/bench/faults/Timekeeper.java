@@ -3,7 +3,7 @@ package hushcount.bench.faults;
 import static hushcount.bench.faults.History.MINUTE_MILLIS;
 
 import hushcount.bench.faults.History.Moment;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;

@@ -3,7 +3,7 @@ package hushcount.bench.faults;
 import hushcount.bench.faults.History.Result;
 import hushcount.bench.faults.History.Status;
 import hushcount.cli.api.Deadline;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

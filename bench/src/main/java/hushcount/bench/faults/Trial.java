@@ -3,7 +3,7 @@ package hushcount.bench.faults;
 import hushcount.bench.faults.History.Rollback;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package hushcount.bench.faults;
 import hushcount.bench.faults.History.Span;
 import hushcount.bench.faults.History.Status;
 import hushcount.bench.faults.History.Totals;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;

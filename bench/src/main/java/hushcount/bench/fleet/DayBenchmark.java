@@ -8,7 +8,7 @@ import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -8,7 +8,7 @@ import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.generator.Traffic;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

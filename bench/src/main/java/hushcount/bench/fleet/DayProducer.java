@@ -11,7 +11,7 @@ import hushcount.generator.Traffic;
 import hushcount.generator.load.ClientSender;
 import hushcount.generator.load.Sender;
 import hushcount.generator.load.Share;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

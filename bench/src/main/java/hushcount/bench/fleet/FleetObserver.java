@@ -4,7 +4,7 @@ import hushcount.bench.Latest;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

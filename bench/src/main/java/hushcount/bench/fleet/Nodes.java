@@ -6,7 +6,7 @@ import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

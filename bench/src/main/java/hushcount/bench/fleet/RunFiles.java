@@ -1,8 +1,8 @@
 package hushcount.bench.fleet;
 
 import hushcount.cli.api.Failure;
+import hushcount.formats.Json;
 import hushcount.generator.load.Share;
-import hushcount.server.config.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,6 +1,6 @@
 package hushcount.bench.interfaces;
 
-import hushcount.server.ingest.EventReader.Format;
+import hushcount.formats.input.EventReader.Format;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;

@@ -1,17 +1,17 @@
 package hushcount.bench.scale;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.LedgerShard;
-import hushcount.server.cluster.Topology;
-import hushcount.server.cluster.Worker;
-import hushcount.server.config.Genesis;
-import hushcount.server.config.Minutes;
-import hushcount.server.ledger.feed.FeedServer;
-import hushcount.server.ledger.outbox.Chunk;
-import hushcount.server.ledger.outbox.Cursor;
-import hushcount.server.ledger.outbox.Outbox;
-import hushcount.server.ledger.outbox.RowSums;
+import hushcount.formats.Minutes;
+import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
+import hushcount.server.shuffle.feed.FeedServer;
+import hushcount.server.shuffle.outbox.Chunk;
+import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.shuffle.outbox.Outbox;
+import hushcount.server.shuffle.outbox.RowSums;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Topology;
+import hushcount.server.view.Worker;
 import hushcount.wire.LittleEndian;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -4,7 +4,7 @@ import hushcount.bench.Figures;
 import hushcount.bench.Gauges;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import hushcount.server.peer.PeerMethod;
 import java.util.List;
 import java.util.Map;

@@ -15,7 +15,7 @@ import hushcount.generator.Traffic;
 import hushcount.generator.load.ClientSender;
 import hushcount.generator.load.LoadDriver;
 import hushcount.generator.load.Share;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -16,7 +16,7 @@ import hushcount.generator.load.Score;
 import hushcount.generator.load.Sender;
 import hushcount.generator.load.Share;
 import hushcount.generator.load.Tally;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;

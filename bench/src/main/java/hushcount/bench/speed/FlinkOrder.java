@@ -3,7 +3,7 @@ package hushcount.bench.speed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.api.Failure;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,11 +2,11 @@ package hushcount.bench.speed;
 
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
+import hushcount.formats.Json;
 import hushcount.generator.Event;
 import hushcount.generator.EventLines;
 import hushcount.generator.Model;
 import hushcount.generator.load.Sender;
-import hushcount.server.config.Json;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -4,7 +4,7 @@ import hushcount.cli.api.Failure;
 import hushcount.cli.generate.Amounts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.privacy.Parameters;
-import hushcount.server.config.Settings;
+import hushcount.server.settings.Settings;
 import java.io.IOException;
 import picocli.CommandLine.Option;
 

@@ -2,7 +2,7 @@ package hushcount.bench.speed;
 
 import hushcount.cli.api.Connection;
 import hushcount.generator.load.Tally;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

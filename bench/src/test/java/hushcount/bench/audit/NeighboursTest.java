@@ -2,15 +2,15 @@ package hushcount.bench.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
-import hushcount.server.config.Minutes;
-import hushcount.server.config.SettingsToml;
 import hushcount.server.counter.query.KeyCounts;
+import hushcount.server.settings.SettingsToml;
 import hushcount.wire.EventBatch;
 import java.io.IOException;
 import java.util.ArrayList;

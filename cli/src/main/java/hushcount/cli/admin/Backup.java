@@ -3,7 +3,7 @@ package hushcount.cli.admin;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.PrivateFiles;
-import hushcount.server.cluster.DayBackups;
+import hushcount.server.admin.DayBackups;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.io.OutputStream;

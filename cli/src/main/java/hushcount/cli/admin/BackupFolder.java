@@ -2,8 +2,8 @@ package hushcount.cli.admin;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
-import hushcount.server.cluster.DayBackups;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
+import hushcount.server.admin.DayBackups;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Files;

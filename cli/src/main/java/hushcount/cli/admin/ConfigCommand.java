@@ -1,10 +1,10 @@
 package hushcount.cli.admin;
 
 import hushcount.cli.setup.CreationOptions;
-import hushcount.server.cluster.AdminRequest;
-import hushcount.server.config.Json;
-import hushcount.server.config.Settings;
-import hushcount.server.config.SettingsToml;
+import hushcount.formats.Json;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.settings.Settings;
+import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;

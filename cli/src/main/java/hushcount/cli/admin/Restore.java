@@ -2,11 +2,11 @@ package hushcount.cli.admin;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
-import hushcount.server.cluster.DayBackups;
-import hushcount.server.cluster.DayBackups.RestoredController;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
+import hushcount.server.admin.DayBackups;
+import hushcount.server.admin.DayBackups.RestoredController;
+import hushcount.server.store.AuthenticatedStream;
 import hushcount.server.store.BackupCipher;
-import hushcount.server.store.Sealing;
 import hushcount.server.tls.Certificates;
 import java.io.IOException;
 import java.io.InputStream;
@@ -113,7 +113,7 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
                 throw new Failure("it takes the cluster's admin/ca.key: give --dir or --key");
             }
             return Optional.of(BackupCipher.fileKey(encapsulation.get(), Certificates.readKey(keyFile)));
-        } catch (Sealing.BrokenSealException e) {
+        } catch (AuthenticatedStream.BrokenSealException e) {
             throw new Failure(file + " cannot be opened with " + keyFile, e);
         }
     }

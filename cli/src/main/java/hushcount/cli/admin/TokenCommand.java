@@ -1,9 +1,9 @@
 package hushcount.cli.admin;
 
 import hushcount.cli.api.Table;
-import hushcount.server.cluster.AdminRequest;
-import hushcount.server.config.Role;
-import hushcount.server.config.Token;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Token;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;

@@ -1,7 +1,7 @@
 package hushcount.cli.api;
 
-import hushcount.server.config.Json;
-import hushcount.server.config.Role;
+import hushcount.formats.Json;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

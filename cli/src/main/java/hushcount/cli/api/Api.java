@@ -2,10 +2,10 @@ package hushcount.cli.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hushcount.server.cluster.AdminRequest;
-import hushcount.server.cluster.Status;
-import hushcount.server.config.Json;
-import hushcount.wire.TrustedCertificates;
+import hushcount.formats.Json;
+import hushcount.rpc.TrustedCertificates;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Status;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,7 +1,7 @@
 package hushcount.cli.api;
 
 import hushcount.client.HushcountClient;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;

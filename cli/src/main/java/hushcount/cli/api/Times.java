@@ -1,7 +1,7 @@
 package hushcount.cli.api;
 
-import hushcount.server.config.Durations;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
+import hushcount.server.settings.Durations;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;

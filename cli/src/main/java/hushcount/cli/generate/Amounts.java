@@ -3,7 +3,7 @@ package hushcount.cli.generate;
 import hushcount.generator.Pace;
 import hushcount.generator.Shape;
 import hushcount.generator.load.Share;
-import hushcount.server.config.Durations;
+import hushcount.server.settings.Durations;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.TreeSet;

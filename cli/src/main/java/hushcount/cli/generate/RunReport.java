@@ -1,10 +1,10 @@
 package hushcount.cli.generate;
 
 import hushcount.cli.api.Failure;
+import hushcount.formats.Json;
 import hushcount.generator.load.LoadDriver;
 import hushcount.generator.load.Score;
 import hushcount.generator.load.Tally;
-import hushcount.server.config.Json;
 import hushcount.wire.Verdict;
 import java.io.IOException;
 import java.io.PrintWriter;

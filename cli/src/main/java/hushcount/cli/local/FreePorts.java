@@ -2,7 +2,7 @@ package hushcount.cli.local;
 
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.Hosts;
-import hushcount.server.config.NodeAddress;
+import hushcount.server.identity.NodeAddress;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -3,7 +3,7 @@ package hushcount.cli.local;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.setup.ClusterDirectory;
 import hushcount.cli.setup.DirectoryLock;
-import hushcount.server.config.NodeDirectory;
+import hushcount.server.identity.NodeDirectory;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.io.OutputStream;

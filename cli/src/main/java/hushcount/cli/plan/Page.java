@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hushcount.cli.plan.Plot.Axis;
 import hushcount.cli.plan.Plot.Line;
 import hushcount.cli.plan.Plot.Point;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.text.NumberFormat;

@@ -1,8 +1,8 @@
 package hushcount.cli.plan;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.TallyRule;
-import hushcount.server.config.Minutes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -3,11 +3,11 @@ package hushcount.cli.plan;
 import static hushcount.cli.send.Totals.grouped;
 
 import hushcount.cli.api.Table;
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Interval;
 import hushcount.privacy.Parameters;
-import hushcount.server.config.Minutes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;

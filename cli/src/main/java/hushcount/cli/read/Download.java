@@ -3,7 +3,7 @@ package hushcount.cli.read;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.OutputName;
-import hushcount.server.read.format.RowFormat;
+import hushcount.formats.output.RowFormat;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -3,7 +3,7 @@ package hushcount.cli.read;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

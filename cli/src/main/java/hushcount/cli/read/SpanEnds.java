@@ -1,6 +1,6 @@
 package hushcount.cli.read;
 
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import java.io.IOException;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package hushcount.cli.read;
 
 import hushcount.cli.api.Table;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;

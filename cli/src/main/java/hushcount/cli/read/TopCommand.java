@@ -1,7 +1,7 @@
 package hushcount.cli.read;
 
 import hushcount.cli.api.Connection;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.kafka.Kafka;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

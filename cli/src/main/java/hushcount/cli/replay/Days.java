@@ -1,6 +1,6 @@
 package hushcount.cli.replay;
 
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.wire.EventRules;
 
 /** The whole UTC days that a replay runs or writes. To start at the first event would give away that event's time. */

@@ -4,7 +4,7 @@ import hushcount.cli.send.Destination;
 import hushcount.cli.send.Refusals;
 import hushcount.cli.send.Row;
 import hushcount.cli.send.Totals;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.concurrent.CompletableFuture;

@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import hushcount.cli.send.Destination;
 import hushcount.cli.send.Row;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.io.Closeable;

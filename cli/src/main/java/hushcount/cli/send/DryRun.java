@@ -1,7 +1,7 @@
 package hushcount.cli.send;
 
 import hushcount.cli.api.StandardOutput;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,10 +1,10 @@
 package hushcount.cli.send;
 
 import hushcount.cli.api.Failure;
-import hushcount.server.ingest.EventLayout;
-import hushcount.server.ingest.EventReader;
-import hushcount.server.ingest.GzipInput;
-import hushcount.server.ingest.ParsedEvent;
+import hushcount.formats.input.EventLayout;
+import hushcount.formats.input.EventReader;
+import hushcount.formats.input.GzipInput;
+import hushcount.formats.input.ParsedEvent;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.FilterInputStream;

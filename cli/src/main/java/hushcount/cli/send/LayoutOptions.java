@@ -1,9 +1,9 @@
 package hushcount.cli.send;
 
 import hushcount.cli.api.Failure;
-import hushcount.server.ingest.EventLayout;
-import hushcount.server.ingest.EventReader;
-import hushcount.server.ingest.TimeFormat;
+import hushcount.formats.input.EventLayout;
+import hushcount.formats.input.EventReader;
+import hushcount.formats.input.TimeFormat;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package hushcount.cli.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.kafka.Kafka;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;

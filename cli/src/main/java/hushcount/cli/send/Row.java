@@ -2,7 +2,7 @@ package hushcount.cli.send;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hushcount.server.ingest.ParsedEvent;
+import hushcount.formats.input.ParsedEvent;
 import hushcount.wire.EventRules;
 import hushcount.wire.Verdict;
 import java.util.function.Supplier;

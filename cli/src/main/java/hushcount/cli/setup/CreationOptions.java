@@ -1,8 +1,8 @@
 package hushcount.cli.setup;
 
 import hushcount.cli.api.Failure;
-import hushcount.server.config.Settings;
-import hushcount.server.config.SettingsToml;
+import hushcount.server.settings.Settings;
+import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package hushcount.cli.setup;
 
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
-import hushcount.server.config.NodeAddress;
+import hushcount.server.identity.NodeAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.ArrayList;

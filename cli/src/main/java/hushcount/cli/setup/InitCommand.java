@@ -1,7 +1,7 @@
 package hushcount.cli.setup;
 
 import hushcount.cli.api.Access;
-import hushcount.server.config.NodeAddress;
+import hushcount.server.identity.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

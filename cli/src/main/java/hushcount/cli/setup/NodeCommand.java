@@ -1,7 +1,7 @@
 package hushcount.cli.setup;
 
 import hushcount.cli.api.Failure;
-import hushcount.server.config.NodeDirectory;
+import hushcount.server.identity.NodeDirectory;
 import hushcount.server.node.Node;
 import java.nio.file.Files;
 import java.nio.file.Path;

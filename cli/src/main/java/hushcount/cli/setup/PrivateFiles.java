@@ -1,7 +1,7 @@
 package hushcount.cli.setup;
 
 import hushcount.cli.api.Failure;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -4,7 +4,7 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalNode;
-import hushcount.server.cluster.Status;
+import hushcount.server.admin.Status;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Lengthy;
 import hushcount.fixtures.Prerequisite;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

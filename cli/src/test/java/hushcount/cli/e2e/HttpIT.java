@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.local.LocalCluster;
-import hushcount.server.config.Role;
-import hushcount.server.config.SettingsToml;
+import hushcount.server.identity.Role;
+import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalCluster;
 import hushcount.fixtures.Prerequisite;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import hushcount.server.store.Directories;
 import hushcount.server.tls.TlsFiles;
 import hushcount.wire.Program;

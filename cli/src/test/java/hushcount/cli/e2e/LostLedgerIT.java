@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.cli.api.Api;
 import hushcount.fixtures.Lengthy;
-import hushcount.server.cluster.AdminRequest;
-import hushcount.server.cluster.Status;
-import hushcount.server.config.Role;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Status;
+import hushcount.server.identity.Role;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Lengthy;
-import hushcount.server.cluster.Status;
-import hushcount.server.config.Role;
+import hushcount.server.admin.Status;
+import hushcount.server.identity.Role;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;

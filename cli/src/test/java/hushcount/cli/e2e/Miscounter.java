@@ -20,7 +20,7 @@ import java.util.jar.Manifest;
 
 /** A Java agent that stands in for bad memory: once told to, a node's counters read every row too high, until it restarts. */
 public final class Miscounter implements ClassFileTransformer {
-    private static final String ROWS = "hushcount/server/ledger/outbox/Slice";
+    private static final String ROWS = "hushcount/server/shuffle/outbox/Slice";
     private static final String FOLDER = "miscounter.folder";
 
     /** The options that put the agent in a node. Its class is already on the nodes' class path. */

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.setup.DirectoryLock;
 import hushcount.fixtures.Eventually;
-import hushcount.server.config.Json;
-import hushcount.server.config.Settings;
-import hushcount.server.config.SettingsToml;
+import hushcount.formats.Json;
+import hushcount.server.settings.Settings;
+import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.cli.api.Api;
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Lengthy;
-import hushcount.server.config.Role;
+import hushcount.server.identity.Role;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package hushcount.cli.e2e;
 
 import hushcount.client.Event;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

@@ -5,9 +5,9 @@ import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalCluster;
-import hushcount.server.config.Json;
-import hushcount.server.config.Role;
-import hushcount.server.config.SettingsToml;
+import hushcount.formats.Json;
+import hushcount.server.identity.Role;
+import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

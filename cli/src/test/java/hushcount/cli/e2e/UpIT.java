@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.cli.api.Api;
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Times;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import hushcount.generator.Shape;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
-import hushcount.server.config.SettingsToml;
+import hushcount.server.settings.SettingsToml;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

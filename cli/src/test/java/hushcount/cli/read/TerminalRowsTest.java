@@ -2,7 +2,7 @@ package hushcount.cli.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

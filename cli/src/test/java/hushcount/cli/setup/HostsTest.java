@@ -3,7 +3,7 @@ package hushcount.cli.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.server.config.NodeAddress;
+import hushcount.server.identity.NodeAddress;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

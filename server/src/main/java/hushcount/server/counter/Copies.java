@@ -1,14 +1,14 @@
 package hushcount.server.counter;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.Placement;
-import hushcount.server.cluster.View;
 import hushcount.server.counter.copy.OpenArchives;
 import hushcount.server.counter.copy.ShardCopy;
 import hushcount.server.counter.copy.ShardStore;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Pages;
 import hushcount.server.store.Directories;
+import hushcount.server.view.Placement;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,10 +1,7 @@
 package hushcount.server.counter;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.NodeReport.CounterCopy;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Genesis;
+import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.counter.copy.Backups;
 import hushcount.server.counter.copy.PeerFiles;
 import hushcount.server.counter.copy.ShardCopy;
@@ -13,10 +10,13 @@ import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.serve.ClusterReader;
 import hushcount.server.counter.serve.ReadServer;
-import hushcount.server.ledger.feed.DeltaFeed;
-import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
+import hushcount.server.shuffle.feed.DeltaFeed;
+import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.store.FileCopier;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.View;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.file.Path;
@@ -29,8 +29,8 @@ public final class CounterService implements AutoCloseable {
     private final ClusterView views;
     private final Copies copies;
     private final Driver driver;
-    private final Saver saver;
-    private final Caretaker caretaker;
+    private final Checkpointer checkpointer;
+    private final ArchiveMaintenance maintenance;
     private final ReadServer server;
     private final CounterReader reader;
     private final Backups backups;
@@ -49,8 +49,8 @@ public final class CounterService implements AutoCloseable {
         copies = new Copies(env, directory, peers.self(), hasher);
         PeerFiles peerFiles = new PeerFiles(peers, copier, copies::get);
         driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
-        saver = new Saver(env, copies, views, driver::wake);
-        caretaker = new Caretaker(env, copies, views, peerFiles, driver::wake);
+        checkpointer = new Checkpointer(env, copies, views, driver::wake);
+        maintenance = new ArchiveMaintenance(env, copies, views, peerFiles, driver::wake);
         server = new ReadServer(
                 env, peers, views, hasher, shard -> copies.get(shard).map(ShardCopy::store));
         reader = new ClusterReader(env, genesis, peers);
@@ -66,11 +66,11 @@ public final class CounterService implements AutoCloseable {
         gauge(metrics, "unsaved_bytes", "Closed minutes that wait for a checkpoint", ShardStore::unsavedBytes);
         views.onChange(() -> {
             driver.wake();
-            saver.wake();
+            checkpointer.wake();
         });
         driver.start();
-        saver.start();
-        caretaker.start();
+        checkpointer.start();
+        maintenance.start();
     }
 
     public CounterReader reader() {
@@ -112,8 +112,8 @@ public final class CounterService implements AutoCloseable {
     @Override
     public void close() {
         driver.close();
-        saver.close();
-        caretaker.close();
+        checkpointer.close();
+        maintenance.close();
         server.close();
         copies.close();
     }

@@ -2,13 +2,13 @@ package hushcount.server.counter;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.View;
-import hushcount.server.cluster.Worker;
 import hushcount.server.counter.Pulls.Arrival;
 import hushcount.server.counter.copy.PeerFiles;
 import hushcount.server.counter.copy.ShardCopy;
-import hushcount.server.ledger.feed.DeltaFeed;
+import hushcount.server.shuffle.feed.DeltaFeed;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.View;
+import hushcount.server.view.Worker;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -30,7 +30,7 @@ final class Driver implements AutoCloseable {
     private final ClusterView views;
     private final PeerFiles peerFiles;
     private final Worker worker;
-    private final Lanes lanes;
+    private final ShardWorkers lanes;
     private final Pulls pulls;
     private final AtomicBoolean woken = new AtomicBoolean();
     private final MinuteDelays delays;
@@ -47,7 +47,7 @@ final class Driver implements AutoCloseable {
             MinuteDelays delays) {
         this.env = env;
         worker = new Worker(env, "counter", Urgency.RELEASE, this::step);
-        lanes = new Lanes(env, "counter", Urgency.RELEASE, MOST_LANES);
+        lanes = new ShardWorkers(env, "counter", Urgency.RELEASE, MOST_LANES);
         recoveries = env.pool("counter-recovery", Urgency.RELEASE, RECOVERY_THREADS);
         this.delays = delays;
         this.copies = copies;
@@ -88,10 +88,10 @@ final class Driver implements AutoCloseable {
         } else {
             feedAndAdvance(held, arrivals, view);
         }
-        Lull lull = new Lull(env.currentTimeMillis());
-        pulls.renew(awake(held, lull), arrivals);
+        ReleasePause releasePause = new ReleasePause(env.currentTimeMillis());
+        pulls.renew(awake(held, releasePause), arrivals);
         held.forEach(this::recoverIfOrdered);
-        return inLull ? Collections.min(List.of(REST, lull.left())) : REST;
+        return inLull ? Collections.min(List.of(REST, releasePause.left())) : REST;
     }
 
     private void feedAndAdvance(Collection<ShardCopy> held, List<Arrival> arrivals, View view) {
@@ -118,14 +118,14 @@ final class Driver implements AutoCloseable {
         }
     }
 
-    private Collection<ShardCopy> awake(Collection<ShardCopy> held, Lull lull) {
-        if (inLull && lull.left().isZero()) {
+    private Collection<ShardCopy> awake(Collection<ShardCopy> held, ReleasePause releasePause) {
+        if (inLull && releasePause.left().isZero()) {
             pulls.doubt();
         }
-        inLull = lull.left().isPositive();
+        inLull = releasePause.left().isPositive();
         return inLull
                 ? held.stream()
-                        .filter(copy -> !lull.follows(copy.closedMinute()))
+                        .filter(copy -> !releasePause.follows(copy.closedMinute()))
                         .toList()
                 : held;
     }

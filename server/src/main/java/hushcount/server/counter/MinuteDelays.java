@@ -1,7 +1,7 @@
 package hushcount.server.counter;
 
 import hushcount.env.Clock;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 

@@ -1,10 +1,10 @@
 package hushcount.server.counter;
 
 import hushcount.server.counter.copy.ShardCopy;
-import hushcount.server.ledger.feed.DeltaFeed;
-import hushcount.server.ledger.feed.DeltaFeed.Deltas;
-import hushcount.server.ledger.feed.DeltaFeed.Outcome;
-import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.shuffle.feed.DeltaFeed;
+import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
+import hushcount.server.shuffle.feed.DeltaFeed.Outcome;
+import hushcount.server.shuffle.outbox.Cursor;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;

@@ -1,6 +1,6 @@
 package hushcount.server.http;
 
-import hushcount.server.cluster.Refusal;
+import hushcount.server.admin.Refusal;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 

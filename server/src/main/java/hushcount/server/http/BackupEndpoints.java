@@ -1,6 +1,6 @@
 package hushcount.server.http;
 
-import hushcount.server.cluster.DayBackups;
+import hushcount.server.admin.DayBackups;
 import java.io.IOException;
 import java.util.List;
 import org.eclipse.jetty.http.HttpFields;
@@ -13,10 +13,10 @@ record BackupEndpoints(DayBackups backups) {
         return List.of(
                 Route.get(
                         "/v1/backups",
-                        Lane.OPERATE,
+                        RequestClass.OPERATE,
                         exchange -> exchange.reply().json(backups.catalogue())),
-                Route.get("/v1/backups/{file}", Lane.OPERATE, this::export),
-                Route.post("/v1/backups/{file}", Lane.OPERATE, this::restore));
+                Route.get("/v1/backups/{file}", RequestClass.OPERATE, this::export),
+                Route.post("/v1/backups/{file}", RequestClass.OPERATE, this::restore));
     }
 
     private void export(Exchange exchange) throws IOException {

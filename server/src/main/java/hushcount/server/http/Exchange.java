@@ -1,8 +1,8 @@
 package hushcount.server.http;
 
-import hushcount.server.cluster.Refusal;
-import hushcount.server.config.Token;
-import hushcount.server.ingest.GzipInput;
+import hushcount.formats.input.GzipInput;
+import hushcount.server.admin.Refusal;
+import hushcount.server.identity.Token;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;

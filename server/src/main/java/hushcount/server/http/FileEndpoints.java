@@ -1,6 +1,6 @@
 package hushcount.server.http;
 
-import hushcount.server.cluster.Refusal;
+import hushcount.server.admin.Refusal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -30,7 +30,7 @@ final class FileEndpoints {
                                 exchange,
                                 exchange.segment().startsWith("uPlot.") ? UPLOT : DASHBOARD,
                                 exchange.segment())),
-                Route.get("/v1/openapi.yaml", Lane.READ, exchange -> send(exchange, "/", "openapi.yaml")));
+                Route.get("/v1/openapi.yaml", RequestClass.READ, exchange -> send(exchange, "/", "openapi.yaml")));
     }
 
     private static void send(Exchange exchange, String folder, String name) throws IOException {

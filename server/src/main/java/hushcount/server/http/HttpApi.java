@@ -2,14 +2,14 @@ package hushcount.server.http;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.ControllerClient;
-import hushcount.server.cluster.DayBackups;
-import hushcount.server.config.NodeConfig;
+import hushcount.server.admin.ControllerClient;
+import hushcount.server.admin.DayBackups;
 import hushcount.server.counter.query.CounterReader;
+import hushcount.server.identity.NodeConfig;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.read.CapFit;
 import hushcount.server.read.Releases;
+import hushcount.server.view.ClusterView;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -31,7 +31,7 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /**
  * A node's HTTP server. Each request runs on a platform thread of its own, so that even on one core the system's
- * scheduler keeps a large read from holding up ingest. The {@link Lane}s together never take all of those threads.
+ * scheduler keeps a large read from holding up ingest. The {@link RequestClass}s together never take all of those threads.
  */
 public final class HttpApi implements AutoCloseable {
     private static final int MOST_CONNECTIONS = 4096;

@@ -1,11 +1,11 @@
 package hushcount.server.http;
 
 import hushcount.client.EventBuffer;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.ingest.EventLayout;
-import hushcount.server.ingest.EventReader;
+import hushcount.formats.input.EventLayout;
+import hushcount.formats.input.EventReader;
+import hushcount.formats.input.ParsedEvent;
+import hushcount.server.admin.Refusal;
 import hushcount.server.ingest.IngestService;
-import hushcount.server.ingest.ParsedEvent;
 import hushcount.wire.RouteTable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,14 +35,14 @@ final class IngestEndpoints {
 
     List<Route> routes() {
         return List.of(
-                Route.post("/v1/events", Lane.INGEST, this::events),
+                Route.post("/v1/events", RequestClass.INGEST, this::events),
                 Route.get(
                         "/v1/ingest/cluster",
-                        Lane.INGEST,
+                        RequestClass.INGEST,
                         exchange -> exchange.reply().json(Map.of("cluster", ingest.clusterId()))),
                 Route.get(
                         RouteTable.HTTP_PATH,
-                        Lane.INGEST,
+                        RequestClass.INGEST,
                         exchange -> exchange.reply()
                                 .whole(
                                         200,

@@ -1,6 +1,6 @@
 package hushcount.server.http;
 
-import hushcount.server.config.Token;
+import hushcount.server.identity.Token;
 import java.util.List;
 
 /** What a node can say about itself without the controller. No method waits for another node. */

@@ -2,19 +2,19 @@ package hushcount.server.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.env.Environment;
-import hushcount.server.cluster.AdminRequest;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.ControllerClient;
-import hushcount.server.cluster.Publication;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.cluster.Status;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Json;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Json;
+import hushcount.formats.Minutes;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.ControllerClient;
+import hushcount.server.admin.Refusal;
+import hushcount.server.admin.Status;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.read.CapFit;
 import hushcount.server.read.Releases;
 import hushcount.server.read.Waiting;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.Publication;
+import hushcount.server.view.View;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -92,10 +92,10 @@ final class OperatorEndpoints {
 
     List<Route> routes() {
         return List.of(
-                Route.get("/v1/status", Lane.OPERATE, this::status),
-                Route.get("/v1/verdicts", Lane.OPERATE, this::verdicts),
-                Route.post("/v1/admin/{action}", Lane.OPERATE, this::admin),
-                Route.get("/metrics", Lane.MONITOR, this::metrics),
+                Route.get("/v1/status", RequestClass.OPERATE, this::status),
+                Route.get("/v1/verdicts", RequestClass.OPERATE, this::verdicts),
+                Route.post("/v1/admin/{action}", RequestClass.OPERATE, this::admin),
+                Route.get("/metrics", RequestClass.MONITOR, this::metrics),
                 Route.get("/healthz", null, exchange -> exchange.reply().json(Map.of("status", "ok"))),
                 Route.get("/readyz", null, this::ready));
     }

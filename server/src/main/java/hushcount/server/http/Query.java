@@ -1,14 +1,14 @@
 package hushcount.server.http;
 
-import hushcount.server.cluster.Refusal;
-import hushcount.server.config.Minutes;
-import hushcount.server.ingest.Rfc3339;
+import hushcount.formats.Minutes;
+import hushcount.formats.input.Rfc3339;
+import hushcount.formats.output.RowFormat;
+import hushcount.server.admin.Refusal;
 import hushcount.server.read.Cadence;
 import hushcount.server.read.Period;
 import hushcount.server.read.Release;
 import hushcount.server.read.Releases;
 import hushcount.server.read.Selection;
-import hushcount.server.read.format.RowFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package hushcount.server.http;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
+import hushcount.formats.output.RowFormat;
+import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.Cadence;
-import hushcount.server.read.Catalogue;
+import hushcount.server.read.KeyListBody;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.Period;
@@ -15,7 +15,7 @@ import hushcount.server.read.Release;
 import hushcount.server.read.Releases;
 import hushcount.server.read.Table;
 import hushcount.server.read.Timeline;
-import hushcount.server.read.format.RowFormat;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -54,17 +54,17 @@ final class ReadEndpoints {
 
     List<Route> routes() {
         return List.of(
-                Route.get("/v1/releases/latest", Lane.READ, this::latest),
-                Route.get("/v1/releases/{minute}/counts", Lane.READ, this::download),
-                Route.get("/v1/counts", Lane.READ, this::lookUpOne),
-                Route.post("/v1/counts", Lane.READ, this::lookUpMany),
-                Route.get("/v1/series", Lane.READ, this::series),
-                Route.post("/v1/series", Lane.READ, this::seriesOfMany),
-                Route.post("/v1/movers", Lane.READ, this::movers),
-                Route.get("/v1/top", Lane.READ, this::top),
-                Route.get("/v1/risers", Lane.READ, this::risers),
-                Route.get("/v1/privacy", Lane.READ, this::privacy),
-                Route.get("/v1/privacy/budget", Lane.READ, this::budget));
+                Route.get("/v1/releases/latest", RequestClass.READ, this::latest),
+                Route.get("/v1/releases/{minute}/counts", RequestClass.READ, this::download),
+                Route.get("/v1/counts", RequestClass.READ, this::lookUpOne),
+                Route.post("/v1/counts", RequestClass.READ, this::lookUpMany),
+                Route.get("/v1/series", RequestClass.READ, this::series),
+                Route.post("/v1/series", RequestClass.READ, this::seriesOfMany),
+                Route.post("/v1/movers", RequestClass.READ, this::movers),
+                Route.get("/v1/top", RequestClass.READ, this::top),
+                Route.get("/v1/risers", RequestClass.READ, this::risers),
+                Route.get("/v1/privacy", RequestClass.READ, this::privacy),
+                Route.get("/v1/privacy/budget", RequestClass.READ, this::budget));
     }
 
     private void latest(Exchange exchange) {
@@ -101,7 +101,7 @@ final class ReadEndpoints {
 
     private void lookUpMany(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
-        Catalogue catalogue = catalogue(exchange, List.of("minute", "since"));
+        KeyListBody catalogue = catalogue(exchange, List.of("minute", "since"));
         Release release = release(exchange, catalogue.options().get("minute"));
         Period period = Query.since(catalogue.options().get("since"), release);
         makeRoom(exchange, catalogue.size(), 0);
@@ -110,7 +110,7 @@ final class ReadEndpoints {
 
     private void movers(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
-        Catalogue catalogue = catalogue(exchange, List.of("minute", "since", "against"));
+        KeyListBody catalogue = catalogue(exchange, List.of("minute", "since", "against"));
         Release release = release(exchange, catalogue.options().get("minute"));
         Period period = Query.since(catalogue.options().get("since"), release);
         if (period == null) {
@@ -132,10 +132,10 @@ final class ReadEndpoints {
 
     private void seriesOfMany(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
-        Catalogue catalogue = catalogue(exchange, List.of("day", "from", "to", "step", "per"));
+        KeyListBody catalogue = catalogue(exchange, List.of("day", "from", "to", "step", "per"));
         Timeline timeline = timeline(new Query(catalogue.options()));
         long values = (long) catalogue.size() * timeline.values();
-        if (values > Catalogue.MOST_KEYS) {
+        if (values > KeyListBody.MOST_KEYS) {
             throw new Refusal(
                     413,
                     "A series has at most 250,000 points over all of its keys. Ask for fewer keys or longer periods.");
@@ -173,9 +173,9 @@ final class ReadEndpoints {
         return format;
     }
 
-    private static Catalogue catalogue(Exchange exchange, List<String> options)
+    private static KeyListBody catalogue(Exchange exchange, List<String> options)
             throws IOException, InterruptedException {
-        return Catalogue.parse(
+        return KeyListBody.parse(
                 exchange.body(MOST_CATALOGUE_MEBIBYTES, HEAP_PER_CATALOGUE_BYTE).readAllBytes(), options);
     }
 

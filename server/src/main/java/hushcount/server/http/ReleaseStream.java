@@ -1,17 +1,17 @@
 package hushcount.server.http;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.cluster.View;
-import hushcount.server.cluster.View.Unreadable;
-import hushcount.server.config.Json;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Json;
+import hushcount.formats.Minutes;
+import hushcount.formats.output.RowFormat;
+import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.Listings;
 import hushcount.server.read.Release;
 import hushcount.server.read.Releases;
 import hushcount.server.read.Selection;
-import hushcount.server.read.format.RowFormat;
+import hushcount.server.view.View;
+import hushcount.server.view.View.Unreadable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -37,7 +37,7 @@ final class ReleaseStream {
     }
 
     List<Route> routes() {
-        return List.of(Route.get("/v1/releases/stream", Lane.STREAM, this::stream));
+        return List.of(Route.get("/v1/releases/stream", RequestClass.STREAM, this::stream));
     }
 
     private void stream(Exchange exchange) throws IOException, InterruptedException {

@@ -1,7 +1,7 @@
 package hushcount.server.http;
 
-import hushcount.server.cluster.Refusal;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
+import hushcount.server.admin.Refusal;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,8 +1,8 @@
 package hushcount.server.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import hushcount.server.config.Json;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Json;
+import hushcount.formats.Minutes;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.io.IOException;

@@ -9,17 +9,17 @@ import org.jspecify.annotations.Nullable;
  * @param path as OpenAPI writes it, with at most one {@code {segment}}
  * @param lane decides who may call it and what it competes with; null if it needs no token and never waits
  */
-record Route(String method, String path, @Nullable Lane lane, Endpoint endpoint) {
-    /** Fills in the answer, or throws a {@link hushcount.server.cluster.Refusal}. */
+record Route(String method, String path, @Nullable RequestClass lane, Endpoint endpoint) {
+    /** Fills in the answer, or throws a {@link hushcount.server.admin.Refusal}. */
     interface Endpoint {
         void answer(Exchange exchange) throws IOException, InterruptedException;
     }
 
-    static Route get(String path, @Nullable Lane lane, Endpoint endpoint) {
+    static Route get(String path, @Nullable RequestClass lane, Endpoint endpoint) {
         return new Route("GET", path, lane, endpoint);
     }
 
-    static Route post(String path, Lane lane, Endpoint endpoint) {
+    static Route post(String path, RequestClass lane, Endpoint endpoint) {
         return new Route("POST", path, lane, endpoint);
     }
 

@@ -1,9 +1,9 @@
 package hushcount.server.http;
 
 import hushcount.env.Urgency;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.config.Token;
-import hushcount.server.ingest.BadInputException;
+import hushcount.formats.input.BadInputException;
+import hushcount.server.admin.Refusal;
+import hushcount.server.identity.Token;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -38,7 +38,7 @@ final class Router extends Handler.Abstract {
     private final List<Route> routes;
     private final Tokens tokens;
     private final boolean testCluster;
-    private final Map<Lane, Admission> admissions = new EnumMap<>(Lane.class);
+    private final Map<RequestClass, Admission> admissions = new EnumMap<>(RequestClass.class);
     private final Semaphore turns =
             new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
     private final ReadPace readPace = new ReadPace(Runtime.getRuntime().availableProcessors(), System.nanoTime());
@@ -48,7 +48,7 @@ final class Router extends Handler.Abstract {
         this.routes = routes;
         this.tokens = tokens;
         this.testCluster = testCluster;
-        for (Lane lane : Lane.values()) {
+        for (RequestClass lane : RequestClass.values()) {
             admissions.put(lane, lane.newAdmission());
         }
         seconds = Histogram.builder()
@@ -112,7 +112,7 @@ final class Router extends Handler.Abstract {
 
     private void answer(Route route, String segment, Request request, Reply reply)
             throws IOException, InterruptedException {
-        Lane lane = route.lane();
+        RequestClass lane = route.lane();
         if (lane == null) {
             route.endpoint().answer(new Exchange(request, segment, reply, null));
             return;
@@ -121,7 +121,7 @@ final class Router extends Handler.Abstract {
         Token token = tokens.check(authorization, lane, ABOUT_THIS_NODE.contains(route.path()));
         try (Admission.Ticket ticket =
                 Objects.requireNonNull(admissions.get(lane)).enter()) {
-            if (lane == Lane.READ) {
+            if (lane == RequestClass.READ) {
                 TimeUnit.NANOSECONDS.sleep(readPace.reserve(System.nanoTime()).toNanos());
             }
             route.endpoint().answer(new Exchange(request, segment, reply, new Exchange.Caller(token, ticket)));

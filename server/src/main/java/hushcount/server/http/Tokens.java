@@ -1,12 +1,12 @@
 package hushcount.server.http;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.ControllerClient;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.config.Token;
+import hushcount.server.admin.ControllerClient;
+import hushcount.server.admin.Refusal;
+import hushcount.server.identity.Token;
 import hushcount.server.read.Releases;
 import hushcount.server.read.Waiting;
+import hushcount.server.view.ClusterView;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
@@ -34,7 +34,7 @@ final class Tokens {
     }
 
     /** @param aboutThisNode whether a node without a view answers the request only with its account of itself */
-    Token check(@Nullable String authorization, Lane lane, boolean aboutThisNode) {
+    Token check(@Nullable String authorization, RequestClass lane, boolean aboutThisNode) {
         if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             throw new Refusal(401, "This needs the header \"Authorization: Bearer TOKEN\".");
         }

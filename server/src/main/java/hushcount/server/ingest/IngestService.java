@@ -6,21 +6,21 @@ import hushcount.client.IngestException;
 import hushcount.client.Limits;
 import hushcount.client.Transport;
 import hushcount.env.Environment;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Genesis;
-import hushcount.server.config.Json;
-import hushcount.server.config.NodeAddress;
-import hushcount.server.config.NodeDirectory;
-import hushcount.server.config.Role;
-import hushcount.server.config.Token;
+import hushcount.formats.Json;
+import hushcount.rpc.RpcHandler;
+import hushcount.server.admin.Refusal;
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.identity.NodeDirectory;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.View;
 import hushcount.wire.Ingest;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
-import hushcount.wire.RpcHandler;
 import hushcount.wire.Verdicts;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -55,7 +55,7 @@ public final class IngestService implements AutoCloseable {
     private static final Duration FOR_TOTALS = Duration.ofSeconds(3);
 
     /** A day's verdicts on all nodes but the missing ones, which did not answer, and but for the losses. */
-    public record Totals(Tally tally, List<String> missingNodes, List<String> losses) {}
+    public record Totals(VerdictsBySource tally, List<String> missingNodes, List<String> losses) {}
 
     private final Environment env;
     private final Genesis genesis;
@@ -161,7 +161,7 @@ public final class IngestService implements AutoCloseable {
 
     private void count(String protocol, String source, List<Verdicts> batches) {
         if (!batches.isEmpty()) {
-            Tally tally = Tally.of(source, batches);
+            VerdictsBySource tally = VerdictsBySource.of(source, batches);
             tally.sources()
                     .values()
                     .forEach(statuses -> statuses.forEach((status, count) ->
@@ -185,7 +185,7 @@ public final class IngestService implements AutoCloseable {
                             .<VerdictTotals.@Nullable Day>handle((answer, failure) ->
                                     failure == null ? Json.read(answer, VerdictTotals.Day.class) : null));
         }
-        Tally sum = Tally.EMPTY;
+        VerdictsBySource sum = VerdictsBySource.EMPTY;
         Set<String> losses = new TreeSet<>();
         List<String> missing = new ArrayList<>();
         for (var answer : answers.entrySet()) {

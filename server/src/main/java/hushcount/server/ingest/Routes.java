@@ -1,10 +1,10 @@
 package hushcount.server.ingest;
 
-import hushcount.server.cluster.Day;
-import hushcount.server.cluster.LedgerShard;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Genesis;
-import hushcount.server.config.NodeAddress;
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.Day;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.View;
 import hushcount.wire.IdHasher;
 import hushcount.wire.RouteTable;
 import java.util.List;

@@ -1,6 +1,6 @@
 package hushcount.server.ingest;
 
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.FileFormat;

@@ -2,17 +2,17 @@ package hushcount.server.ingest;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.Publication;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Genesis;
-import hushcount.server.config.Json;
-import hushcount.server.config.Minutes;
-import hushcount.server.config.NodeAddress;
+import hushcount.formats.Json;
+import hushcount.formats.Minutes;
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.Publication;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -45,7 +45,7 @@ final class VerdictTotals implements AutoCloseable {
     private final Path startMark;
     private final ClusterView views;
     private final AtomicReference<@Nullable View> firstView = new AtomicReference<>();
-    private final Map<Integer, Tally> unsaved = new ConcurrentHashMap<>();
+    private final Map<Integer, VerdictsBySource> unsaved = new ConcurrentHashMap<>();
     // One thread reads and writes the files, so a tally is never seen in both places or in neither.
     private final ExecutorService files;
     private final VerdictLosses losses;
@@ -53,7 +53,7 @@ final class VerdictTotals implements AutoCloseable {
     private boolean closed;
 
     /** @param losses a sentence for each share of the day's verdicts that may be lost */
-    record Day(Tally tally, List<String> losses) {}
+    record Day(VerdictsBySource tally, List<String> losses) {}
 
     /** @param startMark a file off the data's disk, which tells an emptied disk from a new node's */
     VerdictTotals(Environment env, Genesis genesis, String self, Path directory, Path startMark, ClusterView views)
@@ -84,8 +84,8 @@ final class VerdictTotals implements AutoCloseable {
                 }));
     }
 
-    void add(int day, Tally tally) {
-        unsaved.merge(day, tally, Tally::plus);
+    void add(int day, VerdictsBySource tally) {
+        unsaved.merge(day, tally, VerdictsBySource::plus);
     }
 
     /** The day that verdicts are filed under now. */
@@ -97,7 +97,7 @@ final class VerdictTotals implements AutoCloseable {
         return CompletableFuture.supplyAsync(
                 () -> {
                     observe();
-                    return new Day(saved(day).plus(unsaved.getOrDefault(day, Tally.EMPTY)), losses.of(day));
+                    return new Day(saved(day).plus(unsaved.getOrDefault(day, VerdictsBySource.EMPTY)), losses.of(day));
                 },
                 files);
     }
@@ -141,7 +141,7 @@ final class VerdictTotals implements AutoCloseable {
     }
 
     private void save(int day) throws IOException {
-        Tally fresh = Objects.requireNonNull(unsaved.remove(day));
+        VerdictsBySource fresh = Objects.requireNonNull(unsaved.remove(day));
         try {
             AtomicFile.write(file(day), FORMAT, Json.write(saved(day).plus(fresh)));
         } catch (IOException | UncheckedIOException e) {
@@ -150,13 +150,15 @@ final class VerdictTotals implements AutoCloseable {
         }
     }
 
-    private Tally saved(int day) {
+    private VerdictsBySource saved(int day) {
         try {
-            return Files.exists(file(day)) ? Json.read(AtomicFile.read(file(day), FORMAT), Tally.class) : Tally.EMPTY;
+            return Files.exists(file(day))
+                    ? Json.read(AtomicFile.read(file(day), FORMAT), VerdictsBySource.class)
+                    : VerdictsBySource.EMPTY;
         } catch (DamagedFileException e) {
             LOG.warn("This node's verdict totals of {} start again from 0: {}", Minutes.formatDay(day), e.getMessage());
             losses.noteDamage(day);
-            return Tally.EMPTY;
+            return VerdictsBySource.EMPTY;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,15 +1,15 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.NodeMemory;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.Footprint;
 import hushcount.server.store.MemoryShares;
+import hushcount.server.view.NodeMemory;
 import java.util.LongSummaryStatistics;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
-/** Whether this node has the memory and the disk for more events, and for more copies. {@link Room} tells the others. */
+/** Whether this node has the memory and the disk for more events, and for more copies. {@link PeerCapacity} tells the others. */
 final class Capacity {
 
     /** A copy's snapshot and log take up to this many times its memory. */

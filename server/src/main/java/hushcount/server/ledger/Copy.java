@@ -1,20 +1,20 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.LedgerShard;
-import hushcount.server.cluster.NodeReport;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Minutes;
-import hushcount.server.ledger.feed.FeedServer;
+import hushcount.formats.Minutes;
+import hushcount.server.admin.NodeReport;
+import hushcount.server.ledger.leader.LeaderFitness;
+import hushcount.server.ledger.leader.PlacementReconciler;
 import hushcount.server.ledger.leader.Proposer;
-import hushcount.server.ledger.leader.Stamina;
-import hushcount.server.ledger.leader.Steward;
-import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Fence;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
+import hushcount.server.shuffle.feed.FeedServer;
+import hushcount.server.shuffle.outbox.Outbox;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.View;
 import hushcount.wire.EventBatch;
 import hushcount.wire.Ingest;
 import hushcount.wire.Verdicts;
@@ -29,7 +29,7 @@ final class Copy implements FeedServer.Source {
     final LedgerMachine machine;
     final Replica replica;
     final Proposer proposer;
-    final Steward steward;
+    final PlacementReconciler reconciler;
 
     /** As the newest view has it. */
     volatile LedgerShard shard;
@@ -42,13 +42,13 @@ final class Copy implements FeedServer.Source {
             LedgerShard shard,
             LedgerMachine machine,
             Replica replica,
-            Stamina stamina,
+            LeaderFitness fitness,
             Runnable wakeLeader) {
         this.shard = shard;
         this.machine = machine;
         this.replica = replica;
         this.proposer = new Proposer(env, replica, wakeLeader);
-        this.steward = new Steward(env, replica, stamina);
+        this.reconciler = new PlacementReconciler(env, replica, fitness);
     }
 
     @Override

@@ -1,6 +1,6 @@
 package hushcount.server.ledger;
 
-import hushcount.server.config.Genesis;
+import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Rebuild;
 import hushcount.server.store.ChecksummedInput;

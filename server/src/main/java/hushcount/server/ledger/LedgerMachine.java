@@ -1,16 +1,16 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.Origin;
-import hushcount.server.config.Genesis;
-import hushcount.server.ledger.outbox.Chunk;
-import hushcount.server.ledger.outbox.Outbox;
+import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.ReplicatedMachine;
+import hushcount.server.shuffle.outbox.Chunk;
+import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.store.Directories;
+import hushcount.server.view.Origin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +48,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
 
     private final Condition imageMoved = lock.newCondition();
     private final long mostUndoBytes;
-    private final Halves halves;
+    private final SplitCopier halves;
 
     private @Nullable Ledger ledger;
     private @Nullable Image unfinished;
@@ -57,7 +57,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private volatile long listenerBytes;
     private volatile long fenceFloor;
     private volatile boolean storesOnly;
-    private volatile Halves.Phase splitPhase = Halves.Phase.IDLE;
+    private volatile SplitCopier.Phase splitPhase = SplitCopier.Phase.IDLE;
 
     /** @param mostUndoBytes the heap that events may take while a snapshot is being written, or a half copied */
     LedgerMachine(
@@ -75,7 +75,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         this.directory = directory;
         this.surroundings = surroundings;
         this.outbox = new Outbox(env, directory.resolve("outbox"));
-        this.halves = new Halves(genesis, directory.resolve("child"), surroundings, mostUndoBytes);
+        this.halves = new SplitCopier(genesis, directory.resolve("child"), surroundings, mostUndoBytes);
     }
 
     boolean beginsAt(Origin other) {
@@ -100,7 +100,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         return listenerBytes;
     }
 
-    Halves.Phase splitPhase() {
+    SplitCopier.Phase splitPhase() {
         return splitPhase;
     }
 
@@ -132,7 +132,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     /** Takes one short step of a split's copying. Returns whether there may be more. */
     boolean copySome() {
         try (var _ = takeTurn()) {
-            return halves.stepLeaving() || halves.phase() == Halves.Phase.COPYING;
+            return halves.stepLeaving() || halves.phase() == SplitCopier.Phase.COPYING;
         }
     }
 

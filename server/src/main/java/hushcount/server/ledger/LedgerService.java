@@ -2,21 +2,11 @@ package hushcount.server.ledger;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
-import hushcount.server.cluster.ClusterClock;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.NodeMemory;
-import hushcount.server.cluster.NodeReport;
-import hushcount.server.cluster.View;
-import hushcount.server.cluster.Worker;
-import hushcount.server.config.Genesis;
-import hushcount.server.ledger.feed.DeltaFeed;
-import hushcount.server.ledger.feed.FeedServer;
-import hushcount.server.ledger.feed.PeerFeed;
+import hushcount.server.admin.NodeReport;
+import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.leader.LeaderFitness;
+import hushcount.server.ledger.leader.PlacementReconciler;
 import hushcount.server.ledger.leader.Proposer;
-import hushcount.server.ledger.leader.Stamina;
-import hushcount.server.ledger.leader.Steward;
-import hushcount.server.ledger.outbox.Cursor;
-import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Standing;
@@ -24,7 +14,17 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.ReplicaStatus;
+import hushcount.server.shuffle.feed.DeltaFeed;
+import hushcount.server.shuffle.feed.FeedServer;
+import hushcount.server.shuffle.feed.PeerFeed;
+import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.store.DiskGuard;
+import hushcount.server.view.ClusterClock;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.NodeMemory;
+import hushcount.server.view.View;
+import hushcount.server.view.Worker;
 import hushcount.wire.Ingest;
 import hushcount.wire.MalformedException;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -57,9 +57,9 @@ public final class LedgerService implements AutoCloseable {
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Worker upkeep;
     private final Worker leader;
-    private final Keeper keeper;
+    private final LedgerReplicas replicas;
     private final Splits splits;
-    private final Room room;
+    private final PeerCapacity room;
     private final FeedServer feedServer;
     private final PeerFeed feed;
     private final TimeBarrier barrier;
@@ -89,17 +89,17 @@ public final class LedgerService implements AutoCloseable {
         feed = new PeerFeed(env, peers, cluster);
         barrier = new TimeBarrier(env, peers, cluster, copies, leader::wake);
         metrics = new LedgerMetrics(registry, copies.values());
-        room = new Room(env, peers, capacity::hasDisk, this::fullShards);
+        room = new PeerCapacity(env, peers, capacity::hasDisk, this::fullShards);
         // A node that would refuse all events is not fit to lead.
-        Stamina stamina = new Stamina(
+        LeaderFitness fitness = new LeaderFitness(
                 env,
                 peers,
                 shard -> Optional.ofNullable(copies.get(shard))
                         .filter(copy -> capacity.hasDisk() && !stopping && !copy.machine.storesOnly())
                         .map(copy -> copy.replica));
         splits = new Splits(env, peers.self(), copies, cluster, clock);
-        keeper = new Keeper(
-                env, genesis, peers.self(), stamina, directory, raft, copies, new Surroundings(raft), leader::wake);
+        replicas = new LedgerReplicas(
+                env, genesis, peers.self(), fitness, directory, raft, copies, new Surroundings(raft), leader::wake);
         peers.register(PeerMethod.INGEST, this::ingest);
         cluster.onChange(upkeep::wake);
         upkeep.start();
@@ -200,7 +200,7 @@ public final class LedgerService implements AutoCloseable {
                             && capacity.hasMemory()
                             && room.onOtherNodes(part.shard(), copy.shard.placement()));
         }
-        boolean starting = view == null || keeper.gives(view, part.shard());
+        boolean starting = view == null || replicas.gives(view, part.shard());
         return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());
     }
 
@@ -218,15 +218,15 @@ public final class LedgerService implements AutoCloseable {
         for (Copy copy : copies.values()) {
             copy.outbox().trimThrough(view.progress().durableMinute());
         }
-        keeper.follow(view);
+        replicas.follow(view);
         for (Copy copy : copies.values()) {
             copy.compareRules(openDays);
             copy.checkRescue(view.progress().nextMinute());
             Proposer.Orders orders = ordersFor(copy);
             if (orders != null) {
-                copy.steward.tend(
+                copy.reconciler.tend(
                         copy.shard,
-                        !clock.flows() || Steward.isCalm(orders.timeMillis()),
+                        !clock.flows() || PlacementReconciler.isCalm(orders.timeMillis()),
                         copy.proposer.isStrained() || !capacity.hasDisk());
             }
         }

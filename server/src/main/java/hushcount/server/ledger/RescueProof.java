@@ -1,9 +1,9 @@
 package hushcount.server.ledger;
 
-import hushcount.server.cluster.LedgerShard;
-import hushcount.server.ledger.outbox.Cursor;
-import hushcount.server.ledger.outbox.Outbox;
 import hushcount.server.ledger.state.Standing;
+import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.shuffle.outbox.Outbox;
+import hushcount.server.view.LedgerShard;
 import java.io.IOException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,15 +1,15 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.ClusterClock;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.LedgerShard;
-import hushcount.server.cluster.View;
-import hushcount.server.cluster.Worker;
-import hushcount.server.config.Minutes;
-import hushcount.server.ledger.Halves.Phase;
+import hushcount.formats.Minutes;
+import hushcount.server.ledger.SplitCopier.Phase;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.ledger.state.Standing;
+import hushcount.server.view.ClusterClock;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.View;
+import hushcount.server.view.Worker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

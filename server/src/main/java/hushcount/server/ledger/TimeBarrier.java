@@ -1,11 +1,11 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.View;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.View;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package hushcount.server.node;
 
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import hushcount.server.raft.LogVersions;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.ChecksummedInput;

@@ -1,11 +1,11 @@
 package hushcount.server.node;
 
 import hushcount.env.Environment;
-import hushcount.server.config.Json;
-import hushcount.server.config.NodeAddress;
-import hushcount.server.config.NodeConfig;
-import hushcount.server.config.NodeDirectory;
+import hushcount.formats.Json;
 import hushcount.server.http.HttpApi;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.identity.NodeConfig;
+import hushcount.server.identity.NodeDirectory;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.raft.RatisHost;
 import hushcount.server.tls.TlsFiles;

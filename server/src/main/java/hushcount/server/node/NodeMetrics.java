@@ -1,13 +1,13 @@
 package hushcount.server.node;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Minutes;
-import hushcount.server.config.NodeDirectory;
+import hushcount.formats.Minutes;
+import hushcount.server.identity.NodeDirectory;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.tls.TlsFiles;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.View;
 import hushcount.wire.Program;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Gauge;

@@ -1,11 +1,11 @@
 package hushcount.server.node;
 
 import hushcount.env.Environment;
-import hushcount.server.config.NodeConfig;
+import hushcount.rpc.RpcServer;
+import hushcount.server.identity.NodeConfig;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.peer.IncompatibleCallers;
 import hushcount.wire.Ingest;
-import hushcount.wire.RpcServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;

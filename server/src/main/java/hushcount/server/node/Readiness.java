@@ -1,9 +1,9 @@
 package hushcount.server.node;
 
 import hushcount.env.Clock;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.NodeReport;
-import hushcount.server.cluster.View;
+import hushcount.server.admin.NodeReport;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.View;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

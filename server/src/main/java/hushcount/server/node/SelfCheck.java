@@ -1,9 +1,9 @@
 package hushcount.server.node;
 
-import hushcount.server.cluster.NodeMemory;
-import hushcount.server.cluster.NodeReport.LedgerCopy;
-import hushcount.server.config.Token;
+import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.http.NodeHealth;
+import hushcount.server.identity.Token;
+import hushcount.server.view.NodeMemory;
 import java.util.ArrayList;
 import java.util.List;
 

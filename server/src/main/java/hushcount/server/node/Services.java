@@ -1,30 +1,30 @@
 package hushcount.server.node;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.ClockOffset;
-import hushcount.server.cluster.ClusterClock;
-import hushcount.server.cluster.NodeReport;
-import hushcount.server.cluster.TestClock;
-import hushcount.server.cluster.View;
-import hushcount.server.cluster.Worker;
-import hushcount.server.config.Genesis;
-import hushcount.server.config.NodeAddress;
-import hushcount.server.config.NodeConfig;
-import hushcount.server.config.NodeDirectory;
-import hushcount.server.controller.ControllerLink;
-import hushcount.server.controller.ControllerService;
-import hushcount.server.controller.Inquest;
-import hushcount.server.controller.LastKnownTokens;
-import hushcount.server.controller.RosterKeeper;
-import hushcount.server.controller.SampledClock;
-import hushcount.server.controller.SealedBackups;
+import hushcount.server.admin.NodeReport;
+import hushcount.server.control.ControllerLink;
+import hushcount.server.control.ControllerService;
+import hushcount.server.control.LastKnownTokens;
+import hushcount.server.control.RosterKeeper;
+import hushcount.server.control.SampledClock;
+import hushcount.server.control.SealedBackups;
+import hushcount.server.control.SurvivorCheck;
 import hushcount.server.counter.CounterService;
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.identity.NodeConfig;
+import hushcount.server.identity.NodeDirectory;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.ledger.LedgerService;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
+import hushcount.server.view.ClockOffset;
+import hushcount.server.view.ClusterClock;
+import hushcount.server.view.TestClock;
+import hushcount.server.view.View;
+import hushcount.server.view.Worker;
 import hushcount.wire.Program;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -102,7 +102,7 @@ public final class Services implements AutoCloseable {
                     raft,
                     rosters,
                     wallClock,
-                    new Inquest(env, peers, link, ledger, counter),
+                    new SurvivorCheck(env, peers, link, ledger, counter),
                     counter.reader()));
             ingest = running.keep(new IngestService(env, genesis, directory, link, peers, ledger::ingest, metrics));
             tokens = new LastKnownTokens(directory.knownTokens(), genesis.tokens());

@@ -2,11 +2,11 @@ package hushcount.server.peer;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
-import hushcount.server.config.NodeAddress;
-import hushcount.wire.RpcConnection;
-import hushcount.wire.RpcException;
-import hushcount.wire.RpcHandler;
-import hushcount.wire.RpcServer;
+import hushcount.rpc.RpcConnection;
+import hushcount.rpc.RpcException;
+import hushcount.rpc.RpcHandler;
+import hushcount.rpc.RpcServer;
+import hushcount.server.identity.NodeAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package hushcount.server.peer;
 
-import hushcount.wire.RpcHandler;
+import hushcount.rpc.RpcHandler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

@@ -27,7 +27,7 @@ final class Inbox {
     /** Ratis cannot take two batches at once. */
     private final Semaphore batchTurn = new Semaphore(1);
 
-    private final Arrears arrears = new Arrears();
+    private final UnappliedBytes unapplied = new UnappliedBytes();
 
     /** After a restart, the floor's term does this job. */
     private long borrowedVoteTerm;
@@ -126,7 +126,7 @@ final class Inbox {
     }
 
     long unappliedWeight() {
-        return arrears.weightAfter(division.getInfo().getLastAppliedIndex());
+        return unapplied.weightAfter(division.getInfo().getLastAppliedIndex());
     }
 
     /** A slow follower falls behind and later copies a snapshot. With nothing committed to apply, it must take more. */
@@ -152,7 +152,7 @@ final class Inbox {
             throw new IllegalStateException("the entries cannot be acknowledged now");
         }
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
-            arrears.add(request.getEntriesList());
+            unapplied.add(request.getEntriesList());
         }
         return reply;
     }

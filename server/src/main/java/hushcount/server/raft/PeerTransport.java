@@ -1,6 +1,6 @@
 package hushcount.server.raft;
 
-import hushcount.wire.RpcException;
+import hushcount.rpc.RpcException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;

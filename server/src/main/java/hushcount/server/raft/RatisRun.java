@@ -60,7 +60,7 @@ final class RatisRun {
                 .build();
         try {
             this.division = server.getDivision(link.ratisId());
-            this.log = LogSocket.plugInto(division, parts, health);
+            this.log = RatisLogInjector.plugInto(division, parts, health);
             server.start();
         } catch (IOException | RuntimeException e) {
             server.close();

@@ -1,9 +1,9 @@
 package hushcount.server.raft;
 
 import hushcount.env.Urgency;
+import hushcount.rpc.RpcException;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
-import hushcount.wire.RpcException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

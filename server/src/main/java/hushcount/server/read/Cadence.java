@@ -1,7 +1,7 @@
 package hushcount.server.read;
 
-import hushcount.server.cluster.Refusal;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
+import hushcount.server.admin.Refusal;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 

@@ -1,14 +1,14 @@
 package hushcount.server.read;
 
 import hushcount.env.Environment;
+import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Estimator;
 import hushcount.privacy.Tallies;
-import hushcount.server.cluster.Publication;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Minutes;
+import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.CounterReader;
+import hushcount.server.view.Publication;
+import hushcount.server.view.View;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;

@@ -1,12 +1,12 @@
 package hushcount.server.read;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Estimator;
 import hushcount.privacy.HeavyListening;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
-import hushcount.server.config.Minutes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package hushcount.server.read;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
-import hushcount.server.cluster.Day;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.config.Minutes;
+import hushcount.server.admin.Refusal;
+import hushcount.server.view.Day;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

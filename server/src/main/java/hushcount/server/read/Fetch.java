@@ -1,7 +1,7 @@
 package hushcount.server.read;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.Refusal;
+import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package hushcount.server.read;
 
+import hushcount.formats.output.Column;
 import hushcount.privacy.Estimate;
-import hushcount.server.read.format.Column;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,8 +1,8 @@
 package hushcount.server.read;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
+import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;

@@ -1,7 +1,7 @@
 package hushcount.server.read;
 
 import hushcount.env.Environment;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.server.counter.query.CounterReader;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -27,9 +27,9 @@ public final class LookUps {
     }
 
     /** A row for each key or, if the catalogue names groups, for each group in the order of its first key. */
-    public Table many(Release release, @Nullable Period period, Catalogue catalogue) {
+    public Table many(Release release, @Nullable Period period, KeyListBody catalogue) {
         Stop stop = new Stop(release, period);
-        Catalogue.Keys keys = catalogue.keysOf(release);
+        KeyListBody.Keys keys = catalogue.keysOf(release);
         Readings readings = read(List.of(stop), _ -> keys.encoded());
         RowLayout layout = readings.layout();
         Sum sum = new Sum(layout.figures(), stop);
@@ -48,7 +48,7 @@ public final class LookUps {
     }
 
     /** For each of the timeline's minutes in turn, the rows that {@link #many} gives. */
-    public Table series(Timeline timeline, Catalogue catalogue) {
+    public Table series(Timeline timeline, KeyListBody catalogue) {
         List<Stop> stops = timeline.stops();
         Readings readings = read(stops, day -> catalogue.keysOf(day).encoded());
         RowLayout layout = readings.layout();
@@ -56,7 +56,7 @@ public final class LookUps {
         if (groupBy == null) {
             return layout.table(Map.of(), stops.stream().flatMap(readings::at));
         }
-        Catalogue.Keys keys = catalogue.keysOf(stops.getFirst().release());
+        KeyListBody.Keys keys = catalogue.keysOf(stops.getFirst().release());
         return new Table(
                 Map.of(),
                 Stream.concat(Stream.of(RowLayout.MINUTE), Sum.columns(layout.figures(), groupBy).stream())
@@ -66,9 +66,9 @@ public final class LookUps {
     }
 
     /** Which keys or groups had more or fewer events in a period than in an earlier one of the same length. */
-    public Table movers(Period earlier, Period period, Catalogue catalogue) {
+    public Table movers(Period earlier, Period period, KeyListBody catalogue) {
         Movers movers = new Movers(earlier, period);
-        Catalogue.Keys keys = catalogue.keysOf(period.end());
+        KeyListBody.Keys keys = catalogue.keysOf(period.end());
         return movers.rank(read(movers.stops(), _ -> keys.encoded()), keys, catalogue.groupBy());
     }
 
@@ -82,7 +82,7 @@ public final class LookUps {
     }
 
     private static Stream<@Nullable Object[]> groups(
-            Readings readings, RowLayout layout, Stop stop, Catalogue.Keys keys) {
+            Readings readings, RowLayout layout, Stop stop, KeyListBody.Keys keys) {
         Map<List<String>, Sum> groups = new LinkedHashMap<>();
         Iterator<List<String>> groupOfKey = keys.groups().iterator();
         readings.at(stop)

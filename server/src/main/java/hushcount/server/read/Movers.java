@@ -1,10 +1,10 @@
 package hushcount.server.read;
 
+import hushcount.formats.Minutes;
+import hushcount.formats.output.Column;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.config.Minutes;
-import hushcount.server.read.format.Column;
+import hushcount.server.admin.Refusal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -64,7 +64,7 @@ final class Movers {
     }
 
     /** Those that moved come first, and the larger movements first among them and among the rest. */
-    Table rank(Readings readings, Catalogue.Keys keys, @Nullable List<String> groupBy) {
+    Table rank(Readings readings, KeyListBody.Keys keys, @Nullable List<String> groupBy) {
         List<String> labels = groupBy != null ? groupBy : fieldsOf(readings);
         Map<List<@Nullable String>, Sums> sums = new LinkedHashMap<>();
         for (int key = 0; key < readings.keys(); key++) {

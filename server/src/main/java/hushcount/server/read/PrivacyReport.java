@@ -1,17 +1,17 @@
 package hushcount.server.read;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.Guarantee;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
-import hushcount.server.cluster.Day;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.cluster.SpentBudget;
-import hushcount.server.cluster.View;
-import hushcount.server.cluster.View.Unreadable;
-import hushcount.server.config.Minutes;
+import hushcount.server.admin.Refusal;
+import hushcount.server.view.Day;
+import hushcount.server.view.SpentBudget;
+import hushcount.server.view.View;
+import hushcount.server.view.View.Unreadable;
 import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package hushcount.server.read;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.config.Minutes;
+import hushcount.server.admin.Refusal;
 import hushcount.server.read.RowLayout.Extra;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Readings {
     /** Keys times the published counts that each needs. */
-    private static final int MOST_VALUES = 3 * Catalogue.MOST_KEYS;
+    private static final int MOST_VALUES = 3 * KeyListBody.MOST_KEYS;
 
     private final Stop first;
     private final List<byte[]> shownKeys;

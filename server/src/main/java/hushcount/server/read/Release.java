@@ -1,11 +1,11 @@
 package hushcount.server.read;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
-import hushcount.server.cluster.Topology;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Minutes;
+import hushcount.server.view.Topology;
+import hushcount.server.view.View;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,13 +1,13 @@
 package hushcount.server.read;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.ControllerClient;
-import hushcount.server.cluster.Publication;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.cluster.View;
-import hushcount.server.cluster.View.Unreadable;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
+import hushcount.server.admin.ControllerClient;
+import hushcount.server.admin.Refusal;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.Publication;
+import hushcount.server.view.View;
+import hushcount.server.view.View.Unreadable;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;

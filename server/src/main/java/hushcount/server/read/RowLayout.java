@@ -1,8 +1,8 @@
 package hushcount.server.read;
 
+import hushcount.formats.output.Column;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
-import hushcount.server.read.format.Column;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

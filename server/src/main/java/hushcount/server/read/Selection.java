@@ -1,10 +1,10 @@
 package hushcount.server.read;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.KeySpec;
-import hushcount.server.cluster.Refusal;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Minutes;
+import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.view.View;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package hushcount.server.read;
 
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import org.jspecify.annotations.Nullable;
 
 /**

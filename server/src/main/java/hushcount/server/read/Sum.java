@@ -1,6 +1,6 @@
 package hushcount.server.read;
 
-import hushcount.server.read.format.Column;
+import hushcount.formats.output.Column;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package hushcount.server.read;
 
-import hushcount.server.read.format.Column;
-import hushcount.server.read.format.RowFormat;
-import hushcount.server.read.format.RowWriter;
+import hushcount.formats.output.Column;
+import hushcount.formats.output.RowFormat;
+import hushcount.formats.output.RowWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;

@@ -1,9 +1,9 @@
 package hushcount.server.read;
 
-import hushcount.server.cluster.Refusal;
-import hushcount.server.cluster.View;
-import hushcount.server.cluster.View.Unreadable;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
+import hushcount.server.admin.Refusal;
+import hushcount.server.view.View;
+import hushcount.server.view.View.Unreadable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

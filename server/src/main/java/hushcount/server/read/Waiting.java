@@ -1,7 +1,7 @@
 package hushcount.server.read;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.Refusal;
+import hushcount.server.admin.Refusal;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;

@@ -1,6 +1,6 @@
 package hushcount.server.store;
 
-import hushcount.server.store.Sealing.BrokenSealException;
+import hushcount.server.store.AuthenticatedStream.BrokenSealException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Seals a backup's files so that the nodes can write them and cannot read them. A file is a version byte, a fresh key that
- * is encapsulated for the recipient (DHKEM on P-256, RFC 9180), and a {@link Sealing} under that key and the cluster's
+ * is encapsulated for the recipient (DHKEM on P-256, RFC 9180), and a {@link AuthenticatedStream} under that key and the cluster's
  * secret. The recipient's private key yields one file's key at a time. The cluster's secret keeps those who know only
  * the public key from making up a file.
  *
- * <p>A file of stored format 1 is a bare {@link Sealing} under the cluster's secret. It still opens.
+ * <p>A file of stored format 1 is a bare {@link AuthenticatedStream} under the cluster's secret. It still opens.
  */
 public final class BackupCipher {
     private static final int VERSION = 2;
@@ -70,7 +70,7 @@ public final class BackupCipher {
         byte[] version = in.readNBytes(1);
         in.unread(version);
         if (version.length == 0 || version[0] != VERSION) {
-            new Sealing(clusterSecret).open(name, in, out);
+            new AuthenticatedStream(clusterSecret).open(name, in, out);
         } else if (fileKey == null) {
             throw new BrokenSealException(
                     "it came without its key, which `hushcount admin restore` derives from ca.key");
@@ -80,8 +80,8 @@ public final class BackupCipher {
         }
     }
 
-    private Sealing sealing(byte[] fileKey) {
-        return new Sealing(ByteBuffer.allocate(clusterSecret.length + fileKey.length)
+    private AuthenticatedStream sealing(byte[] fileKey) {
+        return new AuthenticatedStream(ByteBuffer.allocate(clusterSecret.length + fileKey.length)
                 .put(clusterSecret)
                 .put(fileKey)
                 .array());

@@ -4,11 +4,11 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import hushcount.env.Environment;
+import hushcount.rpc.RpcException;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
-import hushcount.wire.RpcException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;

@@ -1,6 +1,6 @@
 package hushcount.server.tls;
 
-import hushcount.wire.TrustedCertificates;
+import hushcount.rpc.TrustedCertificates;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;

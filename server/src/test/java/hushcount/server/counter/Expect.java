@@ -2,17 +2,17 @@ package hushcount.server.counter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Estimator;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
-import hushcount.server.cluster.Topology;
-import hushcount.server.cluster.View.Published;
-import hushcount.server.config.Minutes;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
 import hushcount.server.counter.query.Row;
+import hushcount.server.view.Topology;
+import hushcount.server.view.View.Published;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

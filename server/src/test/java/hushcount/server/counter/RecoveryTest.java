@@ -8,14 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.privacy.Parameters;
-import hushcount.server.cluster.Placement;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.UnavailableException;
-import hushcount.server.ledger.feed.DeltaFeed.Deltas;
-import hushcount.server.ledger.feed.DeltaFeed.Outcome;
-import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
+import hushcount.server.shuffle.feed.DeltaFeed.Outcome;
+import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.store.Directories;
+import hushcount.server.view.Placement;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;

@@ -1,12 +1,12 @@
 package hushcount.server.counter;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
-import hushcount.server.config.Minutes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;

@@ -1,9 +1,9 @@
 package hushcount.server.counter;
 
-import hushcount.server.cluster.Origin;
-import hushcount.server.ledger.feed.DeltaFeed;
-import hushcount.server.ledger.outbox.Cursor;
-import hushcount.server.ledger.outbox.Slice;
+import hushcount.server.shuffle.feed.DeltaFeed;
+import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.shuffle.outbox.Slice;
+import hushcount.server.view.Origin;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;

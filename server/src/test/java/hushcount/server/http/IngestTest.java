@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import hushcount.client.Event;
 import hushcount.client.HushcountClient;
-import hushcount.server.cluster.AdminRequest;
-import hushcount.server.config.Role;
-import hushcount.server.config.Token;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Token;
 import hushcount.wire.Verdict;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

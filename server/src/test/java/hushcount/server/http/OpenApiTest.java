@@ -3,7 +3,7 @@ package hushcount.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import hushcount.server.cluster.AdminRequest;
+import hushcount.server.admin.AdminRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.Arrays;
 import java.util.Locale;

@@ -4,7 +4,7 @@ import static hushcount.server.http.StagedController.FIRST;
 import static hushcount.server.http.StagedController.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -5,10 +5,10 @@ import static hushcount.server.http.StagedController.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import hushcount.formats.Json;
+import hushcount.formats.Minutes;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
-import hushcount.server.config.Json;
-import hushcount.server.config.Minutes;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -1,7 +1,6 @@
 package hushcount.server.http;
 
-import hushcount.server.cluster.DayBackups;
-import hushcount.server.read.Catalogue;
+import hushcount.server.admin.DayBackups;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,19 +1,19 @@
 package hushcount.server.http;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Estimator;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Publisher;
 import hushcount.privacy.Tallies;
-import hushcount.server.cluster.Topology;
-import hushcount.server.cluster.View.Published;
-import hushcount.server.config.Minutes;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
 import hushcount.server.counter.query.Row;
 import hushcount.server.counter.query.UnavailableException;
+import hushcount.server.view.Topology;
+import hushcount.server.view.View.Published;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;

@@ -1,19 +1,19 @@
 package hushcount.server.ledger;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
-import hushcount.server.cluster.Origin;
-import hushcount.server.config.Genesis;
-import hushcount.server.config.Minutes;
-import hushcount.server.config.Settings;
-import hushcount.server.ledger.outbox.Chunk;
-import hushcount.server.ledger.outbox.Slice;
+import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Ledger;
+import hushcount.server.settings.Settings;
+import hushcount.server.shuffle.outbox.Chunk;
+import hushcount.server.shuffle.outbox.Slice;
+import hushcount.server.view.Origin;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
 import hushcount.wire.Stamp;

@@ -2,10 +2,10 @@ package hushcount.server.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.ledger.outbox.Cursor;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Image;
 import hushcount.server.ledger.state.Ledger;
+import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.wire.ByteReader;
 import hushcount.wire.Verdict;
 import java.io.IOException;

@@ -5,13 +5,13 @@ import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
+import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
-import hushcount.server.cluster.LedgerShard;
-import hushcount.server.cluster.Placement;
-import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Ledger;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Placement;
 import hushcount.wire.HashRange;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,8 +3,8 @@ package hushcount.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.server.config.Json;
-import hushcount.server.config.NodeDirectory;
+import hushcount.formats.Json;
+import hushcount.server.identity.NodeDirectory;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.fixtures.Loopback;
-import hushcount.server.config.NodeAddress;
+import hushcount.rpc.RpcConnection;
+import hushcount.rpc.WireProtocol;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.tls.Certificates;
 import hushcount.server.tls.TlsFiles;
-import hushcount.wire.RpcConnection;
-import hushcount.wire.WireProtocol;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -20,7 +20,8 @@ class PublishedOnlyTest {
     void theCodeThatAnswersAnalystsCannotNameAnExactCountOrASecret() {
         noClasses()
                 .should()
-                .dependOnClassesThat(resideInAnyPackage("hushcount.server.ledger..", "hushcount.server.counter..")
+                .dependOnClassesThat(resideInAnyPackage(
+                                "hushcount.server.ledger..", "hushcount.server.shuffle..", "hushcount.server.counter..")
                         .and(resideOutsideOfPackage("hushcount.server.counter.query"))
                         .or(belongToAnyOf(DaySecret.class, Publisher.class)))
                 .orShould()

@@ -3,7 +3,7 @@ package hushcount.server.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.server.store.Sealing.BrokenSealException;
+import hushcount.server.store.AuthenticatedStream.BrokenSealException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package hushcount.server.store;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
+import hushcount.rpc.RpcException;
+import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.Peers;
-import hushcount.wire.RpcException;
-import hushcount.wire.RpcHandler;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

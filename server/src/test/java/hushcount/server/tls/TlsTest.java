@@ -3,10 +3,10 @@ package hushcount.server.tls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.wire.RpcConnection;
-import hushcount.wire.RpcServer;
-import hushcount.wire.TrustedCertificates;
-import hushcount.wire.WireProtocol;
+import hushcount.rpc.RpcConnection;
+import hushcount.rpc.RpcServer;
+import hushcount.rpc.TrustedCertificates;
+import hushcount.rpc.WireProtocol;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

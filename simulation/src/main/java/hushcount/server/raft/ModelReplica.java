@@ -2,13 +2,13 @@ package hushcount.server.raft;
 
 import hushcount.env.Signal;
 import hushcount.env.Urgency;
+import hushcount.rpc.RpcException;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
 import hushcount.simulation.machine.Costs;
 import hushcount.simulation.machine.SimulatedProcess;
 import hushcount.wire.ByteReader;
-import hushcount.wire.RpcException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

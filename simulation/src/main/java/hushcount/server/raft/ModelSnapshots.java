@@ -1,8 +1,8 @@
 package hushcount.server.raft;
 
+import hushcount.rpc.RpcException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
-import hushcount.wire.RpcException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package hushcount.server.raft;
 
+import hushcount.rpc.RpcException;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
-import hushcount.wire.RpcException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;

@@ -2,11 +2,11 @@ package hushcount.simulation.machine;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
-import hushcount.server.config.NodeAddress;
+import hushcount.rpc.RpcException;
+import hushcount.rpc.RpcHandler;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.Peers;
 import hushcount.wire.Crc;
-import hushcount.wire.RpcException;
-import hushcount.wire.RpcHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;

@@ -2,7 +2,7 @@ package hushcount.bench.flink;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.CapRule;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import hushcount.wire.SipHash;
 import java.io.IOException;
 import java.util.Arrays;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.Publisher;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import java.io.IOException;
 import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.api.common.state.ValueState;

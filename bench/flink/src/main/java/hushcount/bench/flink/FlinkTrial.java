@@ -13,7 +13,7 @@ import hushcount.generator.load.Share;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
-import hushcount.server.config.Json;
+import hushcount.formats.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;

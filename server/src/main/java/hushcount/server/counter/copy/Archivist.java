@@ -1,13 +1,13 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.cluster.Day;
-import hushcount.server.cluster.Publication;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.Section;
+import hushcount.server.view.Day;
+import hushcount.server.view.Publication;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,17 +1,17 @@
 package hushcount.server.counter.copy;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.View;
+import hushcount.rpc.RpcException;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.View;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
-import hushcount.wire.RpcException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,8 +1,8 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
+import hushcount.rpc.RpcException;
 import hushcount.server.counter.copy.ShardCopy.Remedy;
-import hushcount.wire.RpcException;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

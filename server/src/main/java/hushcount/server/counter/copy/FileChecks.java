@@ -1,8 +1,5 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.cluster.Day;
-import hushcount.server.cluster.Publication;
-import hushcount.server.cluster.View;
 import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
@@ -12,6 +9,9 @@ import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.tally.Audit;
+import hushcount.server.view.Day;
+import hushcount.server.view.Publication;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

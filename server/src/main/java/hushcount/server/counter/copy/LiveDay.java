@@ -1,7 +1,5 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.cluster.Publication;
-import hushcount.server.cluster.View;
 import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
@@ -9,6 +7,8 @@ import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.MinuteStamp;
 import hushcount.server.counter.tally.DayTally;
 import hushcount.server.counter.tally.History;
+import hushcount.server.view.Publication;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

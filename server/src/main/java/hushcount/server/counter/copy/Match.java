@@ -1,9 +1,9 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.cluster.Publication;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.MinuteStamp;
+import hushcount.server.view.Publication;
 import java.util.Optional;
 
 /** How a copy's digest at a minute compares with the published one. */

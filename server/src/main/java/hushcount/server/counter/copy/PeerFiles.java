@@ -1,7 +1,7 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.cluster.View;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
+import hushcount.rpc.RpcException;
 import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.peer.PeerMethod;
@@ -9,9 +9,9 @@ import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.FileCopier.Offer;
+import hushcount.server.view.View;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
-import hushcount.wire.RpcException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;

@@ -1,12 +1,12 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.cluster.Origin;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.tally.Position;
+import hushcount.server.view.Origin;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.NavigableSet;

@@ -1,18 +1,18 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.cluster.NodeReport.CounterCopy;
-import hushcount.server.cluster.Publication;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
+import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.counter.copy.Recovery.Start;
 import hushcount.server.counter.file.MinuteStamp;
 import hushcount.server.counter.tally.DayTally;
 import hushcount.server.counter.tally.Plan;
 import hushcount.server.counter.tally.Position;
-import hushcount.server.ledger.feed.DeltaFeed.DeadEnd;
-import hushcount.server.ledger.feed.DeltaFeed.Deltas;
-import hushcount.server.ledger.feed.DeltaFeed.Outcome;
-import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.shuffle.feed.DeltaFeed.DeadEnd;
+import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
+import hushcount.server.shuffle.feed.DeltaFeed.Outcome;
+import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.view.Publication;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;

@@ -1,6 +1,6 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Files;

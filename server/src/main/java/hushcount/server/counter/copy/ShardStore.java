@@ -1,8 +1,6 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.cluster.Day;
-import hushcount.server.cluster.View;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
@@ -14,6 +12,8 @@ import hushcount.server.counter.tally.DayTally;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.Plan;
 import hushcount.server.store.Directories;
+import hushcount.server.view.Day;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;

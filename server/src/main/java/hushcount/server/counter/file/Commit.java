@@ -1,6 +1,6 @@
 package hushcount.server.counter.file;
 
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;

@@ -1,6 +1,6 @@
 package hushcount.server.counter.file;
 
-import hushcount.server.config.Genesis.HashKey;
+import hushcount.server.identity.Genesis.HashKey;
 import hushcount.wire.SipHash;
 
 /** The cluster's secret hashes of keys. */

@@ -1,7 +1,7 @@
 package hushcount.server.counter.query;
 
-import hushcount.server.cluster.Topology;
-import hushcount.server.cluster.View.Published;
+import hushcount.server.view.Topology;
+import hushcount.server.view.View.Published;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,12 +1,12 @@
 package hushcount.server.counter.serve;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.Topology;
+import hushcount.rpc.RpcException;
 import hushcount.server.counter.query.UnavailableException;
 import hushcount.server.counter.serve.ReadRequest.Part;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
-import hushcount.wire.RpcException;
+import hushcount.server.view.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,11 +1,7 @@
 package hushcount.server.counter.serve;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.Publication;
-import hushcount.server.cluster.Topology;
-import hushcount.server.cluster.View.Published;
-import hushcount.server.config.Genesis;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
@@ -13,7 +9,11 @@ import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
 import hushcount.server.counter.query.Row;
 import hushcount.server.counter.serve.ReadRequest.Part;
+import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
+import hushcount.server.view.Publication;
+import hushcount.server.view.Topology;
+import hushcount.server.view.View.Published;
 import hushcount.wire.ByteReader;
 import java.time.Duration;
 import java.util.ArrayList;

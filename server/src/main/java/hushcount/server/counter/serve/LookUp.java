@@ -1,11 +1,11 @@
 package hushcount.server.counter.serve;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.ExactCounts;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Publisher;
 import hushcount.privacy.Tallies;
-import hushcount.server.config.Minutes;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.tally.History;

@@ -1,7 +1,7 @@
 package hushcount.server.counter.serve;
 
 import hushcount.env.Clock;
-import hushcount.server.cluster.Topology;
+import hushcount.server.view.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,12 +1,12 @@
 package hushcount.server.counter.serve;
 
 import hushcount.env.Environment;
-import hushcount.server.cluster.ClusterView;
-import hushcount.server.cluster.View;
-import hushcount.server.cluster.Worker;
-import hushcount.server.config.NodeAddress;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.View;
+import hushcount.server.view.Worker;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

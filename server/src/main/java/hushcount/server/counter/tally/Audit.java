@@ -1,6 +1,6 @@
 package hushcount.server.counter.tally;
 
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;

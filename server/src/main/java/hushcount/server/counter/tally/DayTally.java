@@ -1,6 +1,6 @@
 package hushcount.server.counter.tally;
 
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DayContents;
@@ -12,8 +12,8 @@ import hushcount.server.counter.file.Pages;
 import hushcount.server.counter.file.Run;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
-import hushcount.server.ledger.feed.DeltaFeed.Deltas;
-import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
+import hushcount.server.shuffle.outbox.Cursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

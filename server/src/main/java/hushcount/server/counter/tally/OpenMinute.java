@@ -1,7 +1,7 @@
 package hushcount.server.counter.tally;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
-import hushcount.server.config.Minutes;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.KeyHasher;
@@ -9,7 +9,7 @@ import hushcount.server.counter.file.Listings;
 import hushcount.server.counter.file.Run;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
-import hushcount.server.ledger.outbox.Slice;
+import hushcount.server.shuffle.outbox.Slice;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;

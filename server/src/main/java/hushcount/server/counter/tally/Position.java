@@ -1,7 +1,7 @@
 package hushcount.server.counter.tally;
 
-import hushcount.server.cluster.Origin;
-import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.view.Origin;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package hushcount.server.counter.tally;
 
 import hushcount.server.counter.file.KeyHasher;
-import hushcount.server.ledger.outbox.Slice;
+import hushcount.server.shuffle.outbox.Slice;
 import hushcount.wire.SipLanes;
 
 /** Rows that are counted together, as columns. It has scratch space for the steps, and serves one thread. */

@@ -1,6 +1,6 @@
 package hushcount.server.counter.tally;
 
-import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.shuffle.outbox.Cursor;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

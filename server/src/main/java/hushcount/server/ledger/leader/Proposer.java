@@ -1,7 +1,7 @@
 package hushcount.server.ledger.leader;
 
 import hushcount.env.Environment;
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Standing;

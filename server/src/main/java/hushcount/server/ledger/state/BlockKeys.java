@@ -1,7 +1,7 @@
 package hushcount.server.ledger.state;
 
 import hushcount.privacy.Parameters;
-import hushcount.server.config.Genesis;
+import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.table.EventBlock;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
@@ -36,7 +36,7 @@ final class BlockKeys {
     }
 
     /** Makes the keys of the events that have a book, and tells the block of them. */
-    void make(EventBlock block, byte[] batch, @Nullable Book[] books) {
+    void make(EventBlock block, byte[] batch, @Nullable CompiledDayRules[] books) {
         bytes.clear();
         bytes.writeRaw(batch, befores[0], ends[block.size() - 1] - befores[0]);
         for (int key = 0, mostKeys = 1; key < mostKeys; key++) {
@@ -48,12 +48,12 @@ final class BlockKeys {
     }
 
     /** Returns the most keys that any event has. */
-    private int encode(int key, int events, byte[] batch, @Nullable Book[] books) {
+    private int encode(int key, int events, byte[] batch, @Nullable CompiledDayRules[] books) {
         int[] keyStarts = starts[key];
         int[] keyLengths = lengths[key];
         int mostKeys = 0;
         for (int event = 0; event < events; event++) {
-            Book book = books[event];
+            CompiledDayRules book = books[event];
             int keyCount = book == null ? 0 : book.keyCount();
             if (book != null && key == 0 && book.mainKeyIsAllValues()) {
                 keyStarts[event] = befores[event] - befores[0];
@@ -75,7 +75,7 @@ final class BlockKeys {
         outflow.add(minute, hashes[key][event], bytes.array(), starts[key][event], lengths[key][event]);
     }
 
-    void writeGroup(int event, Book book, ByteWriter out) {
+    void writeGroup(int event, CompiledDayRules book, ByteWriter out) {
         book.writeGroup(bytes.array(), starts[0][event], out);
     }
 }

@@ -1,8 +1,8 @@
 package hushcount.server.ledger.state;
 
+import hushcount.formats.Json;
 import hushcount.privacy.Calibration;
-import hushcount.server.cluster.Day;
-import hushcount.server.config.Json;
+import hushcount.server.view.Day;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.util.Collection;

@@ -1,7 +1,7 @@
 package hushcount.server.ledger.state;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
-import hushcount.server.config.Minutes;
 import hushcount.server.ledger.table.ListenerDay;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;

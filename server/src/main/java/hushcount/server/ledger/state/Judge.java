@@ -1,12 +1,12 @@
 package hushcount.server.ledger.state;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Admission;
 import hushcount.privacy.CapRule;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
-import hushcount.server.config.Genesis;
-import hushcount.server.config.Minutes;
+import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.table.EventBlock;
 import hushcount.server.ledger.table.ListenerDay;
 import hushcount.wire.ByteWriter;
@@ -29,7 +29,7 @@ final class Judge {
     private final Genesis.HashKey countKey;
     private final Days days;
     private final Outflow outflow;
-    private final List<Book> books = new ArrayList<>();
+    private final List<CompiledDayRules> books = new ArrayList<>();
 
     private final EventBlock block = new EventBlock(Parameters.MAX_KEYS);
     private final BlockKeys keys;
@@ -37,7 +37,7 @@ final class Judge {
     private final long[] times = new long[EventBlock.CAPACITY];
     private final int[] minutes = new int[EventBlock.CAPACITY];
     /** The book of each event that only the caps are left to decide, unless it is a duplicate. */
-    private final @Nullable Book[] eventBooks = new Book[EventBlock.CAPACITY];
+    private final @Nullable CompiledDayRules[] eventBooks = new CompiledDayRules[EventBlock.CAPACITY];
     /** The verdict of each other event, unless it is a duplicate. */
     private final Verdict[] refusals = new Verdict[EventBlock.CAPACITY];
     /** The events that counted in the open minute. Their rows need no room, and are added together. */
@@ -72,7 +72,7 @@ final class Judge {
         Verdicts verdicts = new Verdicts(batch.count());
         turnBooksTo(now, batch);
         openMinute = now.openMinute();
-        Book today = bookOf(Minutes.day(openMinute));
+        CompiledDayRules today = bookOf(Minutes.day(openMinute));
         if (today != null && now.hasBegun()) {
             for (EventBatch.Cursor events = batch.cursor(); readBlock(events, now.range()); ) {
                 checkTimes(now, today);
@@ -89,7 +89,7 @@ final class Judge {
         books.removeIf(book -> book.rules.day() < Minutes.day(now.openMinute()));
         for (DayRules rules : now.rules()) {
             if (bookOf(rules.day()) == null) {
-                books.add(new Book(rules));
+                books.add(new CompiledDayRules(rules));
             }
         }
         books.forEach(book -> book.turnTo(batch));
@@ -109,11 +109,11 @@ final class Judge {
         return block.size() > 0;
     }
 
-    private void checkTimes(Standing now, Book today) {
+    private void checkTimes(Standing now, CompiledDayRules today) {
         long latestMillis = now.timeMillis() + today.rules.earlinessMillis();
         for (int event = 0; event < block.size(); event++) {
             minutes[event] = now.minuteFor(times[event]);
-            Book book = minutes[event] == openMinute ? today : bookOf(Minutes.day(minutes[event]));
+            CompiledDayRules book = minutes[event] == openMinute ? today : bookOf(Minutes.day(minutes[event]));
             if (times[event] < now.horizonMillis()) {
                 refuse(event, Verdict.LATE);
             } else if (times[event] > latestMillis) {
@@ -155,20 +155,20 @@ final class Judge {
             }
             table = days.day(index) == day ? days.table(index) : table;
         }
-        Book book = eventBooks[event];
+        CompiledDayRules book = eventBooks[event];
         Verdict verdict =
                 book == null ? refusals[event] : charge(event, book, table == null ? begin(now, book, event) : table);
         verdicts.set(indexes[event], verdict, minutes[event]);
     }
 
-    private ListenerDay begin(Standing now, Book book, int event) {
+    private ListenerDay begin(Standing now, CompiledDayRules book, int event) {
         ListenerDay table = days.open(book.rules.day(), book.rules.calibration().parameters(), now.range());
         table.fetch(block);
         table.turnTo(event);
         return table;
     }
 
-    private Verdict charge(int event, Book book, ListenerDay table) {
+    private Verdict charge(int event, CompiledDayRules book, ListenerDay table) {
         int minuteOfDay = Minutes.ofDay(minutes[event]);
         Admission admission = book.admission;
         charging = event;
@@ -202,7 +202,7 @@ final class Judge {
         return Verdict.COUNTED;
     }
 
-    private void addRows(Book today) {
+    private void addRows(CompiledDayRules today) {
         for (int key = 0; key < today.keyCount(); key++) {
             for (int at = 0; at < rowlessCount; at++) {
                 if ((rowlessKeys[at] >>> key & 1) != 0) {
@@ -230,7 +230,7 @@ final class Judge {
     }
 
     private void tally(int keyIndex, int tier) {
-        Book book = Objects.requireNonNull(eventBooks[charging]);
+        CompiledDayRules book = Objects.requireNonNull(eventBooks[charging]);
         tallyKey.clear();
         tallyKey.writeByte(Tallies.indexOfTier(tier, keyIndex, false));
         addTallyKey(tier, minutes[charging]);
@@ -262,7 +262,7 @@ final class Judge {
         };
     }
 
-    private @Nullable Book bookOf(int day) {
+    private @Nullable CompiledDayRules bookOf(int day) {
         for (int index = 0; index < books.size(); index++) {
             if (books.get(index).rules.day() == day) {
                 return books.get(index);

@@ -1,13 +1,13 @@
 package hushcount.server.ledger.state;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
-import hushcount.server.cluster.Origin;
-import hushcount.server.config.Genesis;
-import hushcount.server.config.Minutes;
-import hushcount.server.ledger.outbox.Chunk;
-import hushcount.server.ledger.outbox.Cursor;
+import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.table.FormatOne;
+import hushcount.server.shuffle.outbox.Chunk;
+import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.view.Origin;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;

@@ -1,10 +1,10 @@
 package hushcount.server.ledger.state;
 
-import hushcount.server.config.Genesis;
-import hushcount.server.config.Minutes;
-import hushcount.server.ledger.outbox.Chunk;
-import hushcount.server.ledger.outbox.Cursor;
-import hushcount.server.ledger.outbox.RowSums;
+import hushcount.formats.Minutes;
+import hushcount.server.identity.Genesis;
+import hushcount.server.shuffle.outbox.Chunk;
+import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.shuffle.outbox.RowSums;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package hushcount.server.ledger.state;
 
-import hushcount.server.config.Genesis;
+import hushcount.server.identity.Genesis;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package hushcount.server.ledger.state;
 
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;

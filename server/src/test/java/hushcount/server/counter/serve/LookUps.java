@@ -1,6 +1,6 @@
 package hushcount.server.counter.serve;
 
-import hushcount.server.config.Minutes;
+import hushcount.formats.Minutes;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.tally.History;
 import hushcount.wire.ByteReader;

@@ -5,8 +5,8 @@ import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
+import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
-import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.state.DayRules;

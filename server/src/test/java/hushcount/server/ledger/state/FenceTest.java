@@ -3,8 +3,8 @@ package hushcount.server.ledger.state;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
-import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;

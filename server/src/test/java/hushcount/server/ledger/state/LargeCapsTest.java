@@ -4,9 +4,9 @@ import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.FIELDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Repeats;
-import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.wire.Verdict;

@@ -1,12 +1,12 @@
 package hushcount.server.ledger.state;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Admission;
 import hushcount.privacy.CapRule;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
-import hushcount.server.config.Minutes;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.wire.Verdict;
 import java.util.ArrayList;

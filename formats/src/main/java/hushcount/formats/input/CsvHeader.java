@@ -1,0 +1,85 @@
+package hushcount.formats.input;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** The names of a CSV file's columns, and which of them holds each of a layout's sources. */
+final class CsvHeader {
+    static final String SEPARATORS = ",;\t|";
+
+    private static final Pattern ANY_SEPARATOR = Pattern.compile("[" + SEPARATORS + "]");
+    private static final Pattern PUNCTUATION = Pattern.compile("[ _\"-]");
+
+    private final List<String> names;
+    private final int[] columnOfSource;
+
+    CsvHeader(List<String> names, EventLayout layout, long line) throws BadInputException {
+        this.names = names;
+        columnOfSource = new int[layout.sources().size()];
+        for (int source = 0; source < columnOfSource.length; source++) {
+            String wanted = layout.sources().get(source);
+            Predicate<String> fits = names.contains(wanted)
+                    ? wanted::equals
+                    : name -> folded(name).equals(folded(wanted));
+            int[] columns = IntStream.range(0, names.size())
+                    .filter(i -> fits.test(names.get(i)))
+                    .toArray();
+            if (columns.length != 1) {
+                String fault = columns.length == 0 ? "no column" : "more than one column";
+                String advice = columns.length == 0 && namedSources(names, layout) == 0
+                        ? ". The header must come first, with no title or comment above it"
+                        : "";
+                throw new BadInputException("line %d: the CSV header has %s \"%s\". It needs %s, and has %s%s%s"
+                        .formatted(
+                                line,
+                                fault,
+                                wanted,
+                                String.join(", ", layout.sources()),
+                                Excerpts.ofNames(names),
+                                advice,
+                                columns.length == 0 ? layout.adviceIfMissing(source) : ""));
+            }
+            columnOfSource[source] = columns[0];
+        }
+    }
+
+    static List<String> splitAtAnySeparator(String line) {
+        return Arrays.asList(ANY_SEPARATOR.split(line, CsvRow.MOST_COLUMNS));
+    }
+
+    /** Whether a row names most of the layout's sources, as the header of a file that was appended to another does. */
+    static boolean isHeader(List<String> cells, EventLayout layout) {
+        long named = namedSources(cells, layout);
+        return named > 1 && 2 * named > layout.sources().size();
+    }
+
+    private static long namedSources(List<String> names, EventLayout layout) {
+        List<String> found = names.stream().map(CsvHeader::folded).toList();
+        return layout.sources().stream()
+                .filter(source -> found.contains(folded(source)))
+                .count();
+    }
+
+    /** "Event ID" and "eventId" are {@code event_id}. */
+    private static String folded(String name) {
+        return PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+    }
+
+    int columnOf(int source) {
+        return columnOfSource[source];
+    }
+
+    /** The columns up to the last one that has a name. */
+    int namedColumns() {
+        return names.size();
+    }
+
+    /** Whether the file has the columns of counts that hushcount wrote. */
+    boolean isOfCounts() {
+        return names.contains("count") && names.contains("stddev");
+    }
+}

@@ -1,0 +1,252 @@
+package hushcount.formats.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hushcount.formats.input.ParsedEvent.Value;
+import hushcount.wire.EventRules;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * CSV with a header, as spreadsheets save it: commas, semicolons or tabs, any line ends, empty rows, and column names in
+ * any case. A later header replaces the first. A CSV library would let one unclosed quote swallow the rows after it.
+ */
+final class CsvReader implements EventReader {
+    private static final int ROWS_THAT_SHOW_THE_WIDTH = 16;
+    private static final Pattern YEAR_OR_TIMESTAMP = Pattern.compile("[0-9]{4}");
+
+    private final Input input;
+    private final EventLayout layout;
+    private final ParsedEvent event;
+    private final CsvRow row;
+    /** The same row as a header would be read: with all its cells, however many the present header has. */
+    private final CsvRow wholeRow;
+
+    private @Nullable CsvHeader header;
+    private int separator = ',';
+    private int headerCells;
+    /** The cells that a row may have, with the empty ones at its end; 0 until the first row. */
+    private int width;
+
+    private long line = 1;
+    private boolean rowInUse;
+    /** Lines up to this one stand inside a quoted cell, and may as well be rows. */
+    private long lastDoubtfulLine;
+
+    private String doubt = "";
+
+    CsvReader(Input input, EventLayout layout) throws IOException {
+        this.input = input;
+        this.layout = layout;
+        row = new CsvRow(input);
+        wholeRow = new CsvRow(input);
+        wholeRow.forgetPadding();
+        event = new ParsedEvent(layout);
+        while (header == null && input.at(0) != Input.END) {
+            readHeader();
+            line += row.consume();
+        }
+    }
+
+    private void readHeader() throws IOException {
+        List<String> names = splitHeader();
+        // Excel's own first line, "sep=;", has one name.
+        if (!names.isEmpty() && !(names.size() == 1 && names.getFirst().startsWith("sep="))) {
+            requireLineEnd();
+            header = new CsvHeader(names, layout, line);
+            headerCells = row.cells();
+            width = 0;
+            row.learnPadding();
+        }
+    }
+
+    /** Without its line ends a file is one long header, and would pass for a file without events. */
+    private void requireLineEnd() throws IOException {
+        if (input.at(row.length()) == Input.END
+                && YEAR_OR_TIMESTAMP.matcher(row.text()).find()) {
+            throw new BadInputException("the CSV has no line ends, so all of it is its header; curl's -d strips them,"
+                    + " and --data-binary does not");
+        }
+    }
+
+    /** Takes the separator that gives the most cells. */
+    private List<String> splitHeader() throws IOException {
+        row.forgetPadding();
+        int most = 0;
+        for (char candidate : CsvHeader.SEPARATORS.toCharArray()) {
+            boolean whole = row.scan(0, candidate, CsvRow.MOST_COLUMNS) == null;
+            if (!whole && row.cells() == CsvRow.MOST_COLUMNS) {
+                row.cutToFirstLine();
+                requireLineEnd();
+                throw new BadInputException("line " + line + ": the CSV header has more than 1,024 columns, the limit");
+            }
+            if (whole && row.cells() > most) {
+                most = row.cells();
+                separator = candidate;
+            }
+        }
+        String fault = row.scan(0, separator, CsvRow.MOST_COLUMNS);
+        if (fault != null) {
+            row.cutToFirstLine();
+            throw new BadInputException(
+                    "line %d: in the CSV header (%s), %s".formatted(line, Excerpts.of(row.text()), fault));
+        }
+        return namesIn(row);
+    }
+
+    private static List<String> namesIn(CsvRow cells) {
+        List<String> names = new ArrayList<>();
+        Value name = new Value();
+        for (int cell = 0; cell < cells.filledCells(); cell++) {
+            cells.copy(cell, name);
+            names.add(name.toString().strip());
+        }
+        return names;
+    }
+
+    @Override
+    public @Nullable ParsedEvent next() throws IOException {
+        while (true) {
+            if (rowInUse) {
+                line += row.consume();
+                input.skipByteOrderMark();
+            }
+            rowInUse = input.at(0) != Input.END;
+            if (!rowInUse || header == null) {
+                return null;
+            }
+            String fault = row.scan(0, separator, headerCells);
+            if (fault == null && row.filledCells() == 0) {
+                continue;
+            }
+            if (fault == null && width == 0 && row.width() >= headerCells) {
+                width = usualWidth();
+            }
+            readRow(header, fault != null ? fault : shapeFault(header));
+            // A header has no valid time, so a good event need not be asked.
+            if ((event.problem() == null && !layout.listsKeys()) || !isHeader(header)) {
+                return event;
+            }
+            readHeader();
+        }
+    }
+
+    /** Users choose what a cell holds, so nothing inside one, and no row with a time, may pass for a header. */
+    private boolean isHeader(CsvHeader columns) throws IOException {
+        if (line <= lastDoubtfulLine) {
+            return false;
+        }
+        if (wholeRow.scan(0, separator, CsvRow.MOST_COLUMNS) != null || wholeRow.cells() == 1) {
+            return CsvHeader.isHeader(CsvHeader.splitAtAnySeparator(row.text()), layout);
+        }
+        List<String> cells = namesIn(wholeRow);
+        return CsvHeader.isHeader(cells, layout)
+                && (layout.listsKeys()
+                        || cells.stream()
+                                .skip(columns.columnOf(layout.timeSource))
+                                .limit(1)
+                                .noneMatch(this::isTime));
+    }
+
+    private boolean isTime(String cell) {
+        return layout.timeFormat().accepts(cell.strip().getBytes(UTF_8));
+    }
+
+    /** Some programs end every row with a separator, but not the header. One row alone proves no such habit. */
+    private int usualWidth() throws IOException {
+        int least = row.width();
+        for (int rows = 1; rows < ROWS_THAT_SHOW_THE_WIDTH && least > headerCells; rows++) {
+            int next = row.length() + 1;
+            while (input.at(next) == '\n' || input.at(next) == '\r') {
+                next++;
+            }
+            if (input.at(next) < 0 || row.scan(next, separator, headerCells) != null) {
+                break;
+            }
+            least = row.width() < headerCells || row.filledCells() == 0 ? least : Math.min(least, row.width());
+        }
+        row.scan(0, separator, headerCells);
+        return least;
+    }
+
+    private @Nullable String shapeFault(CsvHeader columns) {
+        if (row.lines() > 1 && line > lastDoubtfulLine && linesLikeRows(columns) > 1) {
+            lastDoubtfulLine = line + row.lines() - 1;
+            doubt = "a quote on line %d is closed only on line %d, but these lines look like rows; a cell that holds"
+                            .formatted(line, lastDoubtfulLine)
+                    + " a quote must be in quotes, with its own doubled";
+        }
+        if (line <= lastDoubtfulLine) {
+            return doubt;
+        }
+        boolean tooWide = row.width() > Math.max(width, headerCells);
+        if (row.cells() < columns.namedColumns() || tooWide) {
+            return "the row has %d cells, and the header %d%s"
+                    .formatted(
+                            row.width(),
+                            columns.namedColumns(),
+                            tooWide ? "; a cell that holds the separator needs quotes" : "");
+        }
+        return null;
+    }
+
+    /** How many lines of the row would each pass for one, if quotes meant nothing. */
+    private long linesLikeRows(CsvHeader columns) {
+        Pattern cut = Pattern.compile(Pattern.quote(Character.toString(separator)));
+        return row.text()
+                .lines()
+                .map(text -> List.of(cut.split(text.replace("\"", ""), -1)))
+                .filter(cells -> cells.size() >= Math.max(2, columns.namedColumns()))
+                .filter(cells -> layout.listsKeys()
+                        || cells.stream()
+                                .skip(columns.columnOf(layout.timeSource))
+                                .anyMatch(this::isTime))
+                .count();
+    }
+
+    private void readRow(CsvHeader columns, @Nullable String fault) throws IOException {
+        event.begin(line);
+        if (fault != null) {
+            event.refuse(fault);
+            row.cutToFirstLine();
+        } else {
+            for (int source = 0; source < layout.sources().size(); source++) {
+                Value value = event.open(source);
+                row.copy(columns.columnOf(source), value);
+                if (layout.listsKeys() && columns.isOfCounts()) {
+                    CsvCells.removeFormulaGuard(value);
+                }
+                String cellFault = cellFault(columns, source, value);
+                if (cellFault != null) {
+                    event.refuse(source, cellFault);
+                }
+            }
+            event.finish();
+        }
+        event.setRaw(input.bytes(), input.start(), input.start() + row.length());
+    }
+
+    private @Nullable String cellFault(CsvHeader columns, int source, Value value) {
+        if (value.length > ParsedEvent.MOST_VALUE_BYTES) {
+            return null;
+        }
+        if (!EventRules.isWellFormed(value.bytes, 0, value.length)) {
+            return "is not valid UTF-8; save the file as CSV UTF-8";
+        }
+        if (source == layout.timeSource || (layout.listsKeys() && columns.isOfCounts())) {
+            return null;
+        }
+        boolean quoted = row.isQuoted(columns.columnOf(source));
+        String fault = CsvCells.checkAny(value, quoted);
+        if (fault == null && (source == layout.idSource || source == layout.userSource)) {
+            fault = CsvCells.checkId(value, quoted);
+        }
+        if (fault == null && source == layout.userSource) {
+            fault = CsvCells.checkUser(value);
+        }
+        return fault == null && layout.listsKeys() ? CsvCells.checkTypedKey(value, quoted) : fault;
+    }
+}

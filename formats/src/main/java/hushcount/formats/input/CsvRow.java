@@ -1,0 +1,181 @@
+package hushcount.formats.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hushcount.formats.input.ParsedEvent.Value;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the cells of the row at the start of the input, without consuming it, so that a bad row can be cut short. */
+final class CsvRow {
+    static final int MOST_COLUMNS = 1024;
+
+    private final Input input;
+    private final int[] starts = new int[MOST_COLUMNS];
+    private final int[] ends = new int[MOST_COLUMNS];
+    private final boolean[] quoted = new boolean[MOST_COLUMNS];
+    private final boolean[] hadSpaces = new boolean[MOST_COLUMNS];
+    private final boolean[] padded = new boolean[MOST_COLUMNS];
+    private int cells;
+    private int filledCells;
+    private int width;
+    private int length;
+    private int lines;
+
+    CsvRow(Input input) {
+        this.input = input;
+    }
+
+    /** For a header, around whose names spaces never count. */
+    void forgetPadding() {
+        Arrays.fill(padded, true);
+    }
+
+    /** Spaces around a cell are part of its value, except in columns where this row, the header, has them too. */
+    void learnPadding() {
+        System.arraycopy(hadSpaces, 0, padded, 0, cells);
+    }
+
+    /** Returns what is wrong with the row, or null. Cells past the most must be empty. Only a row at offset 0 may be used. */
+    @Nullable
+    String scan(int start, int separator, int mostCells) throws IOException {
+        cells = filledCells = width = 0;
+        lines = 1;
+        for (int offset = start; ; offset++) {
+            width++;
+            boolean trim = cells == mostCells || padded[cells];
+            int cellStart = offset;
+            offset = trim ? pastSpaces(offset) : offset;
+            boolean inQuotes = input.at(offset) == '"';
+            int from = inQuotes ? offset + 1 : offset;
+            int to = inQuotes ? closingQuote(from) : plainEnd(from, separator);
+            if (inQuotes && input.at(to) != '"') {
+                return "a quote is never closed";
+            }
+            offset = inQuotes ? to + 1 : to;
+            if (trim) {
+                offset = pastSpaces(offset);
+                while (!inQuotes && to > from && input.at(to - 1) == ' ') {
+                    to--;
+                }
+            }
+            if (cells < mostCells) {
+                hadSpaces[cells] = offset - cellStart > to - from + (inQuotes ? 2 : 0);
+                starts[cells] = from;
+                ends[cells] = to;
+                quoted[cells++] = inQuotes;
+                filledCells = isBlank(from, to) ? filledCells : cells;
+            } else if (!isBlank(from, to)) {
+                return "the row has more than " + mostCells + " cells; a cell that holds the separator needs quotes";
+            }
+            int next = input.at(offset);
+            if (next == Input.TOO_FAR) {
+                return EventReader.TOO_LONG;
+            } else if (isLineEnd(next)) {
+                length = offset;
+                return null;
+            } else if (next != separator) {
+                return "a quote is never closed, or one inside a cell is not doubled";
+            }
+        }
+    }
+
+    private int pastSpaces(int from) throws IOException {
+        int offset = from;
+        while (input.at(offset) == ' ') {
+            offset++;
+        }
+        return offset;
+    }
+
+    private int plainEnd(int from, int separator) throws IOException {
+        int offset = from;
+        for (int b = input.at(offset); b != separator && !isLineEnd(b); b = input.at(offset)) {
+            offset++;
+        }
+        return offset;
+    }
+
+    private int closingQuote(int from) throws IOException {
+        for (int offset = from; ; offset++) {
+            int b = input.at(offset);
+            if (b < 0 || (b == '"' && input.at(offset + 1) != '"')) {
+                return offset;
+            }
+            offset += b == '"' ? 1 : 0;
+            lines += b == '\n' || (b == '\r' && input.at(offset + 1) != '\n') ? 1 : 0;
+        }
+    }
+
+    private boolean isBlank(int from, int to) throws IOException {
+        for (int offset = from; offset < to; offset++) {
+            if (!Input.isBlank(input.at(offset))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isLineEnd(int b) {
+        return b == '\n' || b == '\r' || b < 0;
+    }
+
+    /** Makes the row its first line alone, so that a stray quote cannot swallow the rows after it. */
+    void cutToFirstLine() throws IOException {
+        length = plainEnd(0, '\n');
+        lines = 1;
+    }
+
+    /** Moves past the row and its line end, and returns the number of lines that it had. */
+    int consume() throws IOException {
+        if (input.at(length) == Input.TOO_FAR) {
+            input.skipLine();
+        } else {
+            input.consume(length + (input.at(length) == '\r' && input.at(length + 1) == '\n' ? 2 : 1));
+        }
+        return lines;
+    }
+
+    /** Copies a cell's text, stopping just past the length limit. */
+    void copy(int cell, Value value) {
+        byte[] bytes = input.bytes();
+        int end = input.start() + ends[cell];
+        int count = 0;
+        for (int at = input.start() + starts[cell]; at < end && count <= ParsedEvent.MOST_VALUE_BYTES; at++) {
+            value.bytes[count++] = bytes[at];
+            at += quoted[cell] && bytes[at] == '"' ? 1 : 0;
+        }
+        value.length = count;
+    }
+
+    int cells() {
+        return cells;
+    }
+
+    /** The cells up to the last one that is not blank. */
+    int filledCells() {
+        return filledCells;
+    }
+
+    /** The cells with the empty ones past the most. */
+    int width() {
+        return width;
+    }
+
+    int lines() {
+        return lines;
+    }
+
+    boolean isQuoted(int cell) {
+        return quoted[cell];
+    }
+
+    String text() {
+        return new String(input.bytes(), input.start(), length, UTF_8);
+    }
+
+    int length() {
+        return length;
+    }
+}

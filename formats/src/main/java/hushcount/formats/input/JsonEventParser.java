@@ -1,0 +1,236 @@
+package hushcount.formats.input;
+
+import hushcount.formats.Json;
+import hushcount.formats.input.ParsedEvent.Value;
+import hushcount.wire.EventRules;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.async.ByteArrayFeeder;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * Reads one JSON object at a time, such as a line or a Kafka record. Jackson's push parser is fed one record and can
+ * never read into the next, and it is kept from record to record, so a good record allocates nothing.
+ */
+public final class JsonEventParser {
+    public static final int MOST_DEPTH = 64;
+
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNumberLength(EventReader.MOST_RECORD_BYTES)
+                    .maxNameLength(1024)
+                    .build())
+            .build();
+    private static final byte[] LINE_END = {'\n'};
+    private static final int MOST_MESSAGE_CHARS = 160;
+    private static final int REGISTRY_PREFIX_BYTES = 5;
+
+    /** The names wanted in one object. */
+    private static final class Wanted {
+        final Map<String, Wanted> inside = new HashMap<>();
+        int source = EventLayout.UNREAD;
+
+        /** Each dot is either part of a name or a step into an object. */
+        void add(String path, int source) {
+            inside.computeIfAbsent(path, _ -> new Wanted()).source = source;
+            for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+                inside.computeIfAbsent(path.substring(0, dot), _ -> new Wanted())
+                        .add(path.substring(dot + 1), source);
+            }
+        }
+    }
+
+    /** The record is not one whole JSON object. */
+    private static final class Malformed extends Exception {
+        private static final long serialVersionUID = 1;
+
+        Malformed(String reason) {
+            super(reason, null, false, false);
+        }
+    }
+
+    private static final Wanted NOTHING = new Wanted();
+
+    private final EventLayout layout;
+    private final Wanted root = new Wanted();
+    private final ParsedEvent event;
+    private final FlatObjects flat;
+    private JsonParser parser = newParser();
+
+    public JsonEventParser(EventLayout layout) {
+        this.layout = layout;
+        event = new ParsedEvent(layout);
+        flat = new FlatObjects(layout);
+        for (int source = 0; source < layout.sources().size(); source++) {
+            root.add(layout.sources().get(source), source);
+        }
+    }
+
+    public ParsedEvent parse(byte[] record) {
+        return parse(record, 0, record.length, 0);
+    }
+
+    ParsedEvent parse(byte[] bytes, int from, int to, long line) {
+        event.begin(line);
+        event.setRaw(bytes, from, to);
+        if (to - from > REGISTRY_PREFIX_BYTES && bytes[from] == 0) {
+            event.refuse("the record starts with a zero byte, as a schema registry's five leading bytes do, and is not"
+                    + " plain JSON");
+            return event;
+        }
+        // Jackson lets overlong encodings through, and they would give one id two spellings.
+        if (!EventRules.isWellFormed(bytes, from, to - from)) {
+            event.refuse("the text is not valid UTF-8");
+            return event;
+        }
+        try {
+            if (!flat.read(bytes, from, to, event)) {
+                event.begin(line);
+                event.setRaw(bytes, from, to);
+                readRecord(bytes, from, to);
+            }
+            explainMissing(bytes, from, to);
+            event.finish();
+        } catch (Malformed e) {
+            startOver(String.valueOf(e.getMessage()));
+        } catch (JacksonException e) {
+            String message = Json.explain(e).replaceAll("\\p{Cntrl}", "?");
+            startOver("malformed JSON: " + message.substring(0, Math.min(message.length(), MOST_MESSAGE_CHARS)));
+        }
+        return event;
+    }
+
+    /** For a person at a command line, shows what the record has in place of a source. */
+    private void explainMissing(byte[] bytes, int from, int to) {
+        int source = layout.timeFormat().hasOptions() ? event.firstMissing() : EventLayout.UNREAD;
+        if (source == EventLayout.UNREAD) {
+            return;
+        }
+        List<String> names = new ArrayList<>();
+        String advice = layout.adviceIfMissing(source);
+        try (JsonParser members = FACTORY.createParser(ObjectReadContext.empty(), bytes, from, to - from)) {
+            members.nextToken();
+            while (members.nextToken() == JsonToken.PROPERTY_NAME) {
+                names.add(members.currentName());
+                if (members.nextToken() == JsonToken.START_ARRAY && Collections.disjoint(names, layout.sources())) {
+                    advice = ". If the events are inside \"" + Excerpts.of(names.getLast())
+                            + "\", send that array alone";
+                }
+                members.skipChildren();
+            }
+        }
+        event.refuse(
+                source, "is missing" + (names.isEmpty() ? "" : "; the record has " + Excerpts.ofNames(names)) + advice);
+    }
+
+    ParsedEvent tooLong(long line) {
+        event.begin(line);
+        event.refuse(EventReader.TOO_LONG);
+        return event;
+    }
+
+    private void readRecord(byte[] bytes, int from, int to) throws Malformed {
+        ByteArrayFeeder feeder = (ByteArrayFeeder) parser.nonBlockingInputFeeder();
+        feeder.feedInput(bytes, from, to);
+        if (parser.nextToken() != JsonToken.START_OBJECT) {
+            throw new Malformed("an event must be a JSON object");
+        }
+        readObject(root, 1);
+        if (parser.nextToken() == JsonToken.NOT_AVAILABLE) {
+            // A line end completes or breaks any token that the record left half begun.
+            feeder.feedInput(LINE_END, 0, 1);
+            if (parser.nextToken() == JsonToken.NOT_AVAILABLE) {
+                return;
+            }
+        }
+        throw new Malformed(
+                "malformed JSON: more follows the event's closing brace; several events cannot share one line");
+    }
+
+    private void readObject(Wanted wanted, int depth) throws Malformed {
+        while (next() != JsonToken.END_OBJECT) {
+            Wanted member = wanted.inside.getOrDefault(parser.currentName(), NOTHING);
+            JsonToken token = next();
+            if (member.source != EventLayout.UNREAD) {
+                take(member.source, token);
+            }
+            descend(member, token, depth);
+        }
+    }
+
+    private void descend(Wanted wanted, JsonToken token, int depth) throws Malformed {
+        if (!token.isStructStart()) {
+            return;
+        }
+        if (depth == MOST_DEPTH) {
+            throw new Malformed("the JSON is nested more than " + MOST_DEPTH + " deep");
+        }
+        if (token == JsonToken.START_OBJECT) {
+            readObject(wanted, depth + 1);
+        } else {
+            for (JsonToken item = next(); item != JsonToken.END_ARRAY; item = next()) {
+                descend(NOTHING, item, depth + 1);
+            }
+        }
+    }
+
+    private JsonToken next() throws Malformed {
+        JsonToken token = parser.nextToken();
+        if (token == JsonToken.NOT_AVAILABLE) {
+            throw new Malformed("malformed JSON: the event ends before its closing brace");
+        }
+        return token;
+    }
+
+    private void take(int source, JsonToken token) {
+        Value value = event.open(source);
+        boolean fractionalTime = token == JsonToken.VALUE_NUMBER_FLOAT && event.isTime(source);
+        if (token != JsonToken.VALUE_STRING && token != JsonToken.VALUE_NUMBER_INT && !fractionalTime) {
+            event.refuse(source, token == JsonToken.VALUE_NULL ? "is null" : "must be text or an integer");
+        } else if (!encode(parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength(), value)) {
+            event.refuse(source, "is not valid Unicode: it has half of a surrogate pair");
+        }
+    }
+
+    /** Stops just past the length limit. False for a lone surrogate. */
+    private static boolean encode(char[] chars, int from, int count, Value value) {
+        byte[] out = value.bytes;
+        int length = 0;
+        for (int at = from, end = from + count; at < end && length <= ParsedEvent.MOST_VALUE_BYTES; at++) {
+            int c = chars[at];
+            if (c < 0x80) {
+                out[length++] = (byte) c;
+                continue;
+            }
+            c = Character.codePointAt(chars, at, end);
+            if (Character.getType(c) == Character.SURROGATE) {
+                return false;
+            }
+            at += Character.charCount(c) - 1;
+            int tail = c < 0x800 ? 1 : c < 0x10000 ? 2 : 3;
+            out[length++] = (byte) ((0xFF80 >> tail) | (c >> (6 * tail)));
+            while (--tail >= 0) {
+                out[length++] = (byte) (0x80 | ((c >> (6 * tail)) & 0x3F));
+            }
+        }
+        value.length = length;
+        return true;
+    }
+
+    private void startOver(String reason) {
+        event.overrule(reason);
+        parser = newParser();
+    }
+
+    private static JsonParser newParser() {
+        return FACTORY.createNonBlockingByteArrayParser(ObjectReadContext.empty());
+    }
+}

@@ -1,0 +1,186 @@
+package hushcount.formats.input;
+
+import static hushcount.formats.input.EventReaderTest.GOOD;
+import static hushcount.formats.input.EventReaderTest.HEADER;
+import static hushcount.formats.input.EventReaderTest.READ;
+import static hushcount.formats.input.EventReaderTest.ROW;
+import static hushcount.formats.input.EventReaderTest.TIME;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files that look readable and mean something else. Each is read rightly, or its cause is named. */
+class MisleadingInputTest {
+    private static final EventLayout FROM_OPTIONS =
+            new EventLayout(List.of("track"), Map.of(), TimeFormat.fromOptions(null, null, null), true);
+
+    /** An @ stands for a time. */
+    private static List<String> read(String text) throws IOException {
+        return read(text.replace("@", TIME).getBytes(UTF_8));
+    }
+
+    private static List<String> read(byte[] bytes) throws IOException {
+        return EventReaderTest.read(new ByteArrayInputStream(bytes), null, FROM_OPTIONS);
+    }
+
+    private static List<String> readKeys(String text) throws IOException {
+        EventReader reader = EventReader.open(
+                new ByteArrayInputStream(text.getBytes(UTF_8)),
+                null,
+                EventLayout.ofFieldsOnly(List.of("track", "region"), Map.of()));
+        List<String> keys = new ArrayList<>();
+        for (ParsedEvent key = reader.next(); key != null; key = reader.next()) {
+            keys.add(key.problem() != null ? key.problem() : key.field(0) + "|" + key.field(1));
+        }
+        return keys;
+    }
+
+    @Test
+    void rowsBetweenTwoStrayQuotesAreEachRefused() throws IOException {
+        List<String> events =
+                read("event_id,user,track,time,album\ne,u,t,@,\"Quiet\ne,u,t,@,x\ne,u,t,@,12\"\ne,u,t,@,x");
+        assertThat(events).hasSize(4).endsWith(READ);
+        assertThat(events.subList(0, 3)).allMatch(problem -> problem.contains("line 2 is closed only on line 4"));
+        assertThat(readKeys("track,region\n\"Quiet,US\nb,US\n12\",US\nc,US"))
+                .hasSize(4)
+                .endsWith("c|US");
+    }
+
+    @Test
+    void aCellMayHoldLinesOfProse() throws IOException {
+        assertThat(read("event_id,user,track,time,note\ne,u,t,@,\"one\na, b, c, d, e, f\"\n"))
+                .containsExactly(READ);
+        assertThat(readKeys("track,region\n\"two\nlines\",US\n")).containsExactly("two\nlines|US");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"album\n%2$s\n%1$s\n%1$s", "album\r\n%2$s,\r\n%1$s,\r\n%1$s,", "album,\n%2$s,\n%1$s,\n%1$s,"})
+    void aRowWiderThanTheOthersIsRefusedThoughItsLastCellIsEmpty(String shape) throws IOException {
+        List<String> events = read("event_id,user,time,track," + shape.formatted("e,u,@,t,", "e,u,@,Hello, Harbour,"));
+        assertThat(events).hasSize(3).endsWith(READ, READ);
+        assertThat(events.getFirst()).startsWith("line 2: ").contains("needs quotes");
+    }
+
+    @Test
+    void everyRowMayEndWithASeparator() throws IOException {
+        assertThat(read(HEADER + "e,u,t,@,\n".repeat(40))).hasSize(40).containsOnly(READ);
+    }
+
+    @Test
+    void aFileWithoutLineEndsIsNotAnEmptyOne() throws IOException {
+        assertThatThrownBy(() -> read("event_id,user,track,time,note" + "e,u,t,@,x".repeat(2)))
+                .hasMessageContaining("no line ends");
+        assertThatThrownBy(() -> read("event_id,user,track,time" + "e,u,t,@".repeat(2000)))
+                .hasMessageContaining("no line ends");
+        assertThat(read(HEADER.strip())).isEmpty();
+    }
+
+    /** A listener may choose a title, and must not move the columns of other listeners' rows with it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "e,,\"x,event_id,track,user,time,y\",@",
+                "e,,x;event_id;track;user;time;y,@",
+                "e,,\"x\nevent_id,track,user,time\ny\",@",
+                "e,u,\"x\ne,u,t,@\ne,u,t,@\nevent_id,track,user,time\ny\",@",
+                "event_id,user,track,@,x"
+            })
+    void aRowsValuesAreNoHeader(String row) throws IOException {
+        assertThat(read(HEADER + row + "\n" + ROW)).endsWith(READ);
+    }
+
+    @Test
+    void aCataloguesTitlesAreNoHeader() throws IOException {
+        assertThat(readKeys("track,region\n\"My,region,track,mix\",US\nb,DE"))
+                .containsExactly("My,region,track,mix|US", "b|DE");
+    }
+
+    @Test
+    void aLaterHeaderReplacesTheFirst() throws IOException {
+        assertThat(read(HEADER + ROW + "\uFEFFtrack,user,event_id,time\nt,u,e,@\nTime;User;Track;Event ID;x\n@;u;t;e;"))
+                .containsExactly(READ, READ, READ);
+        assertThat(readKeys("track,region\na,US\nregion,track\nDE,b")).containsExactly("a|US", "b|DE");
+        assertThatThrownBy(() -> read(HEADER + ROW + "event_id,song,user,time\n" + ROW))
+                .hasMessageContainingAll("line 3", "no column \"track\"");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '\'', textBlock = """
+            1.23457E+17,u,t|"event_id" (1.23457E+17) looks rounded
+            e,"1,23457E+17",t|"user" (1,23457E+17) looks rounded
+            e,u,6.02557E+11|"track" (6.02557E+11) looks rounded
+            e,42.0,t|a number with a fraction
+            e,\\N,t|a database
+            e,u,\\N|a database
+            e,NULL,t|a null
+            nan,u,t|a null
+            """)
+    void whatAnExportHasSpoiledIsNamed(String cells, String reason) throws IOException {
+        assertThat(read(HEADER + cells + ",@")).singleElement().asString().contains("line 2: ", reason);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"e,u,NA", "e,007,007", "1E5,1E5,1E5", "e,u,2.0", "e,1234.5670,None", "e,\"NULL\",t"})
+    void textThatOnlyResemblesItIsRead(String cells) throws IOException {
+        assertThat(read(HEADER + cells + ",@"))
+                .containsExactly(cells.replace(',', '|').replace("\"", "") + "|" + TIME);
+    }
+
+    @Test
+    void countsThatHushcountWroteNameTheSameKeys() throws IOException {
+        assertThat(readKeys("track,region,count,stddev\n'+44,US,3,0\n''=x, US,3,0\n'Tis,US,3,0"))
+                .containsExactly("+44|US", "'=x| US", "'Tis|US");
+    }
+
+    @Test
+    void aTypedKeyIsRefusedWhereItIsProbablyMistyped() throws IOException {
+        List<String> keys = readKeys("track,region\na, US\na ,US\n'+44,US\n\" a\",US\n'Tis,US");
+        assertThat(keys.get(0)).contains("starts with a space");
+        assertThat(keys.get(1)).contains("ends with a space");
+        assertThat(keys.get(2)).contains("apostrophe");
+        assertThat(keys).endsWith(" a|US", "'Tis|US");
+    }
+
+    @Test
+    void aCutFirstLineDoesNotMakeNdjsonPassForCsv() throws IOException {
+        assertThat(read(GOOD.substring(14) + "\n" + GOOD)).hasSize(2).endsWith(READ);
+    }
+
+    @Test
+    void aMissingNameIsShownBesideThoseThatWereFound() throws IOException {
+        assertThat(read("eventId,user,track,time\n" + ROW)).containsExactly(READ);
+        assertThatThrownBy(() -> read("id,user,track,time\n" + ROW))
+                .hasMessageContainingAll("has \"id\", \"user\"", "--field", "--ids-from-content")
+                .hasMessageNotContaining("title");
+        assertThat(read(GOOD.replace("user", "who")).getFirst())
+                .contains("\"user\" is missing; the record has \"event_id\", \"who\"", "--field");
+        assertThat(read("{\"batch\": [" + GOOD + "]}").getFirst()).contains("inside \"batch\"");
+    }
+
+    @Test
+    void otherShapesAndFormatsAreNamed() throws IOException {
+        assertThat(read(GOOD + GOOD).getFirst()).contains("share one line");
+        assertThat(read("\0\0\0\0\7" + GOOD).getFirst()).contains("schema registry");
+        assertThatThrownBy(() -> read(GOOD.replace("{", "{\n  "))).hasMessageContaining("each on one line");
+        assertThatThrownBy(() -> read(HEADER.strip() + ",x".repeat(1021) + "\n"))
+                .hasMessageContaining("1,024 columns");
+        assertThatThrownBy(() -> read("(\265/\375\4X".getBytes(ISO_8859_1))).hasMessageContaining("zstd");
+        assertThatThrownBy(() -> read("PAR1\25\0")).hasMessageContaining("Parquet");
+        assertThatThrownBy(() -> read(HEADER.getBytes(UTF_16LE))).hasMessageContaining("UTF-16");
+        assertThatThrownBy(() -> read(HEADER.getBytes(UTF_16BE))).hasMessageContaining("UTF-16");
+    }
+}

@@ -1,0 +1,52 @@
+# Modules, packages and names
+
+## The problem
+
+`config` and `cluster` had become drawers, the parsers lived inside the server although `send` and `replay` use them without one,
+and the rows between ledgers and counters were filed under the ledger. Many classes had figures of speech for names (`Tenure`,
+`Steward`, `Inquest`), which a newcomer had to open to understand.
+
+## What moved
+
+| From | To |
+|---|---|
+| The parsers of `server.ingest`, and `server.read.format` | The module `formats` |
+| Links, frames and calls in `wire` | `rpc` |
+| `ledger.feed`, `ledger.outbox` | `shuffle` |
+| `config` | `settings`, `identity` |
+| `cluster` | `view`, `admin` |
+| `controller` | `control` |
+
+Older entries of this journal use the old names.
+
+| Was | Is |
+|---|---|
+| `controller.Tenure` | `ControllerLeader` |
+| `ledger.leader.Stamina` | `LeaderFitness` |
+| `controller.Inquest` | `SurvivorCheck` |
+| `ledger.leader.Steward` | `PlacementReconciler` |
+| `controller.Census` | `NodeReports` |
+| `ledger.Keeper` | `LedgerReplicas` |
+| `counter.Caretaker` | `ArchiveMaintenance` |
+| `ledger.Room` | `PeerCapacity` |
+| `ledger.state.Book` | `CompiledDayRules` |
+| `raft.Arrears` | `UnappliedBytes` |
+| `raft.LogSocket` | `RatisLogInjector` |
+| `store.Sealing` | `AuthenticatedStream` |
+| `http.Lane` | `RequestClass` |
+| `counter.Lanes` | `ShardWorkers` |
+| `ingest.Tally` | `VerdictsBySource` |
+| `counter.Lull` | `ReleasePause` |
+| `counter.Saver` | `Checkpointer` |
+| `read.Catalogue` | `KeyListBody` |
+| `ledger.feed.Rhythm` | `PollSchedule` |
+| `ledger.Halves` | `SplitCopier` |
+
+## What did not
+
+The plan had `protocol` and `rpc` as modules of their own. A producer installs the client as one jar that needs nothing else, and three
+jars, or a shaded one, would have cost users a step for no gain. So they are packages of that jar. `wire` keeps its name, because
+programs import `hushcount.wire.Verdicts`.
+
+`LedgerService`, `ControllerLeader`, `ControllerLink`, `Supervisor`, `IngestService` and `PeerFeed` still have several jobs each. Pushed
+rows and cells will replace much of them, so they were left.

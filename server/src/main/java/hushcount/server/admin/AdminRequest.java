@@ -1,0 +1,61 @@
+package hushcount.server.admin;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.identity.Token;
+import hushcount.server.settings.Settings;
+import java.time.Instant;
+import java.time.LocalDate;
+
+/** An operator's request. {@code POST /v1/admin/ACTION} takes the record's fields as its body. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "action")
+@JsonSubTypes({
+    @JsonSubTypes.Type(name = "clock", value = AdminRequest.SetClock.class),
+    @JsonSubTypes.Type(name = "add-node", value = AdminRequest.AddNode.class),
+    @JsonSubTypes.Type(name = "drain", value = AdminRequest.Drain.class),
+    @JsonSubTypes.Type(name = "give-up", value = AdminRequest.GiveUp.class),
+    @JsonSubTypes.Type(name = "list-removed-nodes", value = AdminRequest.ListRemovedNodes.class),
+    @JsonSubTypes.Type(name = "declare-lost", value = AdminRequest.DeclareLost.class),
+    @JsonSubTypes.Type(name = "declare-moved", value = AdminRequest.DeclareMoved.class),
+    @JsonSubTypes.Type(name = "abandon-day", value = AdminRequest.AbandonDay.class),
+    @JsonSubTypes.Type(name = "create-token", value = AdminRequest.CreateToken.class),
+    @JsonSubTypes.Type(name = "revoke-token", value = AdminRequest.RevokeToken.class),
+    @JsonSubTypes.Type(name = "list-tokens", value = AdminRequest.ListTokens.class),
+    @JsonSubTypes.Type(name = "apply-config", value = AdminRequest.ApplyConfig.class),
+    @JsonSubTypes.Type(name = "show-config", value = AdminRequest.ShowConfig.class),
+    @JsonSubTypes.Type(name = "audit-log", value = AdminRequest.AuditLog.class)
+})
+public sealed interface AdminRequest {
+    record SetClock(Instant now) implements AdminRequest {}
+
+    record AddNode(NodeAddress node) implements AdminRequest {}
+
+    /** Moves everything off a node, which may be dead, then removes it. */
+    record Drain(String node) implements AdminRequest {}
+
+    /** Lets a dead node's drain end, although it may hold the last copy of a closed day. */
+    record GiveUp(String node) implements AdminRequest {}
+
+    /** The ids that can never be used again. */
+    record ListRemovedNodes() implements AdminRequest {}
+
+    record DeclareLost(int shard, String survivor) implements AdminRequest {}
+
+    /** The operator's word that the copied folders are the newest, and that their originals will never run again. */
+    record DeclareMoved() implements AdminRequest {}
+
+    record AbandonDay(LocalDate day) implements AdminRequest {}
+
+    record CreateToken(Token token) implements AdminRequest {}
+
+    record RevokeToken(String name) implements AdminRequest {}
+
+    record ListTokens() implements AdminRequest {}
+
+    record ApplyConfig(Settings settings) implements AdminRequest {}
+
+    record ShowConfig() implements AdminRequest {}
+
+    record AuditLog() implements AdminRequest {}
+}

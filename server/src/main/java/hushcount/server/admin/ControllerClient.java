@@ -1,0 +1,22 @@
+package hushcount.server.admin;
+
+import hushcount.server.view.View;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+
+/** Questions that only the controller's leader can answer. Futures fail within a few seconds if there is none. */
+public interface ControllerClient {
+    /** A view at least as new as this call (a linearizable read). Concurrent calls share one request. */
+    CompletableFuture<View> freshView();
+
+    /** The body of {@code GET /v1/status}. */
+    CompletableFuture<Status> status();
+
+    /**
+     * Carries out {@code POST /v1/admin/ACTION} and gives the answer's body. The future fails with {@link Refusal} if
+     * the request itself is at fault.
+     *
+     * @param operator the name of the caller's token, for the audit log
+     */
+    CompletableFuture<JsonNode> admin(String operator, AdminRequest request);
+}

@@ -1,0 +1,58 @@
+package hushcount.server.admin;
+
+import hushcount.server.identity.Token;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.annotation.JsonNaming;
+
+/**
+ * Takes backups out of the cluster and puts them back. A closed day is one file {@code DAY.plan} and one file {@code
+ * DAY.SHARD} for each counter shard. Settings, tokens, the audit log and the spent budget are the file {@code
+ * TIME.controller}. The methods block, and throw {@link Refusal}.
+ */
+public interface DayBackups {
+    String CONTROLLER_SUFFIX = ".controller";
+    /** Carries {@link Upload#fileKey}. */
+    String KEY_HEADER = "Hushcount-File-Key";
+    /** With the value {@code true}, asks for {@link Upload#keepOwnToken}. */
+    String KEEP_TOKEN_HEADER = "Hushcount-Keep-Own-Token";
+
+    /**
+     * What there is to back up.
+     *
+     * @param days the closed ones that have a release, oldest first
+     * @param controller the name of the controller's file; null while the cluster is halted. A cluster that is created
+     *     again or abandons a day takes a new name, so a backup of it replaces no record of what it has lost.
+     */
+    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+    record Catalogue(
+            String cluster,
+            int counterShards,
+            List<LocalDate> days,
+            @Nullable String controller) {}
+
+    /**
+     * A file on its way back.
+     *
+     * @param fileKey in hex; null for a file of stored format 1
+     * @param keepOwnToken the caller has more files to send, so its token stays even if the backup has it revoked
+     */
+    record Upload(String file, @Nullable String fileKey, Token caller, boolean keepOwnToken) {}
+
+    /** What restoring the controller's file came to. */
+    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+    record RestoredController(Instant taken, boolean ownTokenRevoked, boolean halted) {}
+
+    Catalogue catalogue();
+
+    void export(String file, OutputStream out) throws IOException;
+
+    /** Gives the answer's body. A day's plan must come before its shards. */
+    Object restore(Upload upload, InputStream in) throws IOException;
+}

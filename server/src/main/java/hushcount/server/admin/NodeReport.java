@@ -1,0 +1,78 @@
+package hushcount.server.admin;
+
+import hushcount.server.view.ClockOffset;
+import hushcount.server.view.NodeMemory;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's account of its copies, for the controller.
+ *
+ * @param incompatibleCallers the nodes and producers that it has lately refused for their release
+ * @param roomBytes how much further copies may take, as far as both its memory and its disk allow
+ */
+public record NodeReport(
+        String node,
+        String version,
+        List<String> incompatibleCallers,
+        boolean diskNearlyFull,
+        ClockOffset clock,
+        NodeMemory memory,
+        long roomBytes,
+        List<LedgerCopy> ledgers,
+        List<CounterCopy> counters) {
+    /**
+     * A copy of a ledger shard.
+     *
+     * @param ready past the restart gate, and with its state loaded
+     * @param members the group's committed members as this copy knows them; empty while they are changing
+     * @param children the shards that were split from this one
+     * @param bytes the memory that its listeners take
+     * @param trouble why the copy cannot work, in words for the operator
+     */
+    public record LedgerCopy(
+            int shard,
+            boolean leader,
+            boolean ready,
+            List<String> members,
+            int sealedMinute,
+            List<Integer> children,
+            long bytes,
+            @Nullable String trouble) {}
+
+    /**
+     * A copy of a counter shard.
+     *
+     * @param origin the first minute of the {@link Origin} that this copy follows
+     * @param firstMinute the minute of the first digest: the view's {@code nextMinute}
+     * @param digests of the closed minutes from {@code firstMinute} on, at most {@link #MOST_DIGESTS}. A copy whose
+     *     digest differs from a published one reports none.
+     * @param histories for the same minutes, a hash of the ledgers' chain heads. It is the same for every counter shard,
+     *     so no release mixes two histories of one ledger.
+     * @param durableMinute a restart would resume after this minute
+     * @param current it matches the view's publication
+     * @param lackedDays a hash of the retained closed days that it does not hold; 0 if it holds them all
+     * @param trouble why the copy cannot work, in words for the operator
+     */
+    public record CounterCopy(
+            int shard,
+            int origin,
+            int firstMinute,
+            List<Long> digests,
+            List<Long> histories,
+            int durableMinute,
+            boolean current,
+            long lackedDays,
+            @Nullable String trouble) {
+        public static final int MOST_DIGESTS = 120;
+
+        public boolean complete() {
+            return current && lackedDays == 0;
+        }
+    }
+
+    public NodeReport withoutCounters() {
+        return new NodeReport(
+                node, version, incompatibleCallers, diskNearlyFull, clock, memory, roomBytes, ledgers, List.of());
+    }
+}

@@ -1,0 +1,71 @@
+package hushcount.server.admin;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.annotation.JsonNaming;
+
+/**
+ * The cluster as its operator sees it.
+ *
+ * @param lagSeconds since the end of the oldest unpublished minute; 0 if that minute is still open
+ * @param lastReleaseLagSeconds from the end of the published minute until it could be read, if this leader published it
+ * @param withheld why the next release is overdue; null if it is not
+ * @param problems faults that have not stopped releases
+ */
+@JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+public record Status(
+        String cluster,
+        String controller,
+        @Nullable Instant clock,
+        @Nullable Instant publishedMinute,
+        double lagSeconds,
+        @Nullable Double lastReleaseLagSeconds,
+        @Nullable Withheld withheld,
+        List<NodeStatus> nodes,
+        int movingShards,
+        int leaderlessShards,
+        List<String> problems) {
+    /** Whether all is in place, so that any one node may be stopped next. */
+    public boolean settled() {
+        return withheld == null
+                && lagSeconds == 0
+                && movingShards == 0
+                && leaderlessShards == 0
+                && nodes.stream().allMatch(node -> node.state().equals("up"));
+    }
+
+    public Status withProblem(String problem) {
+        List<String> all = Stream.concat(problems.stream(), Stream.of(problem)).toList();
+        return new Status(
+                cluster,
+                controller,
+                clock,
+                publishedMinute,
+                lagSeconds,
+                lastReleaseLagSeconds,
+                withheld,
+                nodes,
+                movingShards,
+                leaderlessShards,
+                all);
+    }
+
+    /** Shards are named like "ledger 4" and "counter 17". */
+    public record Withheld(Instant minute, String reason, List<String> shards, String remedy) {}
+
+    /** The state is up, starting (some copies are still catching up), full (of memory), silent, draining or gone. A silent node has no version. */
+    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+    public record NodeStatus(
+            String id,
+            String host,
+            int port,
+            String zone,
+            String state,
+            @Nullable String version,
+            int ledgerCopies,
+            int ledgersLed,
+            int counterCopies) {}
+}

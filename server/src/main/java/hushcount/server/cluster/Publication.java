@@ -1,6 +1,0 @@
-package hushcount.server.cluster;
-
-import java.util.List;
-
-/** A published minute and each counter shard's digest at it, which vouch for its day up to that minute. */
-public record Publication(int minute, List<Long> digests) {}

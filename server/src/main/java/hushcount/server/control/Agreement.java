@@ -1,0 +1,116 @@
+package hushcount.server.control;
+
+import hushcount.formats.Minutes;
+import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.view.Publication;
+import hushcount.server.view.Topology;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Decides from the counters' reports which minute may be published. */
+final class Agreement {
+    /** A copy's account of a minute. */
+    record Claim(long digest, long history) {}
+
+    private Agreement() {}
+
+    /** The furthest minute of the open day on which every shard has agreeing copies, all from one ledger history. */
+    static Optional<Publication> next(ControllerState state, NodeReports nodeReports) {
+        Topology topology = state.topology();
+        int first = state.progress().nextMinute();
+        int minute = Math.min(Minutes.lastOf(Minutes.day(first)), first + CounterCopy.MOST_DIGESTS - 1);
+        List<List<CounterCopy>> shards = new ArrayList<>();
+        for (int shard = 0; shard < topology.counters().size(); shard++) {
+            List<CounterCopy> copies = nodeReports.counterCopies(topology, shard);
+            while (agreed(copies, quorum(topology, shard), minute).isEmpty()) {
+                if (--minute < first) {
+                    return Optional.empty();
+                }
+            }
+            shards.add(copies);
+        }
+        List<Claim> claims = new ArrayList<>();
+        for (int shard = 0; shard < shards.size(); shard++) {
+            agreed(shards.get(shard), quorum(topology, shard), minute).ifPresent(claims::add);
+        }
+        if (claims.size() < shards.size()
+                || claims.stream().map(Claim::history).distinct().count() > 1) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                new Publication(minute, claims.stream().map(Claim::digest).toList()));
+    }
+
+    /** Two copies must agree, unless the cluster has one node. */
+    static int quorum(Topology topology, int shard) {
+        return Math.min(2, topology.counters().get(shard).members().size());
+    }
+
+    static List<Claim> claims(List<CounterCopy> copies, int minute) {
+        List<Claim> claims = new ArrayList<>();
+        for (CounterCopy copy : copies) {
+            int index = minute - copy.firstMinute();
+            if (index >= 0 && index < copy.digests().size()) {
+                claims.add(new Claim(copy.digests().get(index), copy.histories().get(index)));
+            }
+        }
+        return claims;
+    }
+
+    static Optional<Claim> agreed(List<CounterCopy> copies, int quorum, int minute) {
+        List<Claim> claims = claims(copies, minute);
+        List<Claim> backed = claims.stream()
+                .filter(claim -> Collections.frequency(claims, claim) >= quorum)
+                .distinct()
+                .toList();
+        return backed.size() == 1 ? Optional.of(backed.getFirst()) : Optional.empty();
+    }
+
+    /**
+     * The minute up to which ledgers may drop their rows. A copy that is gone or broken does not hold it back, as long
+     * as a quorum of others have the rows on disk; such a copy will be rebuilt from them.
+     */
+    static int durableMinute(ControllerState state, NodeReports nodeReports) {
+        Topology topology = state.topology();
+        int known = state.progress().durableMinute();
+        int durable = state.progress().nextMinute() - 1;
+        for (int shard = 0; shard < topology.counters().size(); shard++) {
+            List<CounterCopy> copies = nodeReports.counterCopies(topology, shard);
+            List<CounterCopy> sound =
+                    copies.stream().filter(copy -> copy.trouble() == null).toList();
+            long expected = topology.counters().get(shard).holders().stream()
+                    .filter(node -> !nodeReports.gone(node))
+                    .count();
+            if (copies.size() < expected || sound.size() < quorum(topology, shard)) {
+                return known;
+            }
+            for (CounterCopy copy : sound) {
+                durable = Math.min(durable, copy.durableMinute());
+            }
+        }
+        return Math.max(known, durable);
+    }
+
+    /** Whether some counter shard has the newest release on no disk yet, and a copy is, or may be, on its way there. */
+    static boolean isSaving(ControllerState state, NodeReports nodeReports) {
+        Topology topology = state.topology();
+        Publication published = state.progress().published();
+        if (published == null || published.minute() < topology.origin().firstMinute()) {
+            return false;
+        }
+        boolean canReplay = topology.ledgers().stream()
+                .allMatch(shard -> nodeReports.mayBeStarting(shard)
+                        || nodeReports.copiesOf(shard).stream()
+                                .anyMatch(copy -> copy.sealedMinute() >= published.minute()));
+        return IntStream.range(0, topology.counters().size()).anyMatch(shard -> {
+            List<CounterCopy> copies = nodeReports.counterCopies(topology, shard);
+            return copies.stream().noneMatch(copy -> copy.durableMinute() >= published.minute())
+                    && (topology.counters().get(shard).holders().stream().anyMatch(nodeReports::isAwaited)
+                            || copies.stream()
+                                    .anyMatch(copy -> copy.trouble() == null && (copy.current() || canReplay)));
+        });
+    }
+}

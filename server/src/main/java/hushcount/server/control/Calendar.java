@@ -1,0 +1,211 @@
+package hushcount.server.control;
+
+import hushcount.formats.Minutes;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.DaySecret;
+import hushcount.privacy.Parameters;
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.settings.Settings;
+import hushcount.server.view.Day;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Origin;
+import hushcount.server.view.Progress;
+import hushcount.server.view.Publication;
+import hushcount.server.view.Roster;
+import hushcount.server.view.Schedule;
+import hushcount.server.view.Topology;
+import hushcount.server.view.View;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The life of a cluster's days: creation, frozen plans, publication, and the two ways in which a day can end. */
+final class Calendar {
+    private static final long FREEZE_AHEAD_MILLIS = Duration.ofHours(1).toMillis();
+
+    private Calendar() {}
+
+    static ControllerState create(Genesis genesis, long nowMillis) {
+        int minute = Minutes.of(nowMillis);
+        Roster roster = Placements.firstRoster(genesis);
+        List<NodeAddress> holders = roster.withoutSpared(genesis.nodes());
+        List<LedgerShard> ledgers = Placements.ledgers(holders, 1);
+        Topology topology = new Topology(
+                1,
+                roster,
+                origin(minute, 0, ledgers),
+                ledgers,
+                Placements.spread(holders, genesis.counterShards()),
+                genesis.tokens());
+        Schedule schedule = new Schedule(1, minute, 0, List.of());
+        Progress progress = new Progress(null, minute, minute - 1, genesis.onTestClock() ? nowMillis : 0, 0);
+        Policy policy = Policy.first(genesis.settings(), ledgers.size() + 1);
+        return new ControllerState(new View(1, topology, schedule, progress), policy, List.of());
+    }
+
+    static int firstUnfrozenDay(ControllerState state) {
+        List<Day> days = state.schedule().days();
+        return Math.max(
+                Minutes.day(state.progress().nextMinute()),
+                days.isEmpty() ? 0 : days.getLast().number() + 1);
+    }
+
+    /**
+     * Freezes the next day's plan once that day is at most an hour away.
+     *
+     * @param chosen the day's parameters; empty if they are not known yet
+     */
+    static Optional<ControllerState> freeze(
+            ControllerState state, long nowMillis, Supplier<Optional<Parameters>> chosen, Supplier<DaySecret> secrets) {
+        int number = firstUnfrozenDay(state);
+        // A hold ends every day that has a plan, and tomorrow can still be spared.
+        long ahead = state.progress().holds().isEmpty() ? FREEZE_AHEAD_MILLIS : 0;
+        if (nowMillis < Minutes.startMillis(Minutes.firstOf(number)) - ahead) {
+            return Optional.empty();
+        }
+        return chosen.get()
+                .map(parameters -> add(state, new DayPlan(number, Calibration.of(parameters), secrets.get())));
+    }
+
+    private static ControllerState add(ControllerState state, DayPlan plan) {
+        Settings settings = state.policy().settings();
+        Day day = new Day(plan, settings.lateness(), settings.earliness(), false, null);
+        Schedule old = state.schedule();
+        List<Day> days = Stream.concat(old.days().stream(), Stream.of(day)).toList();
+        return state.with(old.withDays(old.firstMinute(), days));
+    }
+
+    static Optional<ControllerState> publish(ControllerState state, NodeReports nodeReports) {
+        Progress old = state.progress();
+        int day = Minutes.day(old.nextMinute());
+        if (old.halted() || state.schedule().day(day).isEmpty()) {
+            return Optional.empty();
+        }
+        return Agreement.next(state, nodeReports).map(publication -> {
+            ControllerState next = state.with(new Progress(
+                    publication,
+                    publication.minute() + 1,
+                    Agreement.durableMinute(state, nodeReports),
+                    old.testClockMillis(),
+                    old.lostThroughMinute()));
+            return publication.minute() == Minutes.lastOf(day) ? closeThrough(next, day) : next;
+        });
+    }
+
+    /** Halts the cluster if a node has seen a release or a view that this state knows nothing of. */
+    static Optional<ControllerState> noticeRollback(ControllerState state, int seenMinute, long seenVersion) {
+        Progress old = state.progress();
+        if (seenMinute <= old.accountedMinute() && seenVersion <= state.version()) {
+            return Optional.empty();
+        }
+        Schedule days = state.schedule();
+        int lostThrough = Math.max(
+                Math.max(seenMinute, old.accountedMinute()), seenVersion > state.version() ? old.nextMinute() : 0);
+        // Emptied disks make a cluster that begins after the lost releases, and would spend their day's budget again.
+        boolean recreated = old.nextMinute() == days.firstMinute() && lostThrough < old.nextMinute();
+        long clock =
+                old.testClockMillis() == 0 ? 0 : Math.max(old.testClockMillis(), Minutes.startMillis(seenMinute + 1));
+        Progress progress = new Progress(
+                old.published(),
+                recreated ? lostThrough : old.nextMinute(),
+                old.durableMinute(),
+                clock,
+                lostThrough,
+                old.holds());
+        // Nodes that kept running hold versions from the lost history, and accept only higher ones.
+        long version = Math.max(state.version(), seenVersion) + (1L << 32);
+        Topology lost = state.topology();
+        Roster roster = new Roster(version, lost.roster().nodes(), lost.roster().controller());
+        Topology topology =
+                new Topology(version, roster, lost.origin(), lost.ledgers(), lost.counters(), lost.tokens());
+        Schedule schedule = new Schedule(
+                version,
+                recreated ? 0 : days.firstMinute(),
+                days.firstRetainedDay(),
+                days.days(),
+                days.expired(),
+                days.unrecordedDays());
+        return Optional.of(
+                new ControllerState(new View(version, topology, schedule, progress), state.policy(), state.audit()));
+    }
+
+    /** Adopts an operator's roster for a lost controller. The lost members may have published more, so the day halts. */
+    static ControllerState rescue(ControllerState state, Roster roster) {
+        Topology old = state.topology();
+        ControllerState adopted = state.with(old.with(roster));
+        return noticeRollback(adopted, 0, Math.max(roster.version(), adopted.version() + 1))
+                .orElseThrow();
+    }
+
+    /** The day with which an abandonment must end: today, or a later one that was lost or is held. */
+    static int lastDayToAbandon(ControllerState state, long nowMillis) {
+        Progress progress = state.progress();
+        // Ledgers start again empty, so no day on which they took events can go on.
+        int day = Minutes.day(Math.max(Minutes.of(nowMillis), progress.lostThroughMinute()));
+        return progress.holds().isEmpty() ? day : Math.max(day, firstUnfrozenDay(state) - 1);
+    }
+
+    /** Ends every open day up to the given one where it stands, and starts empty ledgers at the midnight after it. */
+    static ControllerState abandon(ControllerState state, int day, List<NodeAddress> usable) {
+        int minute = Minutes.firstOf(day + 1);
+        // Ids from a history that was rolled back must not come again.
+        int firstId = Math.max(state.policy().nextLedgerId(), (day + 1) * 10_000);
+        List<LedgerShard> ledgers = Placements.ledgers(usable, firstId);
+        Topology old = state.topology();
+        Progress progress = state.progress();
+        Schedule days = state.schedule();
+        return closeThrough(
+                        state.with(days.withPast(days.expired(), state.view().unrecordedDaysThrough(day))), day)
+                .with(new Topology(
+                        old.version() + 1,
+                        old.roster(),
+                        origin(minute, Minutes.startMillis(minute), ledgers),
+                        ledgers,
+                        old.counters(),
+                        old.tokens()))
+                .with(new Progress(
+                        progress.published(),
+                        minute,
+                        minute - 1,
+                        progress.testClockMillis(),
+                        progress.copied() ? minute - 1 : progress.lostThroughMinute()))
+                .with(state.policy().withNextLedgerId(firstId + ledgers.size()));
+    }
+
+    private static ControllerState closeThrough(ControllerState state, int lastDay) {
+        Schedule old = state.schedule();
+        int retention = state.policy().settings().retentionDays();
+        int firstRetained =
+                retention == 0 ? old.firstRetainedDay() : Math.max(old.firstRetainedDay(), lastDay + 1 - retention);
+        List<Day> days = old.days().stream()
+                .filter(day -> day.number() >= firstRetained)
+                .map(day -> day.closed() || day.number() > lastDay ? day : close(day, state.view()))
+                .toList();
+        return state.with(new Schedule(
+                old.version() + 1,
+                old.firstMinute(),
+                firstRetained,
+                days,
+                old.expiredBefore(firstRetained),
+                old.unrecordedDays()));
+    }
+
+    private static Day close(Day day, View view) {
+        Publication closing =
+                view.newestOf(day.number()).map(View.Published::proof).orElse(null);
+        return new Day(day.plan(), day.lateness(), day.earliness(), true, closing);
+    }
+
+    private static Origin origin(int minute, long notBeforeMillis, List<LedgerShard> ledgers) {
+        return new Origin(
+                minute,
+                notBeforeMillis,
+                ledgers.stream()
+                        .map(shard -> new Origin.Shard(shard.id(), shard.range()))
+                        .toList());
+    }
+}

@@ -1,0 +1,148 @@
+package hushcount.server.control;
+
+import hushcount.formats.Json;
+import hushcount.formats.Minutes;
+import hushcount.server.admin.Refusal;
+import hushcount.server.control.ControllerState.AuditEntry;
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Token;
+import hushcount.server.settings.Settings;
+import hushcount.server.view.Day;
+import hushcount.server.view.Progress;
+import hushcount.server.view.Schedule;
+import hushcount.server.view.Schedule.Spending;
+import hushcount.server.view.SpentBudget;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What operators have ordered and what the days have spent. Restoring it merges it with what the cluster knows, so an old
+ * backup undoes nothing, and repeating it changes nothing.
+ *
+ * @param originMinute where the ledgers' history began
+ * @param secretHashes by day, to tell whether a day's plan is still the same
+ */
+record ControllerBackup(
+        Instant taken,
+        int originMinute,
+        Settings settings,
+        Instant settingsChanged,
+        List<Token> tokens,
+        List<Token> revokedTokens,
+        List<String> removedNodes,
+        List<AuditEntry> audit,
+        List<Spending> spending,
+        List<Integer> unrecordedDays,
+        Map<Integer, String> secretHashes) {
+    /** A restore is one entry of the controller's log. */
+    private static final int MOST_AUDIT_BYTES = 2 << 20;
+
+    /** @param genesis what a cluster which is created again begins with */
+    static ControllerBackup of(ControllerState state, Genesis genesis, long nowMillis) {
+        List<Token> tokens = state.topology().tokens();
+        Policy policy = state.policy()
+                .withRevoked(genesis.tokens().stream()
+                        .filter(token -> !tokens.contains(token))
+                        .toList());
+        // Stored format 1 kept no time of a change, which must still outrank the first settings.
+        boolean undated = policy.settingsChanged().equals(Instant.EPOCH)
+                && !policy.settings().equals(genesis.settings());
+        return new ControllerBackup(
+                Instant.ofEpochMilli(nowMillis),
+                state.topology().origin().firstMinute(),
+                policy.settings(),
+                undated ? Instant.EPOCH.plusMillis(1) : policy.settingsChanged(),
+                tokens,
+                policy.revokedTokens(),
+                policy.removed(),
+                newestThatFit(state.audit()),
+                state.schedule().spent().entries(),
+                state.schedule().unrecordedDays(),
+                state.schedule().days().stream().collect(Collectors.toMap(Day::number, ControllerBackup::secretHash)));
+    }
+
+    /**
+     * Throws {@link Refusal}.
+     *
+     * @param spared a token that stays for now, even if it was revoked
+     */
+    ControllerState restoreInto(ControllerState state, long nowMillis, @Nullable Token spared) {
+        ControllerState next = state.withAudit(state.unaudited(audit));
+        Policy policy = mergedPolicy(state);
+        if (!policy.equals(state.policy()) || !next.audit().equals(state.audit())) {
+            next = next.with(policy);
+        }
+        List<Token> merged = mergedTokens(state.topology().tokens(), policy.revokedTokens(), spared);
+        if (!merged.equals(state.topology().tokens())) {
+            next = next.with(state.topology().withTokens(merged));
+        }
+        Schedule old = state.schedule();
+        next = new LostSpending(this, state.view(), nowMillis)
+                .merged()
+                .map(next::with)
+                .orElse(next);
+        Progress held = state.progress().with(Progress.Hold.RESTORED);
+        boolean settingsReturn = !policy.settings().equals(state.policy().settings());
+        boolean overspends = old.days().stream()
+                .filter(day -> !day.closed())
+                .anyMatch(day -> wasBegunUnderAnotherSecret(day)
+                        || (settingsReturn
+                                && !SpentBudget.covers(
+                                        settings.privacy(), day.spending().parameters())));
+        return overspends && !held.equals(state.progress()) ? next.with(held) : next;
+    }
+
+    private Policy mergedPolicy(ControllerState state) {
+        Policy old = state.policy();
+        // A first node that was removed is a member again once the cluster is created anew.
+        Stream<String> stillGone = removedNodes.stream()
+                .filter(node -> state.topology().roster().node(node).isEmpty());
+        Policy merged = old.withRevoked(revokedTokens)
+                .withRemoved(Stream.concat(old.removed().stream(), stillGone)
+                        .distinct()
+                        .toList());
+        return settingsChanged.isAfter(old.settingsChanged()) ? merged.with(settings, settingsChanged) : merged;
+    }
+
+    private List<Token> mergedTokens(List<Token> present, List<Token> revoked, @Nullable Token spared) {
+        List<Token> merged = new ArrayList<>();
+        Stream.concat(present.stream(), tokens.stream())
+                .filter(token -> token.equals(spared) || !revoked.contains(token))
+                .forEach(token -> {
+                    if (merged.stream().noneMatch(token::clashesWith)) {
+                        merged.add(token);
+                    }
+                });
+        if (merged.stream().noneMatch(token -> token.role() == Role.OPERATOR)) {
+            throw new Refusal(409, "The backup has every operator token revoked. Create another first.");
+        }
+        return merged;
+    }
+
+    boolean wasBegunUnderAnotherSecret(Day day) {
+        String hash = secretHashes.get(day.number());
+        return day.number() <= takenDay() && hash != null && !hash.equals(secretHash(day));
+    }
+
+    int takenDay() {
+        return Minutes.day(Minutes.of(taken.toEpochMilli()));
+    }
+
+    private static String secretHash(Day day) {
+        return Token.hash(day.plan().secret().hex());
+    }
+
+    private static List<AuditEntry> newestThatFit(List<AuditEntry> entries) {
+        int first = entries.size();
+        for (long bytes = 0; first > 0 && bytes < MOST_AUDIT_BYTES; ) {
+            bytes += Json.write(entries.get(--first)).length;
+        }
+        return entries.subList(first, entries.size());
+    }
+}

@@ -1,0 +1,330 @@
+package hushcount.server.control;
+
+import hushcount.env.Environment;
+import hushcount.env.Urgency;
+import hushcount.formats.Json;
+import hushcount.server.control.Protocol.Heartbeat;
+import hushcount.server.control.Protocol.Order;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.identity.Genesis;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
+import hushcount.server.raft.RaftHost;
+import hushcount.server.raft.Replica;
+import hushcount.server.raft.ReplicaStatus;
+import hushcount.server.view.ClusterClock;
+import hushcount.server.view.Roster;
+import hushcount.server.view.TestClock;
+import hushcount.server.view.Worker;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's replica of the controller, if the roster gives it one, and the thread that acts while it leads. */
+public final class ControllerService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerService.class);
+    private static final long GROUP = 0;
+    private static final Set<ReplicaStatus.Role> WORKING =
+            Set.of(ReplicaStatus.Role.FOLLOWER, ReplicaStatus.Role.LEADER);
+    private static final int MOST_WAITING_QUESTIONS = 256;
+    private static final Duration IDLE_STEP = Duration.ofMillis(100);
+    private static final Duration FOR_FRESH_VIEW = Duration.ofSeconds(3);
+
+    private static final Duration FIRST_WARNING = Duration.ofSeconds(10);
+    private static final Duration BETWEEN_WARNINGS = Duration.ofMinutes(1);
+
+    private interface Answering {
+        Object answer(ControllerLeader leadership) throws ExecutionException, InterruptedException, TimeoutException;
+    }
+
+    private record Question(Answering answering, CompletableFuture<byte[]> answer) {}
+
+    private final Environment env;
+    private final Genesis genesis;
+    private final Peers peers;
+    private final RaftHost raft;
+    private final RosterKeeper rosters;
+    private final ClusterClock clock;
+    private final SurvivorCheck survivorCheck;
+    private final CounterReader counters;
+    private final ControllerMachine machine = new ControllerMachine(this::eraseExpiredSecrets);
+    private final ViewBoard board = new ViewBoard();
+    private final Map<String, Heartbeat> heartbeats = new ConcurrentHashMap<>();
+    private final BlockingQueue<Question> questions = new ArrayBlockingQueue<>(MOST_WAITING_QUESTIONS);
+    private final Worker worker;
+    private volatile @Nullable Replica replica;
+    private @Nullable ControllerLeader leadership;
+    private long tenureTerm;
+    private long followedRoster;
+    private long warnAtNanos;
+
+    public ControllerService(
+            Environment env,
+            Genesis genesis,
+            Peers peers,
+            RaftHost raft,
+            RosterKeeper rosters,
+            ClusterClock wallClock,
+            SurvivorCheck survivorCheck,
+            CounterReader counters) {
+        this.env = env;
+        warnAtNanos = env.nanoTime() + FIRST_WARNING.toNanos();
+        this.survivorCheck = survivorCheck;
+        this.counters = counters;
+        this.genesis = genesis;
+        this.peers = peers;
+        this.raft = raft;
+        this.rosters = rosters;
+        this.clock = TestClock.orElse(
+                wallClock,
+                genesis,
+                () -> Optional.ofNullable(machine.state())
+                        .map(ControllerState::progress)
+                        .orElse(null));
+        this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
+        peers.register(PeerMethod.REPORT, this::hear);
+        peers.register(PeerMethod.WATCH_VIEW, this::watch);
+        peers.register(PeerMethod.FRESH_VIEW, this::freshView);
+        peers.register(PeerMethod.VOUCH, this::vouch);
+        peers.registerForAnyCertificate(PeerMethod.STATUS, _ -> status());
+        peers.register(PeerMethod.ADMIN, request -> carryOut(Json.read(request, Order.class)));
+        peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
+        peers.register(PeerMethod.BACK_UP_CONTROLLER, _ -> backUp());
+        peers.register(
+                PeerMethod.RESTORE_CONTROLLER,
+                request -> restore(Json.read(request, Protocol.ControllerRestoration.class)));
+        worker.start();
+    }
+
+    /** Whether this node runs a replica that is past the restart gate. */
+    public boolean ready() {
+        Replica local = replica;
+        return local != null && WORKING.contains(local.status().role());
+    }
+
+    /** Why this node's replica, if it has one, does not work. */
+    public Optional<String> trouble() {
+        return Optional.ofNullable(replica)
+                .map(local -> local.status().problem())
+                .filter(problem -> !problem.isEmpty());
+    }
+
+    /** What deciding has cost on this node. Messages are read and answered on other threads. */
+    public Duration cpuTime() {
+        return worker.cpuTime();
+    }
+
+    @Override
+    public void close() {
+        worker.close();
+    }
+
+    private CompletableFuture<byte[]> hear(byte[] request) {
+        return asLeader(_ -> {
+            Heartbeat heartbeat = Json.read(request, Heartbeat.class);
+            heartbeats.put(heartbeat.report().node(), heartbeat);
+            worker.wake();
+            return CompletableFuture.completedFuture(Protocol.NOTHING);
+        });
+    }
+
+    private CompletableFuture<byte[]> watch(byte[] request) {
+        long known = Json.read(request, Long.class);
+        return asLeader(
+                _ -> env.within(NodeReports.heartbeat(rosters.current().nodes().size()), board.reach(known + 1), null)
+                        .thenApply(_ -> board.patchFrom(known)));
+    }
+
+    private CompletableFuture<byte[]> freshView(byte[] request) {
+        long known = Json.read(request, Long.class);
+        return asLeader(leader -> env.within(
+                        FOR_FRESH_VIEW, leader.readBarrier().thenCompose(_ -> {
+                            ControllerState state = machine.state();
+                            // A node that is ahead must wait until its heartbeat has halted the cluster.
+                            return env.within(
+                                    FOR_FRESH_VIEW, board.reach(Math.max(known, state == null ? 1 : state.version())));
+                        }))
+                .thenApply(_ -> board.patchFrom(known)));
+    }
+
+    private CompletableFuture<byte[]> vouch(byte[] request) {
+        Replica local = replica;
+        return local != null && isNewest(Json.read(request, Long.class), machine::state, local::status)
+                ? CompletableFuture.completedFuture(Protocol.NOTHING)
+                : CompletableFuture.failedFuture(new IOException(peers.self() + " cannot vouch for that view"));
+    }
+
+    /**
+     * Whether a replica has nothing beyond a view. Its members must be the view's too: a move that was called off can still
+     * commit, and then a majority of the view's members need not see the next change.
+     */
+    static boolean isNewest(long version, Supplier<@Nullable ControllerState> states, Supplier<ReplicaStatus> logs) {
+        // Read on both sides of the log, as an entry or a restart may come in between.
+        ControllerState state = states.get();
+        ReplicaStatus log = logs.get();
+        ControllerState after = states.get();
+        return state != null
+                && after != null
+                && state.version() == version
+                && after.version() == version
+                && WORKING.contains(log.role())
+                && log.appliedIndex() >= log.lastIndex()
+                && Set.copyOf(log.members())
+                        .equals(Set.copyOf(
+                                state.topology().roster().controller().members()));
+    }
+
+    /** A leader that has just lost its majority must not report that all is well. */
+    private CompletableFuture<byte[]> status() {
+        return asLeader(leader -> leader.readBarrier().thenCompose(_ -> ask(ControllerLeader::status)));
+    }
+
+    private CompletableFuture<byte[]> carryOut(Order order) {
+        return ask(leader -> leader.carryOut(order.operator(), admin -> admin.decide(order.request())));
+    }
+
+    private CompletableFuture<byte[]> restore(Protocol.Restoration order) {
+        return ask(leader -> leader.carryOut(order.operator(), admin -> admin.restore(order.day())));
+    }
+
+    private CompletableFuture<byte[]> restore(Protocol.ControllerRestoration order) {
+        return ask(leader -> leader.carryOut(order.caller().name(), admin -> admin.restore(order)));
+    }
+
+    private CompletableFuture<byte[]> backUp() {
+        return ask(leader -> leader.carryOut("", admin -> admin.backUp(genesis)));
+    }
+
+    private CompletableFuture<byte[]> ask(Answering answering) {
+        return asLeader(_ -> {
+            Question question = new Question(answering, new CompletableFuture<>());
+            if (!questions.offer(question)) {
+                return CompletableFuture.failedFuture(new IOException("the controller is busy"));
+            }
+            worker.wake();
+            return question.answer();
+        });
+    }
+
+    private CompletableFuture<byte[]> asLeader(Function<Replica, CompletableFuture<byte[]>> action) {
+        Replica local = replica;
+        return local != null && local.isLeader() ? action.apply(local) : CompletableFuture.failedFuture(notLeading());
+    }
+
+    private Duration step() throws IOException, InterruptedException {
+        followRoster();
+        warnIfStuck();
+        Replica local = replica;
+        if (local != null && local.isLeader()) {
+            try {
+                lead(local);
+                return IDLE_STEP;
+            } catch (ExecutionException | TimeoutException e) {
+                LOG.info(
+                        "The controller's leader starts over: {}",
+                        String.valueOf(e.getCause() == null ? e : e.getCause()));
+            }
+        }
+        leadership = null;
+        heartbeats.clear();
+        for (Question question = questions.poll(); question != null; question = questions.poll()) {
+            question.answer().completeExceptionally(notLeading());
+        }
+        return IDLE_STEP;
+    }
+
+    private void eraseExpiredSecrets() {
+        Optional.ofNullable(replica).ifPresent(Replica::snapshotSoon);
+    }
+
+    /** Without a controller there is no status, so the log has to say why. */
+    private void warnIfStuck() {
+        Replica local = replica;
+        long now = env.nanoTime();
+        if (rosters.confirmed() && (local == null || ready())) {
+            warnAtNanos = now + FIRST_WARNING.toNanos();
+        } else if (now - warnAtNanos > 0) {
+            warnAtNanos = now + BETWEEN_WARNINGS.toNanos();
+            LOG.warn(
+                    "This node cannot join the controller of {}: {}",
+                    rosters.current().controller().members(),
+                    local == null
+                            ? "most of those nodes do not answer"
+                            : local.status().problem());
+        }
+    }
+
+    private void lead(Replica local) throws ExecutionException, InterruptedException, TimeoutException {
+        long term = local.status().term();
+        ControllerLeader current = leadership;
+        leadership = null;
+        if (current == null || term != tenureTerm) {
+            current = new ControllerLeader(
+                    env,
+                    new ControllerLeader.Office(genesis, peers, local, machine, board, clock, survivorCheck, counters),
+                    rosters.current());
+            tenureTerm = term;
+            LOG.info("Leading the controller in term {}", term);
+        }
+        current.step(heartbeats.keySet().stream()
+                .map(heartbeats::remove)
+                .filter(Objects::nonNull)
+                .toList());
+        Question question = questions.poll();
+        if (question != null) {
+            try {
+                question.answer().complete(Json.write(question.answering().answer(current)));
+            } finally {
+                question.answer().completeExceptionally(notLeading());
+            }
+            worker.wake();
+        }
+        leadership = current;
+    }
+
+    private void followRoster() throws IOException, InterruptedException {
+        Roster roster = rosters.current();
+        if (!rosters.confirmed() || roster.version() == followedRoster) {
+            return;
+        }
+        if (roster.controller().heldBy(peers.self())) {
+            // A log that begins again from nothing is a rollback like any other, which the witnesses then show.
+            Replica local = raft.open(GROUP, roster.controller().members(), true, machine);
+            replica = local;
+            if (rosters.isOrderedAlone(roster)) {
+                continueAlone(local);
+                rosters.forgetOrder();
+            }
+        } else {
+            replica = null;
+            raft.remove(GROUP);
+        }
+        followedRoster = roster.version();
+    }
+
+    private void continueAlone(Replica local) throws IOException, InterruptedException {
+        try {
+            env.await(local.continueAlone(), Duration.ofMinutes(1));
+        } catch (ExecutionException | TimeoutException e) {
+            throw new IOException("the controller cannot go on from this node", e);
+        }
+    }
+
+    private IOException notLeading() {
+        return new IOException(peers.self() + " does not lead the controller");
+    }
+}

@@ -1,0 +1,302 @@
+package hushcount.server.control;
+
+import hushcount.formats.Minutes;
+import hushcount.server.admin.NodeReport;
+import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.admin.NodeReport.LedgerCopy;
+import hushcount.server.admin.Status.NodeStatus;
+import hushcount.server.admin.Status.Withheld;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Progress;
+import hushcount.server.view.Topology;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Tells the operator what is wrong, and what to do about it. */
+record Diagnosis(ControllerState state, NodeReports nodeReports) {
+    private static final int MOST_PROBLEMS = 100;
+    private static final String ABANDON = "`hushcount admin abandon-day`, which ends today's releases where they stand";
+
+    /** Why the next minute, which is overdue, is not published. */
+    Withheld withheld() {
+        Progress progress = state.progress();
+        int minute = progress.nextMinute();
+        if (progress.copied() && !progress.rolledBack()) {
+            return withheld(
+                    "The controller's folders are copies, so they may have been rolled back. If the originals ran on, going on would reuse their noise on other counts.",
+                    List.of(),
+                    "Run " + ABANDON + ". " + resumption()
+                            + " Only if you moved the folders of stopped nodes, and the originals have not run since and never will, run `hushcount admin declare-moved` instead.");
+        }
+        if (progress.halted() && !progress.rolledBack()) {
+            return withheld(
+                    "A restored backup shows that going on would overspend the budget: the day was begun before the loss, or its plan was fixed under a larger budget than the restored settings allow.",
+                    List.of(),
+                    "Run " + ABANDON + ". " + resumption());
+        }
+        if (progress.halted()) {
+            return withheld(
+                    "The controller's disks were rolled back, emptied or lost: releases up to "
+                            + Minutes.format(progress.lostThroughMinute())
+                            + " may have been published and are no longer on record. Going on would reuse their noise on other counts.",
+                    List.of(),
+                    "Run " + ABANDON + ". " + resumption());
+        }
+        if (state.schedule().day(Minutes.day(minute)).isEmpty()) {
+            return withheld(
+                    "The day has no plan and no secret yet.", List.of(), "Check the clocks of the controller's nodes.");
+        }
+        List<String> unsealed = state.topology().ledgers().stream()
+                .filter(shard -> nodeReports.copiesOf(shard).stream().noneMatch(copy -> copy.sealedMinute() >= minute))
+                .map(shard -> "ledger " + shard.id())
+                .toList();
+        if (!unsealed.isEmpty()) {
+            return withheld(
+                    "These ledger shards have not sealed the minute: most of their copies are down or waiting for the others, or their nodes' clocks disagree.",
+                    unsealed,
+                    "Bring their nodes back. If two copies are gone for good, run `hushcount admin declare-lost` with the survivor; if all are, run "
+                            + ABANDON + ".");
+        }
+        List<String> disputed = counters(shard -> disputed(shard, minute));
+        if (!disputed.isEmpty()) {
+            return withheld(
+                    "The copies of these counter shards disagree: their counts or their secrets differ.",
+                    disputed,
+                    "Restart their nodes one at a time, which rebuilds the minute from the ledgers. If they still disagree, run "
+                            + ABANDON + ".");
+        }
+        List<String> missing = counters(shard -> !agreed(shard, minute));
+        if (!missing.isEmpty()) {
+            return withheld(
+                    "Too few copies of these counter shards have finished the minute.",
+                    missing,
+                    "Bring their nodes back or wait for the repair, and see the problems listed. If every copy of a shard is gone for good, or was counted under another secret, run "
+                            + ABANDON + ".");
+        }
+        return withheld(
+                "The counter shards followed different histories of a ledger shard.",
+                List.of(),
+                "They rebuild the minute by themselves. If this lasts, run " + ABANDON + ".");
+    }
+
+    private String resumption() {
+        return "Counting resumes at the next midnight UTC, and not before "
+                + Minutes.format(Minutes.firstOf(Calendar.lastDayToAbandon(state, 0) + 1)) + ".";
+    }
+
+    List<NodeStatus> nodes() {
+        Map<String, Long> ledgers =
+                copiesByNode(state.topology().ledgers().stream().map(LedgerShard::placement));
+        Map<String, Long> counters = copiesByNode(state.topology().counters().stream());
+        return state.topology().roster().nodes().stream()
+                .map(node -> {
+                    int ledgerCopies = ledgers.getOrDefault(node.id(), 0L).intValue();
+                    int counterCopies = counters.getOrDefault(node.id(), 0L).intValue();
+                    int led = nodeReports
+                            .report(node.id())
+                            .map(report -> (int) report.ledgers().stream()
+                                    .filter(LedgerCopy::leader)
+                                    .count())
+                            .orElse(0);
+                    return new NodeStatus(
+                            node.id(),
+                            node.host(),
+                            node.port(),
+                            node.zone(),
+                            stateOf(node.id(), ledgerCopies + counterCopies),
+                            nodeReports
+                                    .report(node.id())
+                                    .map(NodeReport::version)
+                                    .orElse(null),
+                            ledgerCopies,
+                            led,
+                            counterCopies);
+                })
+                .toList();
+    }
+
+    int movingShards() {
+        Topology topology = state.topology();
+        return (int) (topology.ledgers().stream()
+                        .filter(shard -> shard.placement().moving() || shard.splitChild() != 0)
+                        .count()
+                + topology.counters().stream().filter(Placement::moving).count()
+                + (topology.roster().controller().moving() ? 1 : 0));
+    }
+
+    int leaderlessShards() {
+        return (int) state.topology().ledgers().stream()
+                .filter(shard -> !nodeReports.isLed(shard))
+                .count();
+    }
+
+    List<String> problems() {
+        return Stream.of(
+                        incompatibleCallers(),
+                        lostDays(),
+                        leaderless(),
+                        homeless(),
+                        splitsThatWaitForTheTestClock(),
+                        state.topology().roster().nodes().stream().flatMap(node -> problemsOf(node.id())))
+                .flatMap(problems -> problems)
+                .limit(MOST_PROBLEMS)
+                .toList();
+    }
+
+    private Stream<String> incompatibleCallers() {
+        return state.topology().roster().nodes().stream()
+                .flatMap(node -> nodeReports.report(node.id()).stream())
+                .flatMap(report -> report.incompatibleCallers().stream())
+                .distinct()
+                .map(
+                        caller -> caller
+                                + " is refused: its release cannot work with the other nodes', and their logs say which to upgrade");
+    }
+
+    private Stream<String> lostDays() {
+        Topology topology = state.topology();
+        IntPredicate lacksDays = shard -> nodeReports.lacksDaysEverywhere(topology, shard);
+        List<String> shards = counters(lacksDays);
+        boolean mayBeOnSilentNode = IntStream.range(0, topology.counters().size())
+                .filter(lacksDays)
+                .mapToObj(topology.counters()::get)
+                .flatMap(placement -> placement.holders().stream())
+                .anyMatch(node -> !nodeReports.up(node) && !state.isGivenUp(node));
+        String remedy = mayBeOnSilentNode
+                ? "bring the others back, or run `hushcount admin restore`; failing both, a dead node's drain ends only with `hushcount admin give-up`"
+                : "only `hushcount admin restore` can bring them back";
+        return shards.stream()
+                .limit(1)
+                .map(first -> first + andMore(shards.size())
+                        + ": no node that is up holds every closed day, so some cannot be read; " + remedy);
+    }
+
+    /** Names the survivors, which {@code declare-lost} asks for. */
+    private Stream<String> leaderless() {
+        return state.topology().ledgers().stream()
+                .filter(shard -> !nodeReports.isLed(shard))
+                .map(shard -> "ledger " + shard.id() + " has no leader; of its nodes, these are up: "
+                        + shard.placement().holders().stream()
+                                .filter(nodeReports::up)
+                                .toList());
+    }
+
+    private Stream<String> homeless() {
+        return Planner.homeless(state, nodeReports).stream()
+                .map(shard ->
+                        "ledger " + shard.id() + " needs another node, but none has the memory and disk; add nodes");
+    }
+
+    /** On the real clock they wait for a minute at most. */
+    private Stream<String> splitsThatWaitForTheTestClock() {
+        List<LedgerShard> splitting = state.topology().ledgers().stream()
+                .filter(shard -> shard.splitChild() != 0)
+                .toList();
+        return state.progress().testClockMillis() == 0 || splitting.isEmpty()
+                ? Stream.of()
+                : Stream.of(
+                        "ledger " + splitting.getFirst().id() + andMore(splitting.size())
+                                + ": a split waits for the minute to end, and no copy can move until then; run `hushcount admin clock`");
+    }
+
+    private static String andMore(int count) {
+        return count > 1 ? " and " + (count - 1) + " more" : "";
+    }
+
+    private Stream<String> problemsOf(String node) {
+        Optional<NodeReport> heard = nodeReports.report(node);
+        if (heard.isEmpty()) {
+            return Stream.of(node + " is not answering");
+        }
+        List<String> problems = new ArrayList<>();
+        if (heard.get().diskNearlyFull()) {
+            problems.add(node + " has a nearly full disk");
+        }
+        heard.get().clock().warning().ifPresent(warning -> problems.add(node + ": " + warning));
+        heard.get().memory().warning().ifPresent(warning -> problems.add(node + ": " + warning));
+        List<LedgerShard> stored = onlyStoredBy(node);
+        if (!stored.isEmpty()) {
+            problems.add(node + ", ledger " + stored.getFirst().id() + andMore(stored.size())
+                    + ": for lack of memory this copy only stores and votes, until a node has room for it; add nodes");
+        }
+        for (LedgerCopy copy : heard.get().ledgers()) {
+            if (copy.trouble() != null) {
+                problems.add(node + ", ledger " + copy.shard() + ": " + copy.trouble());
+            }
+        }
+        heard.get().counters().stream()
+                .filter(copy -> copy.trouble() != null)
+                .collect(Collectors.groupingBy(
+                        copy -> String.valueOf(copy.trouble()),
+                        TreeMap::new,
+                        Collectors.mapping(CounterCopy::shard, Collectors.toList())))
+                .forEach((trouble, shards) -> problems.add(
+                        node + ", counter " + shards.getFirst() + andMore(shards.size()) + ": " + trouble));
+        return problems.stream();
+    }
+
+    private List<LedgerShard> onlyStoredBy(String node) {
+        return state.topology().ledgers().stream()
+                .filter(shard -> shard.isOnlyStoredBy(node))
+                .toList();
+    }
+
+    private String stateOf(String node, int copies) {
+        Optional<NodeReport> heard = nodeReports.report(node);
+        if (heard.isEmpty()) {
+            return nodeReports.gone(node) ? "gone" : "silent";
+        }
+        if (state.policy().draining().contains(node)) {
+            return "draining";
+        }
+        if (heard.get().memory().full() || !onlyStoredBy(node).isEmpty()) {
+            return "full";
+        }
+        long working = heard.get().ledgers().stream().filter(LedgerCopy::ready).count()
+                + heard.get().counters().stream()
+                        .filter(copy -> nodeReports.caughtUp(state.topology(), copy.shard(), node))
+                        .count();
+        return working >= copies ? "up" : "starting";
+    }
+
+    private boolean agreed(int shard, int minute) {
+        Topology topology = state.topology();
+        return Agreement.agreed(nodeReports.counterCopies(topology, shard), Agreement.quorum(topology, shard), minute)
+                .isPresent();
+    }
+
+    private boolean disputed(int shard, int minute) {
+        return !agreed(shard, minute)
+                && Set.copyOf(Agreement.claims(nodeReports.counterCopies(state.topology(), shard), minute))
+                                .size()
+                        > 1;
+    }
+
+    private List<String> counters(IntPredicate which) {
+        return IntStream.range(0, state.topology().counters().size())
+                .filter(which)
+                .mapToObj(shard -> "counter " + shard)
+                .toList();
+    }
+
+    private Withheld withheld(String reason, List<String> shards, String remedy) {
+        return new Withheld(
+                Instant.ofEpochMilli(Minutes.startMillis(state.progress().nextMinute())), reason, shards, remedy);
+    }
+
+    private static Map<String, Long> copiesByNode(Stream<Placement> placements) {
+        return placements
+                .flatMap(placement -> placement.holders().stream())
+                .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
+    }
+}

@@ -1,0 +1,104 @@
+package hushcount.server.control;
+
+import hushcount.server.identity.NodeAddress;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * How much of one kind of shard each usable node holds. Ties go to the earlier node, so nodes form small sets that
+ * share all their shards, and each has few peers.
+ */
+final class Loads {
+    /** Sums of equal weights may differ in their last bits. */
+    static final double TOLERANCE = 1e-9;
+
+    private static final Comparator<Node> IDLEST_FIRST = Comparator.<Node>comparingLong(
+                    node -> Math.round(node.load() / TOLERANCE))
+            .thenComparingInt(Node::order);
+
+    private record Node(String id, String zone, int order, double load) {}
+
+    private final Map<String, Node> nodes = new HashMap<>();
+    private final Map<String, NavigableSet<Node>> zones = new HashMap<>();
+
+    Loads(List<NodeAddress> usable) {
+        usable.forEach(node -> put(new Node(node.id(), node.zone(), nodes.size(), 0)));
+    }
+
+    double of(String id) {
+        Node node = nodes.get(id);
+        return node == null ? 0 : node.load();
+    }
+
+    /** Does nothing for a node that is not usable. */
+    void add(String id, double weight) {
+        Node node = nodes.get(id);
+        if (node != null) {
+            zone(node.zone()).remove(node);
+            put(new Node(id, node.zone(), node.order(), node.load() + weight));
+        }
+    }
+
+    /** Places a new shard of weight 1. */
+    List<String> choose(int copies) {
+        List<String> members = new ArrayList<>();
+        while (members.size() < copies) {
+            String node = best(members, candidate -> true).orElseThrow();
+            add(node, 1);
+            members.add(node);
+        }
+        return List.copyOf(members);
+    }
+
+    /** The allowed node to join these members: in the zone that they use least, and then the least loaded. */
+    Optional<String> best(List<String> members, Predicate<String> allowed) {
+        Node best = null;
+        int fewest = Integer.MAX_VALUE;
+        for (NavigableSet<Node> zone : zones.values()) {
+            int sharing = sharingZone(zone.first().id(), members);
+            for (Node node : zone) {
+                if (best != null && (sharing > fewest || (sharing == fewest && IDLEST_FIRST.compare(node, best) > 0))) {
+                    break;
+                }
+                if (!members.contains(node.id()) && allowed.test(node.id())) {
+                    best = node;
+                    fewest = sharing;
+                    break;
+                }
+            }
+        }
+        return Optional.ofNullable(best).map(Node::id);
+    }
+
+    int sharingZone(String node, List<String> others) {
+        String zone = zoneOf(node);
+        int sharing = 0;
+        for (String other : others) {
+            if (!zone.isEmpty() && zone.equals(zoneOf(other))) {
+                sharing++;
+            }
+        }
+        return sharing;
+    }
+
+    private String zoneOf(String id) {
+        Node node = nodes.get(id);
+        return node == null ? "" : node.zone();
+    }
+
+    private void put(Node node) {
+        nodes.put(node.id(), node);
+        zone(node.zone()).add(node);
+    }
+
+    private NavigableSet<Node> zone(String name) {
+        return zones.computeIfAbsent(name, _ -> new TreeSet<>(IDLEST_FIRST));
+    }
+}

@@ -1,0 +1,53 @@
+package hushcount.server.control;
+
+import hushcount.server.admin.NodeReport;
+import hushcount.server.view.NodeMemory;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What the nodes will have left once the copies that are on their way have come and gone. It lasts for one round. */
+final class MemoryForecast {
+    private final NodeReports nodeReports;
+    private final Map<String, Long> comingBytes = new HashMap<>();
+    private final Map<String, Long> leavingBytes = new HashMap<>();
+
+    MemoryForecast(NodeReports nodeReports) {
+        this.nodeReports = nodeReports;
+    }
+
+    /** Counts room as taken that the nodes' reports may still show as free. */
+    void promise(List<String> nodes, long bytes) {
+        nodes.forEach(node -> comingBytes.merge(node, bytes, Long::sum));
+    }
+
+    /** Nothing is put into that memory before a report shows it free, but no further copy need leave for its sake. */
+    void release(String node, long bytes) {
+        leavingBytes.merge(node, bytes, Long::sum);
+    }
+
+    boolean fits(String node, long bytes) {
+        return nodeReports.report(node).map(NodeReport::roomBytes).orElse(0L)
+                > comingBytes.getOrDefault(node, 0L) + bytes;
+    }
+
+    /** Far less than a fit: the node would not have to unload anything at once. */
+    boolean canBear(String node, long bytes) {
+        return reported(node)
+                .filter(memory -> !memory.afterFreeing(-comingBytes.getOrDefault(node, 0L) - bytes)
+                        .critical())
+                .isPresent();
+    }
+
+    boolean staysNearlyFull(String node) {
+        return reported(node)
+                .filter(memory ->
+                        memory.afterFreeing(leavingBytes.getOrDefault(node, 0L)).nearlyFull())
+                .isPresent();
+    }
+
+    Optional<NodeMemory> reported(String node) {
+        return nodeReports.report(node).map(NodeReport::memory);
+    }
+}

@@ -1,0 +1,159 @@
+package hushcount.server.control;
+
+import hushcount.server.admin.NodeReport;
+import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.admin.NodeReport.LedgerCopy;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Roster;
+import hushcount.server.view.Topology;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader has heard from the nodes, and how long ago. Times are milliseconds on any steady clock. */
+final class NodeReports {
+    /** A restart, even with a full day's state, fits in this; after it a node's copies are rebuilt elsewhere. */
+    static final long GONE_AFTER_MILLIS = 60_000;
+
+    /** Long enough for restarted nodes to report, and for their ledgers to pass the gate and elect leaders. */
+    private static final long RESTART_MILLIS = 20_000;
+
+    private record Heard(
+            NodeReport report, long atMillis, Map<Integer, LedgerCopy> ledgers, Map<Integer, CounterCopy> counters) {}
+
+    private final Map<String, Heard> heard = new HashMap<>();
+    private final Map<String, Long> awaitedSince = new HashMap<>();
+    private final Map<Integer, Long> ledAtMillis = new HashMap<>();
+    private long nowMillis;
+    private long silentAfterMillis;
+
+    /** Heartbeats slow down in a large cluster, so that the leader gets 50 a second up to 200 nodes, and 200 from 800. */
+    static Duration heartbeat(int nodes) {
+        return Duration.ofMillis(Math.clamp(20L * nodes, 1000, 4000));
+    }
+
+    void advance(long millis, Roster roster) {
+        nowMillis = millis;
+        silentAfterMillis = 3 * heartbeat(roster.nodes().size()).toMillis();
+        roster.nodes().forEach(node -> awaitedSince.putIfAbsent(node.id(), millis));
+        if (awaitedSince.size() > roster.nodes().size()) {
+            awaitedSince.keySet().removeIf(id -> roster.node(id).isEmpty());
+            heard.keySet().retainAll(awaitedSince.keySet());
+        }
+    }
+
+    /** Returns whether the report says anything new. */
+    boolean hear(NodeReport report) {
+        boolean news = report(report.node()).filter(report::equals).isEmpty();
+        if (awaitedSince.containsKey(report.node())) {
+            report.ledgers().stream()
+                    .filter(LedgerCopy::leader)
+                    .forEach(copy -> ledAtMillis.put(copy.shard(), nowMillis));
+            heard.put(
+                    report.node(),
+                    new Heard(
+                            report,
+                            nowMillis,
+                            report.ledgers().stream().collect(Collectors.toMap(LedgerCopy::shard, copy -> copy)),
+                            report.counters().stream().collect(Collectors.toMap(CounterCopy::shard, copy -> copy))));
+        }
+        return news;
+    }
+
+    /** After a rescue, digests that were reported before it may come from rows that are lost. */
+    void forgetCounters() {
+        heard.replaceAll(
+                (_, last) -> new Heard(last.report().withoutCounters(), last.atMillis(), last.ledgers(), Map.of()));
+    }
+
+    /** The node's report, if it is recent. */
+    Optional<NodeReport> report(String node) {
+        return recent(node).map(Heard::report);
+    }
+
+    boolean up(String node) {
+        return recent(node).isPresent();
+    }
+
+    boolean gone(String node) {
+        Heard last = heard.get(node);
+        Long awaited = awaitedSince.get(node);
+        // After a rollback, placements may name a node that has left the roster.
+        return awaited == null || nowMillis - (last != null ? last.atMillis() : awaited) > GONE_AFTER_MILLIS;
+    }
+
+    Optional<LedgerCopy> ledger(String node, int shard) {
+        return recent(node).map(last -> last.ledgers().get(shard));
+    }
+
+    /** The memory that a node's copy takes; 0 if that is unknown. */
+    long ledgerBytes(String node, LedgerShard shard) {
+        return ledger(node, shard.id()).map(LedgerCopy::bytes).orElse(0L);
+    }
+
+    Optional<CounterCopy> counter(String node, int shard) {
+        return recent(node).map(last -> last.counters().get(shard));
+    }
+
+    List<LedgerCopy> copiesOf(LedgerShard shard) {
+        return shard.placement().holders().stream()
+                .flatMap(node -> ledger(node, shard.id()).stream())
+                .toList();
+    }
+
+    /** A leader that has lost its majority takes a moment to notice. */
+    boolean isLed(LedgerShard shard) {
+        List<String> members = shard.placement().members();
+        return copiesOf(shard).stream().anyMatch(LedgerCopy::leader)
+                && 2 * members.stream().filter(this::up).count() > members.size();
+    }
+
+    /** Whether a shard without a leader may only be restarting, so that its copies' reports do not show all it holds. */
+    boolean mayBeStarting(LedgerShard shard) {
+        return !isLed(shard)
+                && shard.placement().holders().stream()
+                        .anyMatch(node -> isRecent(ledAtMillis.getOrDefault(shard.id(), awaitedSince.get(node))));
+    }
+
+    /** Whether a node has not reported to this leader, and has had little time to. */
+    boolean isAwaited(String node) {
+        return !heard.containsKey(node) && isRecent(awaitedSince.get(node));
+    }
+
+    /** The copies of a counter shard that follow the topology's origin. */
+    List<CounterCopy> counterCopies(Topology topology, int shard) {
+        return topology.counters().get(shard).holders().stream()
+                .flatMap(node -> counter(node, shard).stream())
+                .filter(copy -> copy.origin() == topology.origin().firstMinute())
+                .toList();
+    }
+
+    /** Whether a node's copy is current, and lacks no closed day that another node could give it now. */
+    boolean caughtUp(Topology topology, int shard, String node) {
+        return counter(node, shard)
+                .filter(copy -> copy.complete() || (copy.current() && lacksDaysEverywhere(topology, shard)))
+                .isPresent();
+    }
+
+    /** Whether the shard's copies that are up all lack the same closed days. */
+    boolean lacksDaysEverywhere(Topology topology, int shard) {
+        List<Long> lacks = topology.counters().get(shard).holders().stream()
+                .flatMap(node -> counter(node, shard).stream())
+                .map(CounterCopy::lackedDays)
+                .distinct()
+                .toList();
+        return lacks.size() == 1 && lacks.getFirst() != 0;
+    }
+
+    private boolean isRecent(@Nullable Long millis) {
+        return millis != null && nowMillis - millis < RESTART_MILLIS;
+    }
+
+    private Optional<Heard> recent(String node) {
+        return Optional.ofNullable(heard.get(node)).filter(last -> nowMillis - last.atMillis() <= silentAfterMillis);
+    }
+}

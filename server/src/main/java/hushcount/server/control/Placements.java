@@ -1,0 +1,72 @@
+package hushcount.server.control;
+
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Roster;
+import hushcount.wire.HashRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Where shards go at first: evenly, and with each shard's copies in different zones. */
+final class Placements {
+    static final int COPIES = 3;
+    static final Comparator<LedgerShard> BY_RANGE =
+            (a, b) -> Long.compareUnsigned(a.range().first(), b.range().first());
+
+    /** Six copies a node. Raft's cost follows groups, and fewer would balance badly. */
+    private static final int LEDGERS_PER_NODE = 2;
+
+    private Placements() {}
+
+    static int controllerSize(int nodes) {
+        return nodes >= Genesis.LARGEST_CONTROLLER ? Genesis.LARGEST_CONTROLLER : Math.min(COPIES, nodes);
+    }
+
+    static Roster firstRoster(Genesis genesis) {
+        List<NodeAddress> nodes = genesis.nodes();
+        return new Roster(1, nodes, Placement.on(new Loads(nodes).choose(controllerSize(nodes.size()))));
+    }
+
+    static List<LedgerShard> ledgers(List<NodeAddress> nodes, int firstId) {
+        List<Placement> placements = spread(nodes, LEDGERS_PER_NODE * nodes.size());
+        List<HashRange> ranges = HashRange.ALL.split(placements.size());
+        return IntStream.range(0, ranges.size())
+                .mapToObj(i -> new LedgerShard(firstId + i, ranges.get(i), placements.get(i), 0, 0, null))
+                .toList();
+    }
+
+    static List<Placement> spread(List<NodeAddress> nodes, int shards) {
+        Loads loads = new Loads(nodes);
+        Map<String, Integer> led = new HashMap<>();
+        List<Placement> placements = new ArrayList<>();
+        for (int shard = 0; shard < shards; shard++) {
+            List<String> members = new ArrayList<>(loads.choose(Math.min(COPIES, nodes.size())));
+            members.sort(Comparator.comparing(node -> led.getOrDefault(node, 0)));
+            led.merge(members.getFirst(), 1, Integer::sum);
+            placements.add(Placement.on(List.copyOf(members)));
+        }
+        return placements;
+    }
+
+    /** The share of all listeners that a shard owns. */
+    static double weight(LedgerShard shard) {
+        return ((shard.range().last() - shard.range().first()) >>> 1) / 0x1p63;
+    }
+
+    /** The nodes that have a copy of anything, or are getting one. */
+    static Set<String> holders(List<LedgerShard> ledgers, List<Placement> counters, Placement controller) {
+        return Stream.of(ledgers.stream().map(LedgerShard::placement), counters.stream(), Stream.of(controller))
+                .flatMap(placements -> placements)
+                .flatMap(placement -> placement.holders().stream())
+                .collect(Collectors.toSet());
+    }
+}

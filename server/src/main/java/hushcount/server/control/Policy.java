@@ -1,0 +1,75 @@
+package hushcount.server.control;
+
+import hushcount.server.identity.Token;
+import hushcount.server.settings.Settings;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The part of its state that only the controller needs.
+ *
+ * @param settings for the days that are not frozen yet
+ * @param settingsChanged rises with each change; the epoch for the first settings, and for those of stored format 1
+ * @param draining nodes that are to be emptied and then forgotten
+ * @param removed nodes that have left or been given up. Their certificates are refused by name, so no new node may have one of these.
+ * @param revokedTokens the latest, so that no backup brings them back
+ */
+record Policy(
+        Settings settings,
+        Instant settingsChanged,
+        int nextLedgerId,
+        List<String> draining,
+        List<String> removed,
+        List<Token> revokedTokens) {
+    private static final int MOST_REVOKED_TOKENS = 5000;
+
+    Policy {
+        settingsChanged = Objects.requireNonNullElse(settingsChanged, Instant.EPOCH);
+        revokedTokens = Objects.requireNonNullElse(revokedTokens, List.of());
+    }
+
+    static Policy first(Settings settings, int nextLedgerId) {
+        return new Policy(settings, Instant.EPOCH, nextLedgerId, List.of(), List.of(), List.of());
+    }
+
+    Policy with(Settings changed, Instant time) {
+        return new Policy(changed, time, nextLedgerId, draining, removed, revokedTokens);
+    }
+
+    Policy withNextLedgerId(int id) {
+        return new Policy(settings, settingsChanged, id, draining, removed, revokedTokens);
+    }
+
+    Policy withDraining(List<String> nodes) {
+        return new Policy(settings, settingsChanged, nextLedgerId, nodes, removed, revokedTokens);
+    }
+
+    Policy withRemoved(List<String> nodes) {
+        return new Policy(settings, settingsChanged, nextLedgerId, draining, nodes, revokedTokens);
+    }
+
+    /** Removes the draining nodes that hold nothing any more. */
+    Policy withoutDrained(Set<String> holders) {
+        return withDraining(draining.stream().filter(holders::contains).toList())
+                .withRemoved(Stream.concat(removed.stream(), draining.stream().filter(node -> !holders.contains(node)))
+                        .distinct()
+                        .toList());
+    }
+
+    Policy withRevoked(List<Token> more) {
+        List<Token> all =
+                Stream.concat(revokedTokens.stream(), more.stream()).distinct().toList();
+        return withRevokedTokens(all.stream().skip(Math.max(0, all.size() - MOST_REVOKED_TOKENS)));
+    }
+
+    Policy withoutRevoked(Token created) {
+        return withRevokedTokens(revokedTokens.stream().filter(token -> !token.equals(created)));
+    }
+
+    private Policy withRevokedTokens(Stream<Token> tokens) {
+        return new Policy(settings, settingsChanged, nextLedgerId, draining, removed, tokens.toList());
+    }
+}

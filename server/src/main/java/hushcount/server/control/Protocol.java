@@ -1,0 +1,27 @@
+package hushcount.server.control;
+
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.NodeReport;
+import hushcount.server.identity.Token;
+import hushcount.server.peer.PeerMethod;
+import tools.jackson.databind.JsonNode;
+
+/** The messages of the controller's {@link PeerMethod}s, all in JSON. A node that does not lead fails the leader's methods. */
+final class Protocol {
+    static final byte[] NOTHING = new byte[0];
+
+    /** The newest release and view that a node has seen show whether the controller was rolled back. */
+    record Heartbeat(NodeReport report, int seenMinute, long seenVersion) {}
+
+    record Order(String operator, AdminRequest request) {}
+
+    /** It is no {@link AdminRequest}, since only a node that has opened a backup may vouch for a day. */
+    record Restoration(String operator, ClosedDay day) {}
+
+    record ControllerRestoration(Token caller, boolean keepOwnToken, ControllerBackup backup) {}
+
+    /** @param status an HTTP status; unless it is 200, the body is the text of the refusal */
+    record Outcome(int status, JsonNode body) {}
+
+    private Protocol() {}
+}

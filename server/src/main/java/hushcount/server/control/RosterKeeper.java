@@ -1,0 +1,200 @@
+package hushcount.server.control;
+
+import hushcount.formats.Json;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.identity.NodeConfig;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
+import hushcount.server.store.AtomicFile;
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.Directories;
+import hushcount.server.store.FileFormat;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Roster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the controller without its help. The roster on disk is only a hint of whom to ask: the node takes the newest
+ * that any node knows, and trusts it once most of the controller's members have had their say.
+ */
+public final class RosterKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(RosterKeeper.class);
+    private static final FileFormat FORMAT = new FileFormat("HCRO", 1);
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final FileFormat ORDER_FORMAT = new FileFormat("HCCL", 1);
+    /** Asking another node opens a connection, so a large cluster does it only every so many rounds. */
+    private static final int NODES_PER_ROUND_WITHOUT_OTHER = 32;
+
+    private final Path file;
+    private final Peers peers;
+    private final List<NodeAddress> seeds;
+    private final BiConsumer<List<NodeAddress>, List<NodeAddress>> addressBook;
+    private final Set<String> answered = ConcurrentHashMap.newKeySet();
+    private final Set<String> asking = ConcurrentHashMap.newKeySet();
+    private final AtomicReference<Roster> current;
+    private volatile boolean confirmed;
+    private long savedVersion;
+    private int nextOther;
+    private int rounds;
+
+    /** The address book is told the roster's nodes, and the others that this one may need to ask for a newer roster. */
+    public RosterKeeper(
+            NodeConfig config, Path file, Peers peers, BiConsumer<List<NodeAddress>, List<NodeAddress>> addressBook)
+            throws IOException {
+        this.file = file;
+        this.peers = peers;
+        this.seeds = config.seeds();
+        this.addressBook = addressBook;
+        Roster first = load(config, file);
+        current = new AtomicReference<>(first);
+        savedVersion = first.version();
+        announce(first);
+        // Or all the nodes of a large cluster would ask the same one at once.
+        nextOther = peers.self().hashCode();
+        peers.registerForAnyCertificate(
+                PeerMethod.ROSTER,
+                request -> CompletableFuture.completedFuture(newerThan(Json.read(request, Long.class))));
+    }
+
+    /**
+     * The operator's override for a controller whose majority is gone for good: when this stopped node starts, it is the
+     * controller's only member.
+     */
+    public static void declareControllerLost(NodeConfig config, Path file) throws IOException {
+        Roster old = load(config, file);
+        String self = config.self().id();
+        if (!old.controller().heldBy(self)) {
+            throw new IOException(self + " holds no copy of the controller; these nodes do: "
+                    + String.join(", ", old.controller().holders()));
+        }
+        // Higher than any roster that the lost members made after this node last heard from them.
+        Roster alone = new Roster(old.version() + (1L << 31), old.nodes(), Placement.on(List.of(self)));
+        AtomicFile.write(orderFile(file), ORDER_FORMAT, Json.write(alone.version()));
+        AtomicFile.write(file, FORMAT, Json.write(alone));
+    }
+
+    /** Whether {@link #declareControllerLost} made that roster on this node, and has yet to be obeyed. */
+    boolean isOrderedAlone(Roster roster) throws IOException {
+        Path order = orderFile(file);
+        return Files.exists(order) && Json.read(AtomicFile.read(order, ORDER_FORMAT), Long.class) == roster.version();
+    }
+
+    /** Obeying twice would drop the members that have joined since, with what only they hold. */
+    void forgetOrder() throws IOException {
+        Directories.deleteTree(orderFile(file));
+    }
+
+    private static Path orderFile(Path rosterFile) {
+        return rosterFile.resolveSibling("controller-lost");
+    }
+
+    private static Roster load(NodeConfig config, Path file) throws IOException {
+        try {
+            if (Files.exists(file)) {
+                return Json.read(AtomicFile.read(file, FORMAT), Roster.class);
+            }
+        } catch (DamagedFileException e) {
+            LOG.warn("{} is damaged, so the first nodes are asked for the roster", file);
+        }
+        return Placements.firstRoster(config.genesis());
+    }
+
+    Roster current() {
+        return Objects.requireNonNull(current.get());
+    }
+
+    /** The controller's nodes, as far as this node knows. */
+    public List<String> controllerMembers() {
+        return current().controller().members();
+    }
+
+    boolean confirmed() {
+        return confirmed;
+    }
+
+    /** Takes a roster that came from the controller itself. */
+    void adoptFromController(Roster roster) {
+        adopt(roster);
+        confirmed = true;
+    }
+
+    /** Asks the controller's members, and one other node in turn in case they are all gone. */
+    void askAround() {
+        Roster roster = current();
+        List<String> asked = new ArrayList<>(roster.controller().holders());
+        if (++rounds % Math.ceilDiv(roster.nodes().size(), NODES_PER_ROUND_WITHOUT_OTHER) == 0) {
+            List<NodeAddress> others = Stream.concat(outsiders(roster).stream(), roster.nodes().stream())
+                    .toList();
+            asked.add(others.get(Math.floorMod(nextOther++, others.size())).id());
+        }
+        for (String node : asked) {
+            if (asking.add(node)) {
+                var _ = peers.call(Peers.Lane.CONTROL, node, PeerMethod.ROSTER, Json.write(roster.version()), TIMEOUT)
+                        .thenAccept(
+                                answer -> heard(node, answer.length == 0 ? roster : Json.read(answer, Roster.class)))
+                        .whenComplete((_, _) -> asking.remove(node));
+            }
+        }
+    }
+
+    void save() throws IOException {
+        Roster roster = current();
+        if (roster.version() != savedVersion) {
+            AtomicFile.write(file, FORMAT, Json.write(roster));
+            savedVersion = roster.version();
+        }
+    }
+
+    private byte[] newerThan(long version) {
+        Roster roster = current();
+        return roster.version() > version ? Json.write(roster) : Protocol.NOTHING;
+    }
+
+    private void heard(String node, Roster roster) {
+        adopt(roster);
+        answered.add(node);
+        List<String> members = current().controller().members();
+        if (members.stream().filter(answered::contains).count() > members.size() / 2) {
+            confirmed = true;
+        }
+    }
+
+    private synchronized void adopt(Roster roster) {
+        if (roster.version() > current().version()) {
+            announce(roster);
+            current.set(roster);
+            if (roster.node(peers.self()).isEmpty()) {
+                LOG.warn(
+                        "This node is not in version {} of the roster, so the others do not serve it",
+                        roster.version());
+            }
+        }
+    }
+
+    private void announce(Roster roster) {
+        addressBook.accept(roster.nodes(), outsiders(roster));
+    }
+
+    /** The seeds that may be newer than a roster. One that names this node is not older, so a seed it lacks was removed. */
+    private List<NodeAddress> outsiders(Roster roster) {
+        return roster.node(peers.self()).isPresent()
+                ? List.of()
+                : seeds.stream()
+                        .filter(seed -> roster.node(seed.id()).isEmpty())
+                        .toList();
+    }
+}

@@ -1,0 +1,190 @@
+package hushcount.server.control;
+
+import hushcount.formats.Json;
+import hushcount.formats.Minutes;
+import hushcount.server.admin.DayBackups;
+import hushcount.server.admin.Refusal;
+import hushcount.server.counter.copy.Backups;
+import hushcount.server.counter.file.DamageException;
+import hushcount.server.identity.Genesis;
+import hushcount.server.store.AuthenticatedStream;
+import hushcount.server.store.BackupCipher;
+import hushcount.server.view.Day;
+import hushcount.server.view.View;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.security.PublicKey;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A backup holds exact counts and the day's secret, and is kept for longer than a node stays in the cluster. So each file
+ * is sealed for the cluster's authority, whose private key no node holds.
+ */
+public final class SealedBackups implements DayBackups {
+    private static final Pattern FILE = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)\\.(plan|\\d{1,6})");
+    private static final DateTimeFormatter ORIGIN =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HHmm", Locale.ROOT).withZone(ZoneOffset.UTC);
+    private static final int PLAN = -1;
+    private static final int MOST_JSON_BYTES = 8 << 20;
+
+    private record Part(int day, int shard) {}
+
+    private final Genesis genesis;
+    private final ControllerLink controller;
+    private final Backups archives;
+    private final BackupCipher cipher;
+
+    public SealedBackups(Genesis genesis, PublicKey authority, ControllerLink controller, Backups archives) {
+        this.genesis = genesis;
+        this.controller = controller;
+        this.archives = archives;
+        byte[] secret = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(genesis.countKey().k0())
+                .putLong(genesis.countKey().k1())
+                .array();
+        this.cipher = new BackupCipher(secret, authority);
+    }
+
+    @Override
+    public Catalogue catalogue() {
+        View view = await(controller.freshView());
+        return new Catalogue(
+                genesis.clusterId(),
+                genesis.counterShards(),
+                view.schedule().days().stream()
+                        .filter(day -> day.closing() != null)
+                        .map(day -> LocalDate.ofEpochDay(day.number()))
+                        .toList(),
+                view.progress().halted()
+                        ? null
+                        : controllerFile(view.topology().origin().firstMinute()));
+    }
+
+    @Override
+    public void export(String file, OutputStream out) throws IOException {
+        try (InputStream plain = file.endsWith(CONTROLLER_SUFFIX)
+                ? readController(file)
+                : read(parse(file), await(controller.freshView()))) {
+            cipher.seal(file, plain, out);
+        }
+    }
+
+    @Override
+    public Object restore(Upload upload, InputStream in) throws IOException {
+        String file = upload.file();
+        try {
+            if (file.endsWith(CONTROLLER_SUFFIX)) {
+                JsonNode answer = await(controller.restore(new Protocol.ControllerRestoration(
+                        upload.caller(), upload.keepOwnToken(), openJson(upload, in, ControllerBackup.class))));
+                // This node must refuse a revoked token from its answer on.
+                await(controller.freshView());
+                return answer;
+            }
+            Part part = parse(file);
+            if (part.shard() == PLAN) {
+                await(controller.restore(upload.caller().name(), openJson(upload, in, ClosedDay.class)));
+            } else {
+                View view = await(controller.freshView());
+                closedDay(part, view);
+                archives.restore(view, part.day(), part.shard(), out -> cipher.open(file, fileKey(upload), in, out));
+            }
+            return Map.of("restored", file);
+        } catch (AuthenticatedStream.BrokenSealException | DamageException e) {
+            throw new Refusal(400, file + " cannot be restored: " + e.getMessage() + ".");
+        } catch (IOException e) {
+            throw new Refusal(503, file + " was not restored: " + e.getMessage() + ".");
+        }
+    }
+
+    private <T> T openJson(Upload upload, InputStream in, Class<T> type) throws IOException {
+        ByteArrayOutputStream plain = new ByteArrayOutputStream();
+        cipher.open(upload.file(), fileKey(upload), new ByteArrayInputStream(in.readNBytes(MOST_JSON_BYTES)), plain);
+        return Json.read(plain.toByteArray(), type);
+    }
+
+    private static byte @Nullable [] fileKey(Upload upload) {
+        String hex = upload.fileKey();
+        if (hex != null && !hex.matches("\\p{XDigit}{64}")) {
+            throw new Refusal(400, KEY_HEADER + " must be 64 hex digits.");
+        }
+        return hex == null ? null : HexFormat.of().parseHex(hex);
+    }
+
+    private InputStream readController(String file) {
+        ControllerBackup backup = await(controller.backUp());
+        String name = controllerFile(backup.originMinute());
+        if (!name.equals(file)) {
+            throw new Refusal(404, "The controller's file is " + name + ".");
+        }
+        return new ByteArrayInputStream(Json.write(backup));
+    }
+
+    private static String controllerFile(int originMinute) {
+        return ORIGIN.format(Instant.ofEpochMilli(Minutes.startMillis(originMinute))) + CONTROLLER_SUFFIX;
+    }
+
+    private InputStream read(Part part, View view) {
+        Day day = closedDay(part, view);
+        if (part.shard() == PLAN) {
+            int firstMinute = Math.max(view.schedule().firstMinute(), Minutes.firstOf(part.day()));
+            return new ByteArrayInputStream(Json.write(new ClosedDay(day, firstMinute)));
+        }
+        try {
+            return archives.export(view, part.day(), part.shard());
+        } catch (IOException e) {
+            throw new Refusal(
+                    503, "Counter shard " + part.shard() + " cannot be read just now: " + e.getMessage() + ".");
+        }
+    }
+
+    private static Day closedDay(Part part, View view) {
+        return view.schedule()
+                .day(part.day())
+                .filter(day -> day.closing() != null)
+                .orElseThrow(() ->
+                        new Refusal(404, Minutes.formatDay(part.day()) + " is not a closed day of this cluster."));
+    }
+
+    private Part parse(String file) {
+        Matcher name = FILE.matcher(file);
+        try {
+            if (name.matches()) {
+                int shard = name.group(2).equals("plan") ? PLAN : Integer.parseInt(name.group(2));
+                if (shard < genesis.counterShards()) {
+                    return new Part(
+                            Math.toIntExact(LocalDate.parse(name.group(1)).toEpochDay()), shard);
+                }
+            }
+        } catch (DateTimeParseException e) {
+            // Reported below.
+        }
+        throw new Refusal(404, "A backup's files are DAY.plan and DAY.0 to DAY." + (genesis.counterShards() - 1) + ".");
+    }
+
+    private static <T> T await(CompletableFuture<T> answer) {
+        try {
+            return answer.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof Refusal refusal
+                    ? refusal
+                    : new Refusal(503, "The controller did not answer.");
+        }
+    }
+}

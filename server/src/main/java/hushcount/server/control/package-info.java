@@ -1,0 +1,5 @@
+/** The controller: membership, placement, day plans and the published minute. */
+@NullMarked
+package hushcount.server.control;
+
+import org.jspecify.annotations.NullMarked;

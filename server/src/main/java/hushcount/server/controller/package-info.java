@@ -1,5 +1,0 @@
-/** The controller: membership, placement, day plans and the published minute. */
-@NullMarked
-package hushcount.server.controller;
-
-import org.jspecify.annotations.NullMarked;

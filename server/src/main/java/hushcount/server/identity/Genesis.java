@@ -1,0 +1,84 @@
+package hushcount.server.identity;
+
+import hushcount.server.settings.Settings;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is fixed when a cluster is created. Every node holds the same one.
+ *
+ * @param listenerKey hashes users; producers are given it
+ * @param eventKey fingerprints event ids; producers are given it
+ * @param countKey hashes keys; it never leaves the servers
+ * @param nodes the first members
+ * @param settings the first settings
+ * @param tokens the first tokens
+ * @param testClockMillis where a test cluster's clock starts; null on the real clock
+ */
+public record Genesis(
+        String clusterId,
+        HashKey listenerKey,
+        HashKey eventKey,
+        HashKey countKey,
+        int counterShards,
+        List<NodeAddress> nodes,
+        Settings settings,
+        List<Token> tokens,
+        @Nullable Long testClockMillis) {
+    public static final int LARGEST_CONTROLLER = 5;
+
+    private static final int FEWEST_COUNTER_SHARDS = 128;
+    /** From this size on, hearing and telling every node at each release is work enough for the controller's nodes. */
+    private static final int NODES_TO_SPARE_THE_CONTROLLER = 256;
+
+    /** A SipHash key. */
+    public record HashKey(long k0, long k1) {
+        static HashKey random(SecureRandom random) {
+            return new HashKey(random.nextLong(), random.nextLong());
+        }
+
+        @Override
+        public String toString() {
+            return "HashKey[hidden]";
+        }
+    }
+
+    public Genesis {
+        settings.checkFor(testClockMillis != null);
+    }
+
+    public static Genesis create(
+            List<NodeAddress> nodes, Settings settings, List<Token> tokens, @Nullable Long testClockMillis) {
+        SecureRandom random = new SecureRandom();
+        return new Genesis(
+                HexFormat.of().toHexDigits(random.nextLong()),
+                HashKey.random(random),
+                HashKey.random(random),
+                HashKey.random(random),
+                counterShardsFor(nodes.size()),
+                nodes,
+                settings,
+                tokens,
+                testClockMillis);
+    }
+
+    public static int counterShardsFor(int nodes) {
+        return Math.max(FEWEST_COUNTER_SHARDS, nodes - (sparesController(nodes) ? LARGEST_CONTROLLER : 0));
+    }
+
+    /** Whether the controller's nodes hold no shards in a cluster of that size. */
+    public static boolean sparesController(int nodes) {
+        return nodes >= NODES_TO_SPARE_THE_CONTROLLER;
+    }
+
+    public boolean onTestClock() {
+        return testClockMillis != null;
+    }
+
+    /** The counter shard of a key whose encoding has this 64-bit SipHash under {@link #countKey}. */
+    public int counterShardOf(long keyHash) {
+        return (int) Math.unsignedMultiplyHigh(keyHash, counterShards);
+    }
+}

@@ -1,0 +1,26 @@
+package hushcount.server.identity;
+
+/**
+ * A node and where it listens.
+ *
+ * @param port the HTTP port; the next two serve binary ingest and other nodes
+ * @param zone nodes that may fail together; empty if none was named
+ */
+public record NodeAddress(String id, String host, int port, String zone) {
+    public NodeAddress {
+        if (!id.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}")) {
+            throw new IllegalArgumentException("a node's id is up to 63 letters, digits, dots, dashes and underscores");
+        }
+        if (host.isBlank() || port < 1 || port > 65_533) {
+            throw new IllegalArgumentException("node " + id + " needs a host, and a port from 1 to 65533");
+        }
+    }
+
+    public int ingestPort() {
+        return port + 1;
+    }
+
+    public int peerPort() {
+        return port + 2;
+    }
+}

@@ -1,0 +1,185 @@
+package hushcount.server.ledger;
+
+import hushcount.env.Environment;
+import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.leader.LeaderFitness;
+import hushcount.server.raft.RaftHost;
+import hushcount.server.raft.Replica;
+import hushcount.server.store.AtomicFile;
+import hushcount.server.store.Directories;
+import hushcount.server.store.FileFormat;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Topology;
+import hushcount.server.view.View;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens the copies that the topology gives this node, removes the others, and obeys rescue orders. */
+final class LedgerReplicas {
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerReplicas.class);
+
+    private static final long NO_VERSION = -1;
+    private static final Duration FOR_RESCUE = Duration.ofSeconds(30);
+    private static final FileFormat RESCUE_FORMAT = new FileFormat("HCLR", 1);
+
+    private final Environment env;
+    private final Genesis genesis;
+    private final String self;
+    private final Path directory;
+    private final RaftHost raft;
+    private final Map<Integer, Copy> copies;
+    private final LedgerMachine.Surroundings surroundings;
+    private final LeaderFitness fitness;
+    private final Runnable wakeLeader;
+    private long followedVersion = NO_VERSION;
+
+    LedgerReplicas(
+            Environment env,
+            Genesis genesis,
+            String self,
+            LeaderFitness fitness,
+            Path directory,
+            RaftHost raft,
+            Map<Integer, Copy> copies,
+            LedgerMachine.Surroundings surroundings,
+            Runnable wakeLeader) {
+        this.env = env;
+        this.genesis = genesis;
+        this.self = self;
+        this.fitness = fitness;
+        this.directory = directory;
+        this.raft = raft;
+        this.copies = copies;
+        this.surroundings = surroundings;
+        this.wakeLeader = wakeLeader;
+    }
+
+    void follow(View view) throws IOException, InterruptedException {
+        if (view.version() == followedVersion) {
+            return;
+        }
+        if (followedVersion == NO_VERSION && copies.isEmpty()) {
+            Directories.deleteTree(scratch());
+        }
+        // A controller that was rolled back may have forgotten shards that hold the only record of a day.
+        if (!view.progress().halted()) {
+            removeStrays(view.topology());
+        }
+        for (LedgerShard shard : view.topology().ledgers()) {
+            if (shard.placement().heldBy(self)) {
+                keep(view, shard);
+                // No node opens a child before the controller lists it, and this view is newer than the process.
+                if (shard.splitChild() != 0) {
+                    raft.expectSeeded(shard.splitChild());
+                }
+            }
+        }
+        followedVersion = view.version();
+    }
+
+    /** Whether the view gives this node a copy of that shard. */
+    boolean gives(View view, int shard) {
+        return view.topology()
+                .ledger(shard)
+                .filter(listed -> listed.placement().heldBy(self))
+                .isPresent();
+    }
+
+    private void keep(View view, LedgerShard shard) throws IOException, InterruptedException {
+        LedgerShard.Rescue order = shard.rescue();
+        if (order == null || Files.exists(receipt(shard, order))) {
+            open(view, shard);
+            return;
+        }
+        if (!order.survivor().equals(self)) {
+            // What this node held of the shard may go beyond the survivor's history, and must not rejoin it.
+            remove(shard.id());
+        } else if (shard.placement().members().size() == 1) {
+            LOG.warn("Ledger {} goes on from this node's copy alone, on the operator's order", shard.id());
+            try {
+                env.await(open(view, shard).continueAlone(), FOR_RESCUE);
+            } catch (ExecutionException | TimeoutException e) {
+                throw new IOException("cannot go on alone with ledger " + shard.id(), e);
+            }
+        }
+        Directories.create(directory);
+        AtomicFile.write(receipt(shard, order), RESCUE_FORMAT, new byte[0]);
+        open(view, shard);
+    }
+
+    private Replica open(View view, LedgerShard shard) {
+        Topology topology = view.topology();
+        Copy copy = copies.get(shard.id());
+        LedgerMachine machine = copy != null
+                ? copy.machine
+                : new LedgerMachine(
+                        env,
+                        genesis,
+                        topology.origin(),
+                        shard.id(),
+                        scratch().resolve("shard-" + shard.id()),
+                        surroundings,
+                        mostUndoBytes());
+        machine.setStoresOnly(shard.isOnlyStoredBy(self));
+        boolean mayStartEmpty = shard.parent() == 0
+                && view.progress().nextMinute() <= topology.origin().firstMinute();
+        Replica replica = raft.open(shard.id(), shard.placement().members(), mayStartEmpty, machine);
+        if (copy == null) {
+            copies.put(shard.id(), new Copy(env, shard, machine, replica, fitness, wakeLeader));
+        } else {
+            copy.shard = shard;
+        }
+        return replica;
+    }
+
+    /** A child may be seeded here before this node's view lists it, or even shows the order to split. */
+    private void removeStrays(Topology topology) throws IOException {
+        Set<Long> groups = new HashSet<>(raft.storedGroups());
+        copies.keySet().forEach(id -> groups.add((long) id));
+        int newestListed = 0;
+        for (LedgerShard shard : topology.ledgers()) {
+            newestListed = Math.max(newestListed, shard.id());
+            groups.remove((long) shard.splitChild());
+            if (shard.placement().heldBy(self)) {
+                groups.remove((long) shard.id());
+            }
+        }
+        for (long group : groups) {
+            if (group > 0 && group <= newestListed) {
+                LOG.info("Removing this node's copy of ledger {}", group);
+                remove((int) group);
+            }
+        }
+    }
+
+    private void remove(int shard) throws IOException {
+        raft.remove(shard);
+        Copy copy = copies.remove(shard);
+        if (copy != null) {
+            copy.proposer.close();
+            copy.machine.close();
+        }
+    }
+
+    /** A node writes one snapshot at a time. */
+    private long mostUndoBytes() {
+        return Math.min(env.maxHeapBytes() / 16, 512 << 20);
+    }
+
+    private Path scratch() {
+        return directory.resolve("scratch");
+    }
+
+    private Path receipt(LedgerShard shard, LedgerShard.Rescue order) {
+        return directory.resolve("rescued-" + shard.id() + "-" + order.serial());
+    }
+}

@@ -1,0 +1,65 @@
+package hushcount.server.ledger.leader;
+
+import hushcount.env.Clock;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
+import hushcount.server.raft.Replica;
+import hushcount.server.raft.ReplicaStatus;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/** Tells other nodes whether this one could lead a shard well, and asks them the same. */
+public final class LeaderFitness {
+    private static final int VERSION = 1;
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    /** A replica that keeps up trails its own log by the entries in flight, and no more. */
+    private static final int MOST_UNAPPLIED = 6;
+
+    private final Clock clock;
+    private final Peers peers;
+    private final IntFunction<Optional<Replica>> replicas;
+    private volatile long strainedNanos;
+
+    /** The function gives this node's replica of a shard. */
+    public LeaderFitness(Clock clock, Peers peers, IntFunction<Optional<Replica>> replicas) {
+        this.clock = clock;
+        strainedNanos = clock.nanoTime() - Duration.ofDays(1).toNanos();
+        this.peers = peers;
+        this.replicas = replicas;
+        peers.register(PeerMethod.LEDGER_STAMINA, request -> CompletableFuture.completedFuture(answer(request)));
+    }
+
+    String self() {
+        return peers.self();
+    }
+
+    /** Notes that this node is too slow for a shard that it leads. */
+    void strained() {
+        strainedNanos = clock.nanoTime();
+    }
+
+    /** Whether that node applies the shard's log as it comes, and has not been strained for so long. Never fails. */
+    CompletableFuture<Boolean> isFit(String node, int shard, Duration rest) {
+        ByteWriter request =
+                new ByteWriter().writeByte(VERSION).writeVarint(shard).writeVarint(rest.toNanos());
+        return peers.call(Peers.Lane.CONTROL, node, PeerMethod.LEDGER_STAMINA, request.toByteArray(), TIMEOUT)
+                .thenApply(answer -> new ByteReader(answer).readBoolean())
+                .exceptionally(_ -> false);
+    }
+
+    private byte[] answer(byte[] request) {
+        ByteReader in = new ByteReader(request);
+        in.expectVersion(VERSION, "a question about leading a ledger");
+        boolean keepsUp = replicas.apply(in.readVarint())
+                .map(Replica::status)
+                .filter(status -> status.role() == ReplicaStatus.Role.FOLLOWER)
+                .filter(status -> status.lastIndex() - status.appliedIndex() <= MOST_UNAPPLIED)
+                .isPresent();
+        boolean rested = clock.nanoTime() - strainedNanos >= in.readVarlong();
+        return new ByteWriter().writeBoolean(keepsUp && rested).toByteArray();
+    }
+}

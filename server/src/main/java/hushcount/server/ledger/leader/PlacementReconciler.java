@@ -1,0 +1,90 @@
+package hushcount.server.ledger.leader;
+
+import hushcount.env.Clock;
+import hushcount.formats.Minutes;
+import hushcount.server.raft.Replica;
+import hushcount.server.raft.ReplicaStatus;
+import hushcount.server.view.LedgerShard;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * On a shard's leader, brings the members to where the placement wants them, and the leadership too, unless that node is
+ * too slow. A slow follower holds nobody up, but a slow leader holds up every producer.
+ */
+public final class PlacementReconciler {
+    // A hand-over that goes wrong costs an election, which must not fall on a seal.
+    private static final long FIRST_CALM_MILLIS = 3_000;
+    private static final long LAST_CALM_MILLIS = 52_000;
+
+    private static final long SHORTEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long LONGEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+    /** Before a node that was strained gets its shards back. */
+    private static final Duration FULL_REST = Duration.ofMinutes(5);
+    /** Before it relieves another. When all are strained, nothing moves. */
+    private static final Duration SHORT_REST = Duration.ofSeconds(20);
+
+    private final Clock clock;
+    private final Replica replica;
+    private final LeaderFitness fitness;
+    private long gapNanos = SHORTEST_GAP_NANOS;
+    private long lastTryNanos;
+    private int reliefTries;
+
+    public PlacementReconciler(Clock clock, Replica replica, LeaderFitness fitness) {
+        this.clock = clock;
+        lastTryNanos = clock.nanoTime() - SHORTEST_GAP_NANOS;
+        this.replica = replica;
+        this.fitness = fitness;
+    }
+
+    /** Whether no seal is near at that time. */
+    public static boolean isCalm(long timeMillis) {
+        long intoMinute = Math.floorMod(timeMillis, Minutes.MILLIS);
+        return intoMinute >= FIRST_CALM_MILLIS && intoMinute <= LAST_CALM_MILLIS;
+    }
+
+    /** A leader is strained if it has long given no prompt verdict, or has no room for events. */
+    public void tend(LedgerShard shard, boolean calm, boolean strained) {
+        if (strained) {
+            fitness.strained();
+        }
+        ReplicaStatus status = replica.status();
+
+        if (!calm || !status.membersSettled()) {
+            return;
+        }
+        List<String> target = shard.placement().target();
+        List<String> others =
+                target.stream().filter(node -> !node.equals(fitness.self())).toList();
+        if (!Set.copyOf(status.members()).equals(Set.copyOf(target))) {
+            replica.changeMembers(target);
+        } else if (strained && !others.isEmpty()) {
+            offerLead(shard, others.get(Math.floorMod(reliefTries++, others.size())), SHORT_REST);
+        } else if (!target.getFirst().equals(fitness.self())) {
+            offerLead(shard, target.getFirst(), FULL_REST);
+        }
+    }
+
+    private void offerLead(LedgerShard shard, String node, Duration rest) {
+        var _ = fitness.isFit(node, shard.id(), rest).thenAccept(fit -> {
+            if (fit && mayTryHandOver()) {
+                replica.transferLeadership(node);
+            }
+        });
+    }
+
+    /** Tries ever more rarely, so that a node that keeps losing the lead does not keep getting it. */
+    private synchronized boolean mayTryHandOver() {
+        long since = clock.nanoTime() - lastTryNanos;
+        if (since < gapNanos) {
+            return false;
+        }
+        gapNanos = since > 3 * LONGEST_GAP_NANOS ? SHORTEST_GAP_NANOS : Math.min(2 * gapNanos, LONGEST_GAP_NANOS);
+        lastTryNanos += since;
+        return true;
+    }
+}

@@ -1,5 +1,0 @@
-/** A ledger shard's output: a hash chain of chunks of pre-summed rows, and the files that hold them. */
-@NullMarked
-package hushcount.server.ledger.outbox;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,55 @@
+package hushcount.server.raft;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.MemoizedSupplier;
+
+/** Ratis has an interface for logs, but no public way to give it one. */
+final class RatisLogInjector {
+    private RatisLogInjector() {}
+
+    /** Opens the log of a division that has not started yet, and makes it the division's own. */
+    static EntryLog plugInto(RaftServer.Division division, ReplicaParts parts, Health health) {
+        try {
+            Object state = field(division, "state").get(division);
+            Method updateCommit = method(division, "submitUpdateCommitEvent");
+            Method noteMembers = method(state, "setRaftConf", LogEntryProto.class);
+            EntryLog log = new EntryLog(division, parts, health, () -> call(updateCommit, division));
+            // Ratis asks for it once it has read the snapshot's members, which those in the log must follow.
+            field(state, "log").set(state, MemoizedSupplier.valueOf(() -> {
+                try {
+                    log.open(log.getSnapshotIndex(), entry -> call(noteMembers, state, entry));
+                    return log;
+                } catch (IOException e) {
+                    throw new IllegalStateException("cannot open the log", e);
+                }
+            }));
+            return log;
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis holds its log differently", e);
+        }
+    }
+
+    private static Field field(Object owner, String name) throws NoSuchFieldException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
+    }
+
+    private static Method method(Object owner, String name, Class<?>... parameters) throws NoSuchMethodException {
+        Method method = owner.getClass().getDeclaredMethod(name, parameters);
+        method.setAccessible(true);
+        return method;
+    }
+
+    private static void call(Method method, Object owner, Object... arguments) {
+        try {
+            method.invoke(owner, arguments);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("Ratis failed in " + method.getName(), e);
+        }
+    }
+}

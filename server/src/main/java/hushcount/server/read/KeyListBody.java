@@ -1,0 +1,205 @@
+package hushcount.server.read;
+
+import hushcount.formats.Json;
+import hushcount.server.admin.Refusal;
+import hushcount.wire.EventRules;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * The body of a request for many keys. It is read twice, first for its options and then for its keys, because the
+ * minute decides how keys are encoded and may come after them.
+ */
+public final class KeyListBody {
+    public static final int MOST_KEYS = 250_000;
+    private static final int MOST_MEMBERS = 16;
+    private static final String KEYS = "keys";
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(8192)
+                    .maxNameLength(1024)
+                    .maxNestingDepth(8)
+                    .build())
+            .build();
+
+    /** @param groups each key's values of {@code group_by} */
+    record Keys(List<byte[]> encoded, List<List<String>> groups) {}
+
+    private final byte[] body;
+    private final Set<String> members = new HashSet<>();
+    private final List<String> optionNames;
+    private final Map<String, String> options = new HashMap<>();
+    private @Nullable List<String> groupBy;
+    private int size;
+
+    private KeyListBody(byte[] body, List<String> optionNames) {
+        this.optionNames = optionNames;
+        this.body = body;
+    }
+
+    public static KeyListBody parse(byte[] body, List<String> optionNames) {
+        if (!EventRules.isWellFormed(body, 0, body.length)) {
+            throw new Refusal(400, "The body is not valid UTF-8.");
+        }
+        KeyListBody catalogue = new KeyListBody(body, optionNames);
+        return catalogue.read(catalogue::readOptions);
+    }
+
+    /** The members that are given, of those that {@link #parse} allowed. */
+    public Map<String, String> options() {
+        return options;
+    }
+
+    /** The number of keys. */
+    public int size() {
+        return size;
+    }
+
+    @Nullable
+    List<String> groupBy() {
+        return groupBy;
+    }
+
+    private <T> T read(Function<JsonParser, T> pass) {
+        try (JsonParser json = FACTORY.createParser(ObjectReadContext.empty(), body)) {
+            require(json.nextToken() == JsonToken.START_OBJECT, "The body must be a JSON object with \"keys\".");
+            return pass.apply(json);
+        } catch (StreamConstraintsException e) {
+            throw new Refusal(400, "The body is nested too deeply, or has text longer than 1,024 bytes.");
+        } catch (JacksonException e) {
+            throw new Refusal(400, "The body is not valid JSON: " + Json.explain(e));
+        }
+    }
+
+    private KeyListBody readOptions(JsonParser json) {
+        for (String name = json.nextName(); name != null; name = json.nextName()) {
+            require(members.add(name), "The body gives \"" + name + "\" twice.");
+            json.nextToken();
+            switch (name) {
+                case "group_by" -> groupBy = readNames(json);
+                case KEYS -> countKeys(json);
+                default -> {
+                    require(
+                            optionNames.contains(name),
+                            "The body has \"" + name + "\", but takes only keys, " + String.join(", ", optionNames)
+                                    + " and group_by.");
+                    options.put(name, text(json, name));
+                }
+            }
+        }
+        require(json.nextToken() == null, "More follows the body's closing brace.");
+        require(members.contains(KEYS), "The body needs \"keys\".");
+        return this;
+    }
+
+    private static List<String> readNames(JsonParser json) {
+        String rule = "\"group_by\" must be an array of up to " + MOST_MEMBERS / 2 + " different names.";
+        require(json.isExpectedStartArrayToken(), rule);
+        List<String> names = new ArrayList<>();
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            String name = text(json, "group_by");
+            require(names.size() < MOST_MEMBERS / 2 && !names.contains(name), rule);
+            names.add(name);
+        }
+        return names;
+    }
+
+    private void countKeys(JsonParser json) {
+        String rule = "\"keys\" must be an array of objects.";
+        require(json.isExpectedStartArrayToken(), rule);
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            require(json.isExpectedStartObjectToken(), rule);
+            json.skipChildren();
+            if (++size > MOST_KEYS) {
+                throw new Refusal(
+                        413,
+                        "A look-up takes at most 250,000 keys. Sums of separate look-ups add up, as do their variances.");
+            }
+        }
+    }
+
+    Keys keysOf(Release release) {
+        return read(json -> {
+            while (!KEYS.equals(json.nextName())) {
+                json.nextToken();
+                json.skipChildren();
+            }
+            json.nextToken();
+            return readKeys(json, release);
+        });
+    }
+
+    private Keys readKeys(JsonParser json, Release release) {
+        List<String> groupNames = groupBy == null ? List.of() : groupBy;
+        List<String> labels = new ArrayList<>(groupNames);
+        labels.removeAll(release.parameters().fields());
+        Keys keys = new Keys(new ArrayList<>(size), new ArrayList<>(size));
+        Set<ByteBuffer> seen = HashSet.newHashSet(size);
+        Map<Set<String>, Integer> keyIndexes = new HashMap<>();
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            try {
+                Map<String, String> values = readMembers(json);
+                keys.groups().add(groupOf(values, groupNames));
+                labels.forEach(values::remove);
+                byte[] key = release.keys()
+                        .encode(keyIndexes.computeIfAbsent(values.keySet(), release.keys()::keyIndex), values);
+                require(seen.add(ByteBuffer.wrap(key)), "It repeats an earlier key, whose noise would count twice.");
+                keys.encoded().add(key);
+            } catch (Refusal e) {
+                throw new Refusal(e.status(), "keys[" + keys.encoded().size() + "]: " + e.getMessage());
+            }
+        }
+        return keys;
+    }
+
+    private static Map<String, String> readMembers(JsonParser json) {
+        Map<String, String> values = new HashMap<>();
+        for (String name = json.nextName(); name != null; name = json.nextName()) {
+            json.nextToken();
+            if (values.put(name, text(json, name)) != null) {
+                throw new Refusal(400, "It gives \"" + name + "\" twice.");
+            }
+            require(values.size() <= MOST_MEMBERS, "It has more fields than any key.");
+        }
+        return values;
+    }
+
+    private static List<String> groupOf(Map<String, String> values, List<String> names) {
+        List<String> group = new ArrayList<>(names.size());
+        for (String name : names) {
+            String value = values.get(name);
+            if (value == null) {
+                throw new Refusal(400, "It lacks \"" + name + "\", which group_by names.");
+            }
+            group.add(value);
+        }
+        return List.copyOf(group);
+    }
+
+    private static String text(JsonParser json, String name) {
+        if (!json.hasToken(JsonToken.VALUE_STRING) && !json.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+            throw new Refusal(400, "\"" + name + "\" must be text.");
+        }
+        return json.getString();
+    }
+
+    private static void require(boolean condition, String detail) {
+        if (!condition) {
+            throw new Refusal(400, detail);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+package hushcount.server.settings;
+
+import static java.util.Objects.requireNonNullElse;
+
+import hushcount.privacy.Caps;
+import hushcount.privacy.Estimation;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Lookups;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
+import hushcount.privacy.RollupCaps;
+import hushcount.privacy.SelfSetting;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.TokenStreamLocation;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** Settings as operators write them. Every fault is an {@link IllegalArgumentException} that names the setting. */
+public final class SettingsToml {
+    private static final List<String> NAMES = List.of(
+            "key",
+            "privacy.epsilon",
+            "privacy.delta",
+            "privacy.lookups",
+            "caps.points",
+            "caps.per_key",
+            "caps.per_hour",
+            "caps.repeats",
+            "caps.expected_events",
+            "caps.expected_listeners",
+            "estimate.share",
+            "estimate.by",
+            "time.lateness",
+            "time.earliness",
+            "rollups.key",
+            "rollups.share",
+            "rollups.points",
+            "rollups.per_key",
+            "rollups.repeats",
+            "retention.days");
+
+    private SettingsToml() {}
+
+    public static Settings parse(String toml) {
+        TomlTable root = new TomlTable("", tree(toml), NAMES);
+        TomlTable time = root.table("time");
+        return new Settings(
+                parameters(root),
+                requireNonNullElse(time.duration("lateness"), Settings.DEFAULT.lateness()),
+                requireNonNullElse(time.duration("earliness"), Settings.DEFAULT.earliness()),
+                requireNonNullElse(
+                        root.table("retention").positiveInteger("days", Integer.MAX_VALUE),
+                        Settings.DEFAULT.retentionDays()));
+    }
+
+    /**
+     * The settings that are to replace the current ones. What a file leaves out returns to its default, so one that is
+     * empty or cut short could weaken the guarantee unnoticed. It must say so.
+     */
+    public static Settings parseReplacement(String toml, Settings current) {
+        Settings next = parse(toml);
+        JsonNode given = tree(toml);
+        if (given.valueStream().allMatch(value -> value.isObject() && value.isEmpty())) {
+            throw new IllegalArgumentException(
+                    "it has no settings, as a failed `admin config show` leaves it. To return"
+                            + " to the defaults, give at least privacy.epsilon");
+        }
+        Parameters before = current.privacy();
+        Parameters after = next.privacy();
+        requireStated(given, "epsilon", after.epsilon() > before.epsilon(), before.epsilon(), after.epsilon());
+        requireStated(given, "delta", after.delta() > before.delta(), before.delta(), after.delta());
+        return next;
+    }
+
+    private static void requireStated(JsonNode given, String name, boolean rises, double before, double after) {
+        if (rises && !given.path("privacy").has(name)) {
+            throw new IllegalArgumentException("it leaves out privacy." + name + ", which would rise from " + before
+                    + " to its default of " + after + ". Give the value that you want");
+        }
+    }
+
+    /** Text that {@link #parse} reads back as the same settings. */
+    public static String format(Settings settings) {
+        Parameters privacy = settings.privacy();
+        Caps caps = privacy.caps();
+        List<String> lines = new ArrayList<>();
+        lines.add(fieldsLine("key", privacy.keys().getFirst().fields()));
+        lines.add("\n[privacy]");
+        lines.add("epsilon = " + privacy.epsilon());
+        lines.add("delta = " + privacy.delta());
+        lines.add("lookups = " + quoted(privacy.lookups()));
+        lines.add("\n[caps]");
+        SelfSetting selfSetting = caps.selfSetting();
+        if (selfSetting == null) {
+            lines.add("points = " + caps.points());
+            lines.add("per_key = " + caps.perKey());
+            addIfGiven(lines, "per_hour", caps.perHour() == 0 ? null : caps.perHour());
+        } else {
+            lines.add("# Without points, each day's caps follow from the day before.");
+            addIfGiven(lines, "per_key", selfSetting.perKey());
+            addIfGiven(lines, "expected_events", selfSetting.expectedEvents());
+            addIfGiven(lines, "expected_listeners", selfSetting.expectedListeners());
+        }
+        lines.add("repeats = " + quoted(caps.repeats()));
+        lines.add("\n[estimate]");
+        lines.add("share = " + privacy.estimation().share());
+        if (privacy.estimation().enabled()) {
+            lines.add(fieldsLine("by", privacy.estimation().by()));
+        }
+        lines.add("\n[time]");
+        lines.add("lateness = \"" + Durations.format(settings.lateness()) + "\"");
+        lines.add("earliness = \"" + Durations.format(settings.earliness()) + "\"");
+        for (KeySpec rollup : privacy.keys().subList(1, privacy.keys().size())) {
+            lines.addAll(List.of("\n[[rollups]]", fieldsLine("key", rollup.fields()), "share = " + rollup.share()));
+            RollupCaps own = rollup.caps();
+            addIfGiven(lines, "points", own.points());
+            addIfGiven(lines, "per_key", own.perKey());
+            if (own.repeats() != null) {
+                lines.add("repeats = " + quoted(own.repeats()));
+            }
+        }
+        if (settings.retentionDays() > 0) {
+            lines.addAll(List.of("\n[retention]", "days = " + settings.retentionDays()));
+        }
+        return String.join("\n", lines) + "\n";
+    }
+
+    private static void addIfGiven(List<String> lines, String name, @Nullable Integer value) {
+        if (value != null) {
+            lines.add(name + " = " + value);
+        }
+    }
+
+    private static JsonNode tree(String toml) {
+        try {
+            // Some editors start a file with a byte-order mark.
+            return new TomlMapper().readTree(toml.replaceFirst("^\\x{FEFF}", ""));
+        } catch (JacksonException e) {
+            TokenStreamLocation at = e.getLocation();
+            List<String> lines = toml.lines().toList();
+            int line = at == null ? 0 : Math.min(at.getLineNr(), lines.size());
+            String where = line < 1
+                    ? ""
+                    : " at line " + line + " (" + lines.get(line - 1).strip() + ")";
+            throw new IllegalArgumentException("not valid TOML" + where + ": " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private static Parameters parameters(TomlTable root) {
+        Parameters defaults = Settings.DEFAULT.privacy();
+        TomlTable privacy = root.table("privacy");
+        TomlTable caps = root.table("caps");
+        TomlTable estimate = root.table("estimate");
+        List<String> key = requireNonNullElse(
+                root.fieldNames("key"), defaults.keys().getFirst().fields());
+        return Parameters.of(
+                        requireNonNullElse(privacy.number("epsilon"), defaults.epsilon()),
+                        requireNonNullElse(privacy.number("delta"), defaults.delta()),
+                        requireNonNullElse(privacy.choice("lookups", Lookups.class), defaults.lookups()),
+                        Caps.withDefaults(
+                                        caps.positiveInteger("points", Caps.MAX_POINTS),
+                                        caps.positiveInteger("per_key", Caps.MAX_PER_KEY),
+                                        caps.positiveInteger("per_hour", Caps.MAX_PER_HOUR),
+                                        caps.choice("repeats", Repeats.class))
+                                .expecting(
+                                        caps.positiveInteger("expected_events", Caps.MAX_POINTS),
+                                        caps.positiveInteger("expected_listeners", Integer.MAX_VALUE)),
+                        key,
+                        root.tables("rollups").stream()
+                                .map(rollup -> rollup(rollup, caps.choice("repeats", Repeats.class)))
+                                .toList())
+                .withEstimation(Estimation.withDefaults(estimate.number("share"), estimate.fieldNames("by"), key));
+    }
+
+    private static KeySpec rollup(TomlTable table, @Nullable Repeats mainRepeats) {
+        List<String> fields = table.fieldNames("key");
+        Double share = table.number("share");
+        if (fields == null || share == null) {
+            throw new IllegalArgumentException("rollups." + (fields == null ? "key" : "share")
+                    + " is missing: each [[rollups]] needs a key and a share");
+        }
+        RollupCaps caps = RollupCaps.withDefaults(
+                table.positiveInteger("points", Caps.MAX_POINTS),
+                table.positiveInteger("per_key", Caps.MAX_PER_KEY),
+                table.choice("repeats", Repeats.class),
+                mainRepeats);
+        try {
+            return new KeySpec(fields, share, caps);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("rollups: " + e.getMessage(), e);
+        }
+    }
+
+    private static String fieldsLine(String name, List<String> fields) {
+        return name + " = " + TomlTable.listOf(fields);
+    }
+
+    private static String quoted(Enum<?> choice) {
+        return "\"" + choice.name().toLowerCase(Locale.ROOT) + "\"";
+    }
+}

@@ -1,0 +1,149 @@
+package hushcount.server.shuffle.outbox;
+
+import hushcount.server.identity.Genesis;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.Crc;
+import java.util.Arrays;
+
+/**
+ * A link of a shard's chain: rows of one minute, grouped by counter shard. The log fixes where chunks are cut, so they
+ * are the same bytes on every replica.
+ */
+public final class Chunk {
+    private final Header header;
+    private final byte[] body;
+
+    private Chunk(Header header, byte[] body) {
+        this.header = header;
+        this.body = body;
+    }
+
+    public Header header() {
+        return header;
+    }
+
+    /** The slices, one after another. */
+    public byte[] body() {
+        return body;
+    }
+
+    /** A chunk's place in the chain, and where its slices lie. Each slice has a checksum, as each is read alone. */
+    public static final class Header {
+        private final Cursor from;
+        private final Cursor next;
+        private final int child;
+        private final int[] starts;
+        private final int[] checksums;
+
+        private Header(Cursor from, Cursor next, int child, int[] starts, int[] checksums) {
+            this.from = from;
+            this.next = next;
+            this.child = child;
+            this.starts = starts;
+            this.checksums = checksums;
+        }
+
+        public Cursor from() {
+            return from;
+        }
+
+        public Cursor next() {
+            return next;
+        }
+
+        /** The shard that this seal splits off, or 0. */
+        public int child() {
+            return child;
+        }
+
+        public boolean isSeal() {
+            return next.sealedMinute() != from.sealedMinute();
+        }
+
+        public int start(int counterShard) {
+            return starts[counterShard];
+        }
+
+        public int length(int counterShard) {
+            return starts[counterShard + 1] - starts[counterShard];
+        }
+
+        int bodyBytes() {
+            return starts[checksums.length];
+        }
+
+        boolean vouchesFor(int counterShard, byte[] bytes, int offset) {
+            return Crc.of(bytes, offset, length(counterShard)) == checksums[counterShard];
+        }
+
+        void writeTo(ByteWriter out) {
+            from.writeTo(out);
+            next.writeTo(out);
+            out.writeVarint(child).writeVarint(checksums.length);
+            for (int shard = 0; shard < checksums.length; shard++) {
+                out.writeVarint(length(shard));
+                if (length(shard) > 0) {
+                    out.writeInt(checksums[shard]);
+                }
+            }
+        }
+
+        static Header readFrom(ByteReader in) {
+            Cursor from = Cursor.readFrom(in);
+            Cursor next = Cursor.readFrom(in);
+            int child = in.readVarint();
+            int[] checksums = new int[in.readCount()];
+            int[] starts = new int[checksums.length + 1];
+            for (int shard = 0; shard < checksums.length; shard++) {
+                int length = in.readVarint();
+                starts[shard + 1] = starts[shard] + length;
+                checksums[shard] = length > 0 ? in.readInt() : 0;
+            }
+            return new Header(from, next, child, starts, checksums);
+        }
+    }
+
+    /** Sorts rows into slices by counting: measure each, allocate, then put each. */
+    static final class Builder {
+        private final Genesis genesis;
+        private final int counterShards;
+        private final int[] starts;
+        private int[] positions = {};
+        private byte[] body = {};
+        private long digest;
+
+        Builder(Genesis genesis) {
+            this.genesis = genesis;
+            this.counterShards = genesis.counterShards();
+            this.starts = new int[counterShards + 1];
+        }
+
+        void measure(long keyHash, int rowBytes) {
+            starts[genesis.counterShardOf(keyHash) + 1] += rowBytes;
+        }
+
+        void allocate() {
+            for (int shard = 0; shard < counterShards; shard++) {
+                starts[shard + 1] += starts[shard];
+            }
+            positions = Arrays.copyOf(starts, counterShards);
+            body = new byte[starts[counterShards]];
+        }
+
+        void put(long keyHash, byte[] row, int offset, int rowBytes, long delta) {
+            int shard = genesis.counterShardOf(keyHash);
+            System.arraycopy(row, offset, body, positions[shard], rowBytes);
+            positions[shard] += rowBytes;
+            digest += (keyHash | 1) * delta;
+        }
+
+        Chunk build(Cursor from, int sealedMinute, int child) {
+            int[] checksums = new int[counterShards];
+            for (int shard = 0; shard < counterShards; shard++) {
+                checksums[shard] = Crc.of(body, starts[shard], starts[shard + 1] - starts[shard]);
+            }
+            return new Chunk(new Header(from, from.after(digest, sealedMinute, child), child, starts, checksums), body);
+        }
+    }
+}

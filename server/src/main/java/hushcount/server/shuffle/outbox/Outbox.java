@@ -1,0 +1,242 @@
+package hushcount.server.shuffle.outbox;
+
+import hushcount.env.Environment;
+import hushcount.env.Urgency;
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.Directories;
+import hushcount.server.store.HugePages;
+import hushcount.wire.ByteWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's chunks, kept until the counters hold them durably. The latest two segments are in memory, where counters
+ * that keep up read them. The directory is scratch space: every start fills it from a snapshot and the log.
+ *
+ * <p>Thread-safe. Changes hold the outbox's lock, and may wait for the disk with it. Reads never take it.
+ */
+public final class Outbox implements AutoCloseable {
+    private static final int SEGMENT_BYTES = 8 << 20;
+
+    /** How a reader's cursor relates to this replica's chain. */
+    public enum Relation {
+        /** Chunks follow it. */
+        BEHIND,
+        AT_END,
+        /** This replica has not come as far. */
+        AHEAD,
+        TRIMMED,
+        DIVERGED
+    }
+
+    /**
+     * The result of a read.
+     *
+     * @param relation of the cursor that it started from
+     * @param next the cursor after what it read
+     * @param child the shard that its seal split off, or 0
+     */
+    public record Reading(Relation relation, Cursor next, int child) {}
+
+    private final Environment env;
+    private final Path directory;
+    private @Nullable ChunkSegment writing;
+    /** The segments that still have their memory, oldest first. */
+    private final Deque<ChunkSegment> inMemory = new ArrayDeque<>();
+
+    private volatile Chain chain = new Chain(new TreeMap<>(), null);
+    private volatile @Nullable DamagedFileException damage;
+
+    /** What a read works from, so that a trim or a restart meanwhile can fail it but not mislead it. Never changed. */
+    private record Chain(
+            NavigableMap<Long, ChunkSegment> segments,
+            @Nullable Cursor end) {
+        Relation relationOf(Cursor cursor) throws IOException {
+            if (end == null || end.equals(cursor)) {
+                return end == null ? Relation.AHEAD : Relation.AT_END;
+            }
+            if (cursor.seq() >= end.seq()) {
+                boolean mayGetThere = cursor.seq() > end.seq() && cursor.sealedMinute() >= end.sealedMinute();
+                return mayGetThere ? Relation.AHEAD : Relation.DIVERGED;
+            }
+            Map.Entry<Long, ChunkSegment> holder = segments.floorEntry(cursor.seq());
+            if (holder == null) {
+                return Relation.TRIMMED;
+            }
+            return holder.getValue().read(cursor.seq()).header().from().equals(cursor)
+                    ? Relation.BEHIND
+                    : Relation.DIVERGED;
+        }
+
+        Reading copy(Cursor from, int[] counterShards, int enoughBytes, ByteWriter out) throws IOException {
+            int limit = out.size() + enoughBytes;
+            for (long seq = from.seq(); ; seq++) {
+                ChunkSegment segment = segments.floorEntry(seq).getValue();
+                ChunkSegment.Stored chunk = segment.read(seq);
+                Chunk.Header header = chunk.header();
+                for (int shard : counterShards) {
+                    if (header.length(shard) > 0) {
+                        segment.copySlice(chunk, shard, out.writeVarint(shard).writeVarint(header.length(shard)));
+                    }
+                }
+                if (header.isSeal() || header.next().equals(end) || out.size() >= limit) {
+                    return new Reading(Relation.BEHIND, header.next(), header.child());
+                }
+            }
+        }
+    }
+
+    public Outbox(Environment env, Path directory) {
+        this.env = env;
+        this.directory = directory;
+    }
+
+    /** Drops everything, and goes on from a cursor. The chunks before it are those of the snapshot, if one is given. */
+    public synchronized void restart(Cursor at, @Nullable Path snapshot) throws IOException {
+        close();
+        Files.createDirectories(directory);
+        NavigableMap<Long, ChunkSegment> segments = new TreeMap<>();
+        try {
+            for (Path file : snapshot == null ? List.<Path>of() : Directories.list(snapshot)) {
+                if (file.toString().endsWith(ChunkSegment.SUFFIX)) {
+                    ChunkSegment segment =
+                            ChunkSegment.open(Files.createLink(directory.resolve(file.getFileName()), file));
+                    segments.put(segment.firstSeq(), segment);
+                }
+            }
+        } finally {
+            // So that closing finds them after a failure too.
+            chain = new Chain(segments, null);
+        }
+        chain = new Chain(segments, at);
+    }
+
+    /** The cursor after the last chunk; null while the outbox is closed. */
+    public @Nullable Cursor end() {
+        return chain.end();
+    }
+
+    public long bytes() {
+        return chain.segments().values().stream().mapToLong(ChunkSegment::bytes).sum();
+    }
+
+    /** Also fails once a reader has found damage, so that the replica starts again and makes or fetches the file anew. */
+    public synchronized void append(Chunk chunk) throws IOException {
+        throwIfDamaged();
+        byte[] head = ChunkSegment.headOf(chunk);
+        int length = head.length + chunk.body().length;
+        NavigableMap<Long, ChunkSegment> segments = chain.segments();
+        if (writing == null || !writing.hasRoomFor(length)) {
+            endSegment();
+            writing =
+                    ChunkSegment.create(directory, chunk.header().from().seq()).fillingIn(memoryFor(length));
+            inMemory.add(writing);
+            segments = new TreeMap<>(segments);
+            segments.put(chunk.header().from().seq(), writing);
+        }
+        writing.append(head, chunk);
+        chain = new Chain(segments, chunk.header().next());
+    }
+
+    /** Hard-links every chunk into a snapshot. Those files never change again. */
+    public synchronized void linkInto(Path snapshot) throws IOException {
+        throwIfDamaged();
+        endSegment();
+        for (ChunkSegment segment : chain.segments().values()) {
+            segment.linkInto(snapshot);
+        }
+    }
+
+    /** Deletes the files that hold no rows after that minute. */
+    public synchronized void trimThrough(int minute) throws IOException {
+        for (Map.Entry<Long, ChunkSegment> entry : chain.segments().entrySet()) {
+            ChunkSegment oldest = entry.getValue();
+            if (oldest.lastMinute() > minute || oldest.equals(writing)) {
+                return;
+            }
+            chain = new Chain(new TreeMap<>(chain.segments().tailMap(entry.getKey(), false)), chain.end());
+            inMemory.remove(oldest);
+            oldest.delete();
+        }
+    }
+
+    /** Whether a read from this cursor would wait for the disk. */
+    public boolean isOnDisk(Cursor from) {
+        Chain known = chain;
+        Map.Entry<Long, ChunkSegment> holder = known.segments().floorEntry(from.seq());
+        return holder != null
+                && known.end() != null
+                && from.seq() < known.end().seq()
+                && !holder.getValue().isInMemory();
+    }
+
+    /**
+     * Appends the wanted slices of the chunks after a cursor, each as its counter shard, its length and its bytes. Stops
+     * after a seal, at the end, or once it has written {@code enoughBytes}.
+     */
+    public Reading read(Cursor from, int[] counterShards, int enoughBytes, ByteWriter out) throws IOException {
+        Chain known = chain;
+        try {
+            Relation relation = known.relationOf(from);
+            return relation == Relation.BEHIND
+                    ? known.copy(from, counterShards, enoughBytes, out)
+                    : new Reading(relation, from, 0);
+        } catch (DamagedFileException e) {
+            damage = e;
+            throw e;
+        }
+    }
+
+    public Relation relationOf(Cursor cursor) throws IOException {
+        return chain.relationOf(cursor);
+    }
+
+    /** Deletes the files too. */
+    @Override
+    public synchronized void close() throws IOException {
+        Chain closed = chain;
+        chain = new Chain(new TreeMap<>(), null);
+        writing = null;
+        inMemory.clear();
+        for (ChunkSegment segment : closed.segments().values()) {
+            segment.close();
+        }
+        damage = null;
+        Directories.deleteTree(directory);
+    }
+
+    private void endSegment() {
+        if (writing != null) {
+            writing.save(task ->
+                    env.threads("outbox-saver", Urgency.BULK).newThread(task).start());
+            writing = null;
+        }
+    }
+
+    /** Reuses the older segment's memory, and so waits for a disk that has fallen two segments behind. */
+    private HugePages memoryFor(int length) throws IOException {
+        if (inMemory.size() > 1) {
+            HugePages used = inMemory.removeFirst().leaveMemory();
+            if (used.memory().byteSize() >= length) {
+                return used;
+            }
+            used.close();
+        }
+        return new HugePages(Math.ceilDiv(length, SEGMENT_BYTES) * (long) SEGMENT_BYTES);
+    }
+
+    private void throwIfDamaged() throws DamagedFileException {
+        DamagedFileException found = damage;
+        if (found != null) {
+            throw found;
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package hushcount.server.view;
+
+import java.util.List;
+import java.util.OptionalLong;
+
+/** The time that a group may act on. */
+public interface ClusterClock {
+    /**
+     * A time that a majority of the nodes' clocks have reached, or empty if too few of them answer. Never blocks. It may go back, so state machines keep the maximum.
+     */
+    OptionalLong agreedMillis(List<String> nodes);
+
+    /** Whether it moves by itself, so that work can be timed by how far away the minute's end is. */
+    default boolean flows() {
+        return true;
+    }
+}

@@ -1,0 +1,60 @@
+package hushcount.server.view;
+
+import hushcount.wire.HashRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Raft group and the listeners that it owns. Ids are positive and never reused.
+ *
+ * @param parent the shard that this one was split from, or 0 if it began empty at the {@link Origin}
+ * @param splitChild if not 0, the shard must hand the upper half of its range to this new shard at its next seal. When
+ *     a copy reports that child, the controller narrows the range and lists the child on the same nodes.
+ * @param rescue the operator's latest order to go on from one surviving copy; it stays listed until the shard has
+ *     three copies again
+ * @param storing the one member, if any, that lacks the memory to decide. It stores the log and votes.
+ */
+public record LedgerShard(
+        int id,
+        HashRange range,
+        Placement placement,
+        int parent,
+        int splitChild,
+        @Nullable Rescue rescue,
+        @Nullable String storing) {
+    /** A shard whose copies all decide. */
+    public LedgerShard(
+            int id, HashRange range, Placement placement, int parent, int splitChild, @Nullable Rescue rescue) {
+        this(id, range, placement, parent, splitChild, rescue, null);
+    }
+
+    /**
+     * The survivor logs nothing until it has found that its history passes through the published place.
+     *
+     * @param serial tells one order from the next, so that the survivor obeys each once
+     * @param published null if no release holds anything of this shard yet, or no counter has come as far
+     */
+    public record Rescue(
+            String survivor, long serial, @Nullable Place published) {}
+
+    /** A place in the shard's chain of chunks. */
+    public record Place(long seq, long head, int sealedMinute) {}
+
+    public LedgerShard with(Placement moved) {
+        return new LedgerShard(
+                id,
+                range,
+                moved,
+                parent,
+                splitChild,
+                rescue,
+                moved.members().stream().filter(this::isOnlyStoredBy).findAny().orElse(null));
+    }
+
+    public LedgerShard withStoring(@Nullable String node) {
+        return new LedgerShard(id, range, placement, parent, splitChild, rescue, node);
+    }
+
+    public boolean isOnlyStoredBy(String node) {
+        return node.equals(storing);
+    }
+}

@@ -1,0 +1,46 @@
+package hushcount.server.view;
+
+import java.util.Optional;
+
+/**
+ * How full a node's memory is. The three marks lie apart, so that a copy that has moved or unloaded does not come straight
+ * back.
+ *
+ * @param shareBytes what the node is configured to count on
+ * @param spareBytes how much more its tables may take before it is full; negative beyond that
+ * @param counterBytes what its counter copies take
+ */
+public record NodeMemory(long shareBytes, long spareBytes, long counterBytes) {
+    /** The most that further copies may take. The rest is for the day's growth. */
+    public long roomBytes() {
+        return spareBytes - shareBytes / 8;
+    }
+
+    /** The operator is warned, and copies move to nodes with room. */
+    public boolean nearlyFull() {
+        return spareBytes < shareBytes / 10;
+    }
+
+    /** Ledger copies are unloaded, before the node is full and their shards must refuse events. */
+    public boolean critical() {
+        return spareBytes < shareBytes / 32;
+    }
+
+    public boolean full() {
+        return spareBytes <= 0;
+    }
+
+    /** In words for the operator. */
+    public Optional<String> warning() {
+        if (full()) {
+            return Optional.of("its memory is full; add nodes");
+        }
+        return nearlyFull()
+                ? Optional.of("its memory is nearly full, with " + (spareBytes >> 20) + " MiB to spare; add nodes")
+                : Optional.empty();
+    }
+
+    public NodeMemory afterFreeing(long bytes) {
+        return new NodeMemory(shareBytes, spareBytes + bytes, counterBytes);
+    }
+}

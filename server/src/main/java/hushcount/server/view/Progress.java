@@ -1,0 +1,94 @@
+package hushcount.server.view;
+
+import hushcount.env.Clock;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far the cluster has come.
+ *
+ * @param published the newest publication; null before the first
+ * @param nextMinute the first minute that is not published, nor given up with an abandoned day
+ * @param durableMinute counters hold every minute up to this one on disk, so ledgers may drop its rows
+ * @param testClockMillis the time on a test cluster; 0 on the real clock
+ * @param lostThroughMinute if this is after {@code published}, later releases once existed and were lost in a rollback
+ * @param holds why no day that has a plan may go on; none in stored format 1
+ */
+public record Progress(
+        @Nullable Publication published,
+        int nextMinute,
+        int durableMinute,
+        long testClockMillis,
+        int lostThroughMinute,
+        List<Hold> holds) {
+    public enum Hold {
+        /** The controller's folders are copies, and the originals may have used any secret that they hold. */
+        COPIED,
+        /** A restored backup shows that an open day was begun before, or that its plan has too large a budget. */
+        RESTORED
+    }
+
+    public Progress {
+        holds = Objects.requireNonNullElse(holds, List.of());
+    }
+
+    public Progress(
+            @Nullable Publication published,
+            int nextMinute,
+            int durableMinute,
+            long testClockMillis,
+            int lostThroughMinute) {
+        this(published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, List.of());
+    }
+
+    /** The budget cannot be guaranteed: ledgers must take no events until the operator has acted. */
+    public boolean halted() {
+        return rolledBack() || !holds.isEmpty();
+    }
+
+    /** Whether the next minute may have been published before. */
+    public boolean rolledBack() {
+        return lostThroughMinute >= nextMinute;
+    }
+
+    public boolean copied() {
+        return holds.contains(Hold.COPIED);
+    }
+
+    /** Whether {@code published} really is the newest minute that anyone has seen. */
+    public boolean latestKnown() {
+        return !copied() && lostThroughMinute <= publishedMinute();
+    }
+
+    /** The newest minute whose release is known to exist or to have existed; 0 if none. */
+    public int accountedMinute() {
+        return Math.max(lostThroughMinute, publishedMinute());
+    }
+
+    /** The cluster's time as one node sees it, without asking others. */
+    public long nowMillis(Clock machine) {
+        return testClockMillis == 0 ? machine.currentTimeMillis() : testClockMillis;
+    }
+
+    public Progress withTestClock(long millis) {
+        return new Progress(published, nextMinute, durableMinute, millis, lostThroughMinute, holds);
+    }
+
+    public Progress with(Hold hold) {
+        return withHolds(Stream.concat(holds.stream(), Stream.of(hold)).distinct());
+    }
+
+    public Progress without(Hold hold) {
+        return withHolds(holds.stream().filter(other -> other != hold));
+    }
+
+    private Progress withHolds(Stream<Hold> changed) {
+        return new Progress(published, nextMinute, durableMinute, testClockMillis, lostThroughMinute, changed.toList());
+    }
+
+    private int publishedMinute() {
+        return published == null ? 0 : published.minute();
+    }
+}

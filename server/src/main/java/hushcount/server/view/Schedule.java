@@ -1,0 +1,68 @@
+package hushcount.server.view;
+
+import hushcount.privacy.Parameters;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The retained days and the frozen future ones, in order.
+ *
+ * @param firstMinute the first minute that was ever open
+ * @param firstRetainedDay files of earlier days are to be deleted
+ * @param expired what the days that were deleted or lost have spent, which neither gives back
+ * @param unrecordedDays in order, those that a lost history may have published under plans that are lost with it; none in
+ *     stored format 1
+ */
+public record Schedule(
+        long version,
+        int firstMinute,
+        int firstRetainedDay,
+        List<Day> days,
+        List<Spending> expired,
+        List<Integer> unrecordedDays) {
+    /** Days that follow each other under the same parameters. */
+    public record Spending(int firstDay, int lastDay, Parameters parameters) {}
+
+    public Schedule {
+        unrecordedDays = Objects.requireNonNullElse(unrecordedDays, List.of());
+    }
+
+    /** One in which no day has expired. */
+    public Schedule(long version, int firstMinute, int firstRetainedDay, List<Day> days) {
+        this(version, firstMinute, firstRetainedDay, days, List.of(), List.of());
+    }
+
+    /** The next version, with other days. */
+    public Schedule withDays(int first, List<Day> changed) {
+        return new Schedule(version + 1, first, firstRetainedDay, changed, expired, unrecordedDays);
+    }
+
+    /** The next version, with another account of the past. */
+    public Schedule withPast(List<Spending> spent, IntStream unrecorded) {
+        List<Integer> inOrder = unrecorded.distinct().sorted().boxed().toList();
+        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, spent, inOrder);
+    }
+
+    /** What all days have spent or will spend, on record or not. */
+    public SpentBudget spent() {
+        return SpentBudget.of(expired).union(plansBefore(Integer.MAX_VALUE));
+    }
+
+    /** What {@code expired} becomes when the days before one are deleted. */
+    public List<Spending> expiredBefore(int end) {
+        return SpentBudget.of(expired).union(plansBefore(end)).entries();
+    }
+
+    private SpentBudget plansBefore(int end) {
+        return SpentBudget.of(days.stream()
+                .filter(day -> day.number() < end)
+                .map(Day::spending)
+                .toList());
+    }
+
+    public Optional<Day> day(int number) {
+        return days.reversed().stream().filter(day -> day.number() == number).findFirst();
+    }
+}

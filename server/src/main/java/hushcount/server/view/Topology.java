@@ -1,0 +1,51 @@
+package hushcount.server.view;
+
+import hushcount.server.identity.Token;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Who holds what, and who may ask.
+ *
+ * @param ledgers in the order of their ranges, which tile the hash space
+ * @param counters by counter shard
+ */
+public record Topology(
+        long version,
+        Roster roster,
+        Origin origin,
+        List<LedgerShard> ledgers,
+        List<Placement> counters,
+        List<Token> tokens) {
+    public Optional<LedgerShard> ledger(int id) {
+        return ledgers.stream().filter(shard -> shard.id() == id).findFirst();
+    }
+
+    /** The next version, as are the two below. */
+    public Topology with(Roster changed) {
+        return new Topology(version + 1, changed, origin, ledgers, counters, tokens);
+    }
+
+    public Topology withLedgers(List<LedgerShard> changed) {
+        return new Topology(version + 1, roster, origin, changed, counters, tokens);
+    }
+
+    public Topology withTokens(List<Token> changed) {
+        return new Topology(version + 1, roster, origin, ledgers, counters, changed);
+    }
+
+    public Optional<Token> authenticate(String secret) {
+        return Token.find(tokens, secret);
+    }
+
+    /** The serial of the newest rescue that is listed; 0 if there is none. */
+    public long newestRescue() {
+        long newest = 0;
+        for (LedgerShard ledger : ledgers) {
+            newest = ledger.rescue() == null
+                    ? newest
+                    : Math.max(newest, ledger.rescue().serial());
+        }
+        return newest;
+    }
+}

@@ -1,0 +1,64 @@
+package hushcount.server.view;
+
+import hushcount.formats.Minutes;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** One consistent picture of the cluster. It may be old, but all that it says was once true. */
+public record View(long version, Topology topology, Schedule schedule, Progress progress) {
+    /** What can be said of a minute. */
+    public sealed interface Standing {}
+
+    /** The proof is a publication of the same day, at or after the minute. */
+    public record Published(Day day, Publication proof) implements Standing {}
+
+    public enum Unreadable implements Standing {
+        /** Only a fresh view can tell a reader so. */
+        NOT_YET,
+        /** Before the cluster was created. */
+        NEVER,
+        PAST_RETENTION,
+        /** After the last release of an abandoned day. */
+        ABANDONED,
+        /** It may have been published before a rollback. */
+        UNKNOWN
+    }
+
+    public Standing standing(int minute) {
+        if (minute < schedule.firstMinute()) {
+            return Unreadable.NEVER;
+        }
+        if (Minutes.day(minute) < schedule.firstRetainedDay()) {
+            return Unreadable.PAST_RETENTION;
+        }
+        if (minute >= progress.nextMinute()) {
+            return progress.halted() ? Unreadable.UNKNOWN : Unreadable.NOT_YET;
+        }
+        Optional<Published> newest = newestOf(Minutes.day(minute));
+        return newest.isPresent() && minute <= newest.get().proof().minute() ? newest.get() : Unreadable.ABANDONED;
+    }
+
+    /** The schedule's unrecorded days, and those up to this one that the history which a halt has cut off may have run. */
+    public IntStream unrecordedDaysThrough(int lastDay) {
+        IntStream onRecord = schedule.unrecordedDays().stream().mapToInt(day -> day);
+        if (!progress.rolledBack() && !progress.copied()) {
+            return onRecord;
+        }
+        // Emptied disks have lost the open day's plan too, and do not know when they began.
+        boolean emptied = schedule.firstMinute() == 0 && progress.published() == null;
+        Set<Integer> restored = SpentBudget.of(schedule.expired()).byDay().keySet();
+        return IntStream.concat(
+                onRecord,
+                IntStream.rangeClosed(Minutes.day(progress.nextMinute()) + (emptied ? 0 : 1), lastDay)
+                        .filter(day -> !restored.contains(day)));
+    }
+
+    /** The newest publication of a retained day, if it has one. */
+    public Optional<Published> newestOf(int dayNumber) {
+        return schedule.day(dayNumber)
+                .flatMap(day -> Optional.ofNullable(day.closed() ? day.closing() : progress.published())
+                        .filter(proof -> Minutes.day(proof.minute()) == dayNumber)
+                        .map(proof -> new Published(day, proof)));
+    }
+}

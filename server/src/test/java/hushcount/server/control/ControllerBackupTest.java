@@ -1,0 +1,235 @@
+package hushcount.server.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.formats.Json;
+import hushcount.formats.Minutes;
+import hushcount.privacy.Parameters;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.control.ControllerState.AuditEntry;
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Token;
+import hushcount.server.settings.Settings;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cluster begins on day 0 at 23:00, with plans for days 0 and 1 at epsilon 2. */
+class ControllerBackupTest {
+    private static final long START = PaperCluster.START.toEpochMilli();
+    private static final int DAY = Minutes.day(PaperCluster.FIRST_MINUTE);
+    private static final Token SUCCESSOR = Token.of("successor", Role.OPERATOR, "new");
+
+    private final PaperCluster cluster = new PaperCluster(3, 0);
+    private final List<Token> firstTokens = cluster.state.topology().tokens();
+    private long now = START;
+
+    @Test
+    void aRecreatedClusterGetsItsSettingsTokensAndAuditLogBack() {
+        cluster.order(new AdminRequest.ApplyConfig(epsilon(3)));
+        replaceFirstToken();
+        AuditEntry entry = new AuditEntry(PaperCluster.START, "root", "something");
+        cluster.commit(cluster.state.withAudit(List.of(entry)).with(cluster.state.policy()));
+        ControllerBackup backup = backUp();
+
+        recreateAtNoonOf(4);
+        cluster.commit(backup.restoreInto(cluster.state, now, firstTokens.getFirst()));
+        assertThat(cluster.state.topology().tokens()).hasSize(2);
+        restore(backup);
+        assertThat(cluster.state.policy().settings()).isEqualTo(epsilon(3));
+        assertThat(cluster.state.topology().tokens()).containsExactly(SUCCESSOR);
+        assertThat(cluster.state.audit()).containsExactly(entry);
+        assertThat(cluster.state.progress().halted()).isFalse();
+        assertThat(epsilonsThrough(4)).containsExactly(2.0, 2.0, 3.0, 3.0, 2.0);
+    }
+
+    @Test
+    void aDayThatWasPlannedUnderALargerBudgetIsWithheld() {
+        cluster.order(new AdminRequest.ApplyConfig(epsilon(1)));
+        ControllerBackup backup = backUp();
+        recreateAtNoonOf(4);
+        restore(backup);
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).withheld().reason())
+                .contains("restored backup");
+        assertThat(cluster.state.progress().halted()).isTrue();
+
+        abandon();
+        cluster.freeze(now + Duration.ofHours(11).toMillis());
+        restore(backup);
+        assertThat(cluster.state.progress().halted()).isFalse();
+        assertThat(epsilonsThrough(5)).containsExactly(2.0, 2.0, 1.0, 1.0, 2.0, 1.0);
+    }
+
+    @Test
+    void aDayThatTheLostClusterHadBegunIsWithheldAndCountsTwiceIfItWasPublishedAgain() {
+        ControllerBackup backup = backUp();
+        recreateAtNoonOf(0);
+        cluster.report((_, shard) -> List.of(new Agreement.Claim(shard, 0)));
+        cluster.commit(Calendar.publish(cluster.state, cluster.nodeReports).orElseThrow());
+        restore(backup);
+        assertThat(cluster.state.progress().halted()).isTrue();
+        assertThat(epsilonsThrough(0)).containsExactly(2.0, 2.0);
+    }
+
+    @Test
+    void theDaysAfterTheLastBackupAreUnrecordedUntilALaterOneIsRestored() {
+        ControllerBackup early = backUp();
+        cluster.order(new AdminRequest.ApplyConfig(epsilon(8)));
+        runUntilNoonOf(3);
+        ControllerBackup late = backUp();
+
+        recreateAtNoonOf(5);
+        ControllerBackup ofSuccessor = backUp();
+        restore(early);
+        restore(ofSuccessor);
+        assertThat(unrecordedDays()).containsExactly(2, 3, 4, 5);
+        restore(late);
+        restore(early);
+        assertThat(unrecordedDays()).containsExactly(4, 5);
+        assertThat(epsilonsThrough(3)).containsExactly(2.0, 2.0, 8.0, 8.0);
+
+        ControllerBackup ofBoth = backUp();
+        recreateAtNoonOf(5);
+        restore(ofBoth);
+        assertThat(unrecordedDays()).as("after a second loss").containsExactly(4, 5);
+    }
+
+    @Test
+    void theDaysThatARollbackLostAreUnrecorded() {
+        cluster.commit(Calendar.noticeRollback(cluster.state, Minutes.firstOf(DAY + 3), 0)
+                .orElseThrow());
+        runUntilNoonOf(3);
+        abandon();
+        assertThat(unrecordedDays()).containsExactly(1, 2, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptiedDisksKnowTheirLostDayOnlyFromABackup(boolean abandonsFirst) {
+        ControllerBackup backup = backUp();
+        recreateAtNoonOf(2);
+        cluster.commit(Calendar.noticeRollback(cluster.state, PaperCluster.FIRST_MINUTE, 0)
+                .orElseThrow());
+        if (abandonsFirst) {
+            abandon();
+            assertThat(unrecordedDays()).containsExactly(0, 1, 2);
+            restore(backup);
+        } else {
+            restore(backup);
+            abandon();
+        }
+        assertThat(unrecordedDays()).containsExactly(2);
+    }
+
+    @Test
+    void settingsThatStoredFormatOneChangedOutrankASuccessorsFirstOnes() {
+        cluster.commit(cluster.state.with(cluster.state.policy().with(epsilon(1), Instant.EPOCH)));
+        ControllerBackup backup = backUp();
+        recreateAtNoonOf(4);
+        ControllerBackup ofSuccessor = backUp();
+        restore(backup);
+        restore(ofSuccessor);
+        assertThat(cluster.state.policy().settings()).isEqualTo(epsilon(1));
+    }
+
+    @Test
+    void anOldBackupUndoesNothing() {
+        cluster.order(new AdminRequest.ApplyConfig(epsilon(3)));
+        ControllerBackup backup = backUp();
+        cluster.order(new AdminRequest.ApplyConfig(epsilon(1)));
+        replaceFirstToken();
+        assertThat(backup.restoreInto(cluster.state, now, null)).isEqualTo(cluster.state);
+    }
+
+    @Test
+    void aRolledBackClusterLearnsWhatItForgot() {
+        Token leaked = Token.of("leaked", Role.ANALYST, "leaked");
+        cluster.order(new AdminRequest.CreateToken(leaked));
+        cluster.order(new AdminRequest.ApplyConfig(epsilon(4)));
+        ControllerState old = cluster.state;
+        cluster.order(new AdminRequest.RevokeToken("leaked"));
+        cluster.order(new AdminRequest.ApplyConfig(epsilon(3)));
+        ControllerBackup backup = backUp();
+
+        cluster.state = old;
+        restore(backup);
+        assertThat(cluster.state.topology().tokens()).isEqualTo(firstTokens);
+        assertThat(cluster.state.policy().settings()).isEqualTo(epsilon(3));
+    }
+
+    @Test
+    void aRestoreNeverLeavesTheClusterWithoutAnOperator() {
+        cluster.order(new AdminRequest.CreateToken(SUCCESSOR));
+        ControllerState both = cluster.state;
+        cluster.order(new AdminRequest.RevokeToken("root"));
+        ControllerBackup backup = backUp();
+        cluster.state = both;
+        cluster.order(new AdminRequest.RevokeToken("successor"));
+        assertThatThrownBy(() -> restore(backup)).hasMessageContaining("Create another first");
+    }
+
+    private void replaceFirstToken() {
+        cluster.order(new AdminRequest.CreateToken(SUCCESSOR));
+        cluster.order(new AdminRequest.RevokeToken("root"));
+    }
+
+    private ControllerBackup backUp() {
+        return Json.read(Json.write(ControllerBackup.of(cluster.state, genesis(), now)), ControllerBackup.class);
+    }
+
+    private void recreateAtNoonOf(int day) {
+        now = noonOf(day);
+        cluster.state = Calendar.create(genesis(), now);
+        cluster.freeze(now);
+    }
+
+    private Genesis genesis() {
+        return Genesis.create(cluster.state.topology().roster().nodes(), Settings.DEFAULT, firstTokens, now);
+    }
+
+    private void abandon() {
+        cluster.commit(Calendar.abandon(
+                cluster.state,
+                Calendar.lastDayToAbandon(cluster.state, now),
+                cluster.state.topology().roster().nodes()));
+    }
+
+    private void runUntilNoonOf(int day) {
+        now = noonOf(day);
+        while (Calendar.firstUnfrozenDay(cluster.state) <= DAY + day) {
+            cluster.freeze(now);
+        }
+    }
+
+    private static long noonOf(int day) {
+        return Instant.parse("2026-03-05T12:00:00Z").plus(Duration.ofDays(day)).toEpochMilli();
+    }
+
+    private List<Integer> unrecordedDays() {
+        return cluster.state.schedule().unrecordedDays().stream()
+                .map(day -> day - DAY)
+                .toList();
+    }
+
+    /** Also shows that a repeat changes nothing. */
+    private void restore(ControllerBackup backup) {
+        cluster.commit(backup.restoreInto(cluster.state, now, null));
+        assertThat(backup.restoreInto(cluster.state, now, null)).isEqualTo(cluster.state);
+    }
+
+    private List<Double> epsilonsThrough(int day) {
+        return cluster.state.schedule().spent().charges(DAY, DAY + day).stream()
+                .map(Parameters::epsilon)
+                .toList();
+    }
+
+    private static Settings epsilon(double epsilon) {
+        Settings first = Settings.DEFAULT;
+        return new Settings(first.privacy().withEpsilon(epsilon), first.lateness(), first.earliness(), 0);
+    }
+}

@@ -1,0 +1,216 @@
+package hushcount.server.control;
+
+import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.env.Environment;
+import hushcount.formats.Json;
+import hushcount.rpc.RpcHandler;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.control.Protocol.Heartbeat;
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeDirectory;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
+import hushcount.server.settings.Settings;
+import hushcount.server.store.Directories;
+import hushcount.server.view.Progress;
+import hushcount.server.view.TestClock;
+import hushcount.server.view.View;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A leader with real witness files: log, witness, then publish, and what it does about copies. */
+class ControllerLeaderTest implements Peers {
+    private static final List<String> NODES = List.of("n1", "n2", "n3");
+
+    /** What the log held, and what nodes could read, when a witness was asked. */
+    private record Moment(int asked, int logged, int posted) {}
+
+    /** It is 23:00, so tomorrow has its secret too. */
+    private final PaperCluster paper = new PaperCluster(3, 0);
+
+    private final StagedReplica replica = new StagedReplica();
+    private final Map<String, Witness> witnesses = new HashMap<>();
+    private final Set<String> silent = new HashSet<>();
+    private final List<Moment> moments = new ArrayList<>();
+    private ViewBoard board = new ViewBoard();
+    private ControllerLeader leadership;
+
+    @TempDir
+    Path work;
+
+    @BeforeEach
+    void lead() throws Exception {
+        replica.machine.apply(0, ControllerMachine.encode(Change.between(null, paper.state, null)));
+        restart();
+        moments.clear();
+    }
+
+    @Test
+    void aMinuteIsLoggedThenWitnessedThenPosted() throws Exception {
+        closeMinute();
+        assertThat(moments).hasSize(3).containsOnly(new Moment(FIRST_MINUTE, FIRST_MINUTE, 0));
+        assertThat(posted().accountedMinute()).isEqualTo(FIRST_MINUTE);
+    }
+
+    @Test
+    void aMinuteThatIsNotLoggedIsNeitherWitnessedNorPosted() {
+        replica.committing = false;
+        assertThatThrownBy(this::closeMinute).isInstanceOf(ExecutionException.class);
+        assertThat(moments).isEmpty();
+        assertThat(posted().published()).isNull();
+    }
+
+    @Test
+    void aMinuteThatOnlyAMinorityWitnessedIsNotPostedByThisLeaderOrTheNext() throws Exception {
+        silent.addAll(List.of("n2", "n3"));
+        assertThatThrownBy(this::closeMinute).isInstanceOf(ExecutionException.class);
+        assertThat(posted().published()).isNull();
+        assertThatThrownBy(this::restart).isInstanceOf(ExecutionException.class);
+        assertThat(board.patchFrom(0)).isEmpty();
+
+        silent.remove("n2");
+        restart();
+        assertThat(posted().accountedMinute()).isEqualTo(FIRST_MINUTE);
+    }
+
+    @Test
+    void oneCopiedFolderOfThreeOnlyWaitsForBothOthers() throws Exception {
+        silent.add("n2");
+        assertThatThrownBy(() -> restartFromCopies(List.of("n1"))).isInstanceOf(ExecutionException.class);
+        silent.clear();
+        restart();
+        closeMinute();
+        assertThat(posted().accountedMinute()).isEqualTo(FIRST_MINUTE);
+    }
+
+    @Test
+    void copiedFoldersLoseEveryDayWhoseSecretTheyHold() throws Exception {
+        restartFromCopies(List.of("n1", "n2"));
+        closeMinute();
+        restart();
+        closeMinute();
+        assertThat(posted().halted()).isTrue();
+        assertThat(posted().published()).isNull();
+        assertThat(leadership.status().withheld().remedy()).contains("2026-03-07T00:00:00Z");
+
+        order(new AdminRequest.AbandonDay(LocalDate.parse("2026-03-05")));
+        restart();
+        assertThat(posted().halted()).isFalse();
+        assertThat(posted().nextMinute()).isEqualTo(FIRST_MINUTE + 60 + 1440);
+    }
+
+    @Test
+    void aDeclaredMoveLosesNothingAndCoversNoLaterCopy() throws Exception {
+        restartFromCopies(NODES);
+        order(new AdminRequest.DeclareMoved());
+        restart();
+        closeMinute();
+        assertThat(posted().accountedMinute()).isEqualTo(FIRST_MINUTE);
+
+        restartFromCopies(NODES);
+        assertThat(posted().halted()).isTrue();
+    }
+
+    @Test
+    void aDeclaredMoveDoesNotExcuseARollback() throws Exception {
+        witnesses.values().forEach(witness -> witness.record(new Witness.Request(FIRST_MINUTE + 5, false)));
+        restartFromCopies(NODES);
+        order(new AdminRequest.DeclareMoved());
+        assertThat(posted().halted()).isTrue();
+    }
+
+    private void restartFromCopies(List<String> nodes) throws Exception {
+        for (String node : nodes) {
+            Path file = folder(node).witness();
+            Files.move(Files.copy(file, work.resolve("copy")), file, StandardCopyOption.REPLACE_EXISTING);
+        }
+        restart();
+    }
+
+    private void restart() throws Exception {
+        for (String node : NODES) {
+            witnesses.put(node, new Witness(folder(node)));
+        }
+        board = new ViewBoard();
+        var roster = replica.machine.state().topology().roster();
+        Genesis genesis =
+                Genesis.create(roster.nodes(), Settings.DEFAULT, List.of(), PaperCluster.START.toEpochMilli());
+        leadership = new ControllerLeader(
+                Environment.SYSTEM,
+                new ControllerLeader.Office(
+                        genesis,
+                        this,
+                        replica,
+                        replica.machine,
+                        board,
+                        new TestClock(
+                                PaperCluster.START.toEpochMilli(),
+                                () -> replica.machine.state().progress()),
+                        null,
+                        null),
+                roster);
+    }
+
+    /** Every counter reports that it has closed the next minute. */
+    private void closeMinute() throws Exception {
+        paper.state = replica.machine.state();
+        paper.report((_, shard) -> List.of(new Agreement.Claim(shard, 0)));
+        leadership.step(NODES.stream()
+                .map(node -> new Heartbeat(paper.nodeReports.report(node).orElseThrow(), 0, paper.state.version()))
+                .toList());
+    }
+
+    private void order(AdminRequest request) throws Exception {
+        assertThat(leadership.carryOut("root", admin -> admin.decide(request)).status())
+                .isEqualTo(200);
+    }
+
+    private Progress posted() {
+        View view = ViewPatch.unpack(board.patchFrom(0)).applyTo(null);
+        return view.progress();
+    }
+
+    private NodeDirectory folder(String node) throws IOException {
+        return new NodeDirectory(Directories.create(work.resolve(node)));
+    }
+
+    @Override
+    public String self() {
+        return "n1";
+    }
+
+    @Override
+    public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
+        assertThat(method).isEqualTo(PeerMethod.WITNESS);
+        Witness.Request asked = Json.read(request, Witness.Request.class);
+        moments.add(new Moment(
+                asked.minute(),
+                replica.machine.state().progress().accountedMinute(),
+                board.patchFrom(0).length == 0 ? 0 : posted().accountedMinute()));
+        return silent.contains(node)
+                ? CompletableFuture.failedFuture(new IOException(node + " is down"))
+                : CompletableFuture.completedFuture(
+                        Json.write(witnesses.get(node).record(asked)));
+    }
+
+    @Override
+    public void register(int method, RpcHandler handler) {}
+}

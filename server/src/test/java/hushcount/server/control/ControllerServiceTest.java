@@ -1,0 +1,105 @@
+package hushcount.server.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.env.Environment;
+import hushcount.fixtures.Eventually;
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.identity.NodeConfig;
+import hushcount.server.peer.Peers;
+import hushcount.server.raft.RaftHost;
+import hushcount.server.raft.Replica;
+import hushcount.server.raft.ReplicatedMachine;
+import hushcount.server.settings.Settings;
+import hushcount.server.store.MemoryNetwork;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Roster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** When a node waives the controller's restart gate. */
+class ControllerServiceTest {
+    private final List<NodeAddress> nodes = List.of(PaperCluster.node(0, 0), PaperCluster.node(1, 0));
+    private final NodeConfig config =
+            new NodeConfig(nodes.getFirst(), nodes, false, Genesis.create(nodes, Settings.DEFAULT, List.of(), null));
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aSoleMemberWithANodeStillToJoinDoesNot() throws IOException {
+        RosterKeeper rosters = rosters(new MemoryNetwork().join("n1"));
+        rosters.adoptFromController(new Roster(2, nodes, Placement.on(List.of("n1"))));
+        rosters.save();
+        assertThat(overridesAtStart()).isZero();
+    }
+
+    @Test
+    void aSurvivorDoesOnceForEachOrder() throws IOException {
+        RosterKeeper.declareControllerLost(config, rosterFile());
+        assertThat(overridesAtStart()).isOne();
+        assertThat(overridesAtStart()).isZero();
+        RosterKeeper.declareControllerLost(config, rosterFile());
+        assertThat(overridesAtStart()).isOne();
+    }
+
+    private int overridesAtStart() throws IOException {
+        Peers peers = new MemoryNetwork().join("n1");
+        RosterKeeper rosters = rosters(peers);
+        rosters.askAround();
+        StagedReplica replica = new StagedReplica();
+        try (var _ = new ControllerService(
+                Environment.SYSTEM,
+                config.genesis(),
+                peers,
+                new Host(replica),
+                rosters,
+                _ -> OptionalLong.empty(),
+                null,
+                null)) {
+            Eventually.await("a second step", () -> replica.polls.get() > 1);
+        }
+        return replica.overrides.get();
+    }
+
+    private RosterKeeper rosters(Peers peers) throws IOException {
+        return new RosterKeeper(config, rosterFile(), peers, (_, _) -> {});
+    }
+
+    private Path rosterFile() {
+        return directory.resolve("roster");
+    }
+
+    private record Host(Replica replica) implements RaftHost {
+        @Override
+        public Replica open(long groupId, List<String> members, boolean mayStartEmpty, ReplicatedMachine machine) {
+            return replica;
+        }
+
+        @Override
+        public void seed(long groupId, Path prepared) {}
+
+        @Override
+        public void expectSeeded(long groupId) {}
+
+        @Override
+        public void remove(long groupId) {}
+
+        @Override
+        public Set<Long> storedGroups() {
+            return Set.of();
+        }
+
+        @Override
+        public void resign() {}
+
+        @Override
+        public void close() {}
+    }
+}

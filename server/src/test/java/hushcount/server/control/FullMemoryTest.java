@@ -1,0 +1,129 @@
+package hushcount.server.control;
+
+import static hushcount.server.control.PaperCluster.SHARD_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Status.NodeStatus;
+import hushcount.server.view.LedgerShard;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Every node begins with six ledger copies. */
+class FullMemoryTest {
+    private static final long FULL = 6 * SHARD_BYTES;
+    private static final long NEARLY_FULL = 9 * SHARD_BYTES;
+
+    @Test
+    void aFullNodeUnloadsNoMoreCopiesThanItMustAndLoadsThemOnceItHasRoom() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        cluster.ledgerLimits.put("n1", FULL);
+        cluster.settle();
+        assertThat(storing(cluster)).containsExactly("n1", "n1");
+        Diagnosis diagnosis = new Diagnosis(cluster.state, cluster.nodeReports);
+        assertThat(diagnosis.nodes()).extracting(NodeStatus::state).containsExactly("full", "up", "up");
+        assertThat(diagnosis.problems())
+                .anyMatch(problem -> problem.matches("n1, ledger . and 1 more: .* only stores.*"));
+
+        cluster.ledgerLimits.clear();
+        cluster.settle();
+        assertThat(storing(cluster)).isEmpty();
+    }
+
+    @Test
+    void nodesThatFillTogetherEachUnloadTheirShare() {
+        PaperCluster cluster = allAt(9, FULL);
+        cluster.settle();
+        assertThat(storing(cluster)).hasSize(18);
+        assertThat(cluster.ledgerLimits.keySet())
+                .noneMatch(node -> cluster.memory(node).critical());
+    }
+
+    @Test
+    void aNodeThatCanJustBearItsCopiesAgainMakesWayForAFullerOne() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        cluster.ledgerLimits.put("n1", 0L);
+        cluster.settle();
+        cluster.ledgerLimits.put("n1", 4 * SHARD_BYTES);
+        cluster.settle();
+        assertThat(storing(cluster)).hasSize(6).containsOnly("n1");
+
+        cluster.ledgerLimits.put("n2", FULL);
+        cluster.settle();
+        assertThat(storing(cluster)).containsExactlyInAnyOrder("n1", "n1", "n1", "n1", "n2", "n2");
+    }
+
+    @Test
+    void aNearlyFullNodeIsNamedAndItsCopiesMoveWhereverThereIsRoom() {
+        PaperCluster cluster = new PaperCluster(6, 3);
+        cluster.settle();
+        // The other node of its zone has no room either.
+        cluster.ledgerLimits.put("n1", NEARLY_FULL);
+        cluster.crowded.add("n4");
+        cluster.report((_, _) -> List.of());
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems())
+                .containsExactly("n1: its memory is nearly full, with 300 MiB to spare; add nodes");
+
+        cluster.settle();
+        assertThat(storing(cluster)).isEmpty();
+        assertThat(cluster.state.topology().ledgers())
+                .filteredOn(shard -> shard.placement().heldBy("n1"))
+                .hasSize(4);
+    }
+
+    @Test
+    void addedNodesRelieveEveryFullNode() {
+        PaperCluster cluster = allAt(9, FULL);
+        cluster.settle();
+        IntStream.range(9, 12).forEach(i -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(i, 3))));
+        cluster.settle();
+        assertThat(storing(cluster)).isEmpty();
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems()).isEmpty();
+    }
+
+    @Test
+    void aRepairLeavesEachSurvivorRoomToGrow() {
+        PaperCluster cluster = allAt(4, 13 * SHARD_BYTES);
+        cluster.down.add("n1");
+        cluster.waitUntilGone();
+        cluster.settle();
+        assertThat(cluster.state.topology().ledgers())
+                .filteredOn(shard -> shard.placement().heldBy("n1"))
+                .hasSize(3);
+        assertThat(List.of("n2", "n3", "n4"))
+                .allMatch(node -> cluster.memory(node).roomBytes() > 0);
+    }
+
+    @Test
+    void theLastDecidingCopyNeverUnloads() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        cluster.down.addAll(List.of("n2", "n3"));
+        cluster.ledgerLimits.put("n1", 0L);
+        cluster.settle();
+        assertThat(storing(cluster)).isEmpty();
+
+        cluster.down.remove("n2");
+        cluster.settle();
+        assertThat(storing(cluster)).hasSize(6);
+
+        // An operator's rescue needs the survivor's state.
+        cluster.down.add("n2");
+        cluster.waitUntilGone();
+        cluster.settle();
+        assertThat(storing(cluster)).isEmpty();
+    }
+
+    private static PaperCluster allAt(int nodes, long limit) {
+        PaperCluster cluster = new PaperCluster(nodes, nodes % 3 == 0 ? 3 : 0);
+        IntStream.rangeClosed(1, nodes).forEach(i -> cluster.ledgerLimits.put("n" + i, limit));
+        return cluster;
+    }
+
+    private static List<String> storing(PaperCluster cluster) {
+        return cluster.state.topology().ledgers().stream()
+                .filter(shard -> shard.storing() != null)
+                .map(LedgerShard::storing)
+                .toList();
+    }
+}

@@ -1,0 +1,202 @@
+package hushcount.server.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.formats.Json;
+import hushcount.formats.Minutes;
+import hushcount.privacy.DaySecret;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.NodeReport;
+import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.admin.NodeReport.LedgerCopy;
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Token;
+import hushcount.server.settings.Settings;
+import hushcount.server.view.ClockOffset;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.NodeMemory;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Topology;
+import hushcount.wire.Program;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A controller's state with imagined nodes, which do at once whatever the topology asks. */
+final class PaperCluster {
+    static final Instant START = Instant.parse("2026-03-05T23:00:00Z");
+    static final int FIRST_MINUTE = Minutes.of(START.toEpochMilli());
+    static final long SHARD_BYTES = 100 << 20;
+    static final long MEMORY_BYTES = 4L << 30;
+
+    final NodeReports nodeReports = new NodeReports();
+    final Set<String> down = new HashSet<>();
+    final Set<String> crowded = new HashSet<>();
+
+    /** For each node named, the memory that its ledger copies may take in all. The others have plenty. */
+    final Map<String, Long> ledgerLimits = new HashMap<>();
+
+    ControllerState state;
+    /** The counter shards whose copies lack a closed day. */
+    final Set<Integer> lacking = new HashSet<>();
+
+    int unsavedMinutes;
+    private long millis;
+
+    PaperCluster(int nodes, int zones) {
+        List<NodeAddress> addresses =
+                IntStream.range(0, nodes).mapToObj(i -> node(i, zones)).toList();
+        Genesis genesis = Genesis.create(
+                addresses, Settings.DEFAULT, List.of(Token.of("root", Role.OPERATOR, "secret")), START.toEpochMilli());
+        state = Calendar.create(genesis, START.toEpochMilli());
+        nodeReports.advance(0, state.topology().roster());
+        freeze(START.toEpochMilli());
+    }
+
+    static NodeAddress node(int index, int zones) {
+        return new NodeAddress("n" + (index + 1), "host" + index, 7700, zones == 0 ? "" : "z" + index % zones);
+    }
+
+    /** Takes the next state as a follower would, through the log's encoding. */
+    void commit(ControllerState next) {
+        Change change = Json.read(Json.write(Change.between(state, next, null)), Change.class);
+        state = change.applyTo(state).orElseThrow();
+        assertThat(state).isEqualTo(next);
+    }
+
+    void freeze(long nowMillis) {
+        Calendar.freeze(
+                        state,
+                        nowMillis,
+                        () -> Optional.of(state.policy().settings().privacy()),
+                        () -> DaySecret.generate(new SecureRandom()))
+                .ifPresent(next -> {
+                    commit(next);
+                    freeze(nowMillis);
+                });
+    }
+
+    void order(AdminRequest request, long nowMillis, boolean overdue) {
+        commit(new Administration(state, nodeReports, nowMillis, overdue, (_, _) -> Optional.empty())
+                .decide(request)
+                .next());
+    }
+
+    void order(AdminRequest request) {
+        order(request, START.toEpochMilli(), false);
+    }
+
+    /** Every live node reports, after a second. Counters have closed as many minutes as the claims give digests. */
+    void report(BiFunction<String, Integer, List<Agreement.Claim>> claims) {
+        millis += 1000;
+        Topology topology = state.topology();
+        nodeReports.advance(millis, topology.roster());
+        for (NodeAddress address : topology.roster().nodes()) {
+            String node = address.id();
+            if (!down.contains(node)) {
+                NodeMemory memory = memory(node);
+                nodeReports.hear(new NodeReport(
+                        node,
+                        Program.VERSION,
+                        List.of(),
+                        false,
+                        ClockOffset.NONE,
+                        memory,
+                        crowded.contains(node) ? 0 : Math.max(0, memory.roomBytes()),
+                        topology.ledgers().stream()
+                                .filter(shard -> shard.placement().heldBy(node))
+                                .map(shard -> ledger(node, shard))
+                                .toList(),
+                        IntStream.range(0, topology.counters().size())
+                                .filter(shard -> topology.counters().get(shard).heldBy(node))
+                                .mapToObj(shard -> counter(shard, claims.apply(node, shard)))
+                                .toList()));
+            }
+        }
+    }
+
+    /** Lets a second pass, and says whether the planner changed anything. */
+    boolean plan() {
+        report((_, _) -> List.of());
+        Optional<ControllerState> next = Planner.next(
+                state, nodeReports, committed(state.topology().roster().controller()));
+        next.ifPresent(this::commit);
+        return next.isPresent();
+    }
+
+    void settle() {
+        for (int round = 0; plan(); round++) {
+            assertThat(round).as("rounds of planning").isLessThan(500);
+        }
+    }
+
+    void waitUntilGone() {
+        for (long waited = 0; waited <= NodeReports.GONE_AFTER_MILLIS; waited += 1000) {
+            report((_, _) -> List.of());
+        }
+    }
+
+    List<Placement> placements() {
+        Topology topology = state.topology();
+        return Stream.concat(topology.ledgers().stream().map(LedgerShard::placement), topology.counters().stream())
+                .toList();
+    }
+
+    NodeMemory memory(String node) {
+        if (!ledgerLimits.containsKey(node)) {
+            return new NodeMemory(MEMORY_BYTES, 100 * SHARD_BYTES, 0);
+        }
+        long deciding = state.topology().ledgers().stream()
+                .filter(shard -> shard.placement().heldBy(node) && !shard.isOnlyStoredBy(node))
+                .count();
+        return new NodeMemory(MEMORY_BYTES, ledgerLimits.get(node) - deciding * SHARD_BYTES, 0);
+    }
+
+    private LedgerCopy ledger(String node, LedgerShard shard) {
+        List<String> members = committed(shard.placement());
+        List<String> live =
+                members.stream().filter(member -> !down.contains(member)).toList();
+        boolean leads = live.size() > members.size() / 2 && live.getFirst().equals(node);
+        return new LedgerCopy(
+                shard.id(),
+                leads,
+                !shard.isOnlyStoredBy(node),
+                members,
+                state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1),
+                shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),
+                shard.isOnlyStoredBy(node) ? 0 : SHARD_BYTES,
+                null);
+    }
+
+    private CounterCopy counter(int shard, List<Agreement.Claim> claims) {
+        int next = state.progress().nextMinute();
+        return new CounterCopy(
+                shard,
+                state.topology().origin().firstMinute(),
+                next,
+                claims.stream().map(Agreement.Claim::digest).toList(),
+                claims.stream().map(Agreement.Claim::history).toList(),
+                next - 1 - unsavedMinutes,
+                true,
+                lacking.contains(shard) ? 1 : 0,
+                null);
+    }
+
+    private List<String> committed(Placement placement) {
+        return placement.target().stream()
+                        .anyMatch(node ->
+                                down.contains(node) && !placement.members().contains(node))
+                ? placement.members()
+                : placement.target();
+    }
+}

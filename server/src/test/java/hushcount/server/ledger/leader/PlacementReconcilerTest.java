@@ -1,0 +1,68 @@
+package hushcount.server.ledger.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.env.Environment;
+import hushcount.server.raft.Replica;
+import hushcount.server.raft.ReplicaStatus;
+import hushcount.server.store.MemoryNetwork;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Placement;
+import hushcount.wire.HashRange;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class PlacementReconcilerTest {
+    private static final List<String> NODES = List.of("a", "b", "c");
+    private static final LedgerShard SHARD = new LedgerShard(1, HashRange.ALL, Placement.on(NODES), 0, 0, null);
+
+    private final MemoryNetwork network = new MemoryNetwork();
+    private final BlockingQueue<String> commands = new LinkedBlockingQueue<>();
+    private final LeaderFitness a = node("a", 0);
+    private final LeaderFitness b = node("b", 50);
+    private final LeaderFitness c = node("c", 1);
+
+    @Test
+    void aStrainedLeaderHandsOverToAFollowerThatKeepsUpAndIsNotHandedBack() throws InterruptedException {
+        assertThat(c.isFit("a", 1, Duration.ofMinutes(5)).join()).isTrue();
+        PlacementReconciler reconciler = new PlacementReconciler(Environment.SYSTEM, replica(0), a);
+        reconciler.tend(SHARD, at(30_000), true);
+        reconciler.tend(SHARD, at(30_000), true);
+        assertThat(commands.poll(30, TimeUnit.SECONDS)).isEqualTo("transferLeadership c");
+        assertThat(c.isFit("a", 1, Duration.ofMinutes(5)).join()).isFalse();
+    }
+
+    @Test
+    void membersChangeOnlyAwayFromTheMinutesEnd() {
+        LedgerShard moving = SHARD.with(new Placement(NODES, List.of("b", "c", "d")));
+        PlacementReconciler reconciler = new PlacementReconciler(Environment.SYSTEM, replica(0), b);
+        reconciler.tend(moving, at(58_000), false);
+        assertThat(commands).isEmpty();
+        reconciler.tend(moving, at(70_000), false);
+        assertThat(commands).containsExactly("changeMembers [b, c, d]");
+    }
+
+    private static boolean at(long millis) {
+        return PlacementReconciler.isCalm(millis);
+    }
+
+    private LeaderFitness node(String id, int unapplied) {
+        return new LeaderFitness(Environment.SYSTEM, network.join(id), _ -> Optional.of(replica(unapplied)));
+    }
+
+    private Replica replica(int unapplied) {
+        return (Replica) Proxy.newProxyInstance(
+                Replica.class.getClassLoader(), new Class<?>[] {Replica.class}, (_, method, arguments) -> {
+                    if (arguments != null) {
+                        commands.add(method.getName() + " " + arguments[0]);
+                    }
+                    return new ReplicaStatus(ReplicaStatus.Role.FOLLOWER, 1, NODES, true, 100, 100L - unapplied, 0, "");
+                });
+    }
+}

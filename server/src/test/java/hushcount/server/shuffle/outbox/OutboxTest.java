@@ -1,0 +1,133 @@
+package hushcount.server.shuffle.outbox;
+
+import static hushcount.server.ledger.Fixtures.GENESIS;
+import static hushcount.server.ledger.Fixtures.NOON;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.env.Environment;
+import hushcount.server.ledger.Fixtures;
+import hushcount.server.shuffle.outbox.Outbox.Relation;
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.Directories;
+import hushcount.server.store.Manifest;
+import hushcount.wire.ByteWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OutboxTest {
+    private static final Cursor START = Cursor.first(1, NOON);
+
+    @TempDir
+    Path root;
+
+    private Outbox outbox;
+
+    @BeforeEach
+    void open() throws IOException {
+        outbox = new Outbox(Environment.SYSTEM, root.resolve("outbox"));
+        outbox.restart(START, null);
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        outbox.close();
+    }
+
+    @Test
+    void aReadStopsAtASealOrWhenItHasEnough() throws IOException {
+        Cursor first = append(NOON - 1);
+        Cursor sealed = append(NOON);
+        Cursor end = append(NOON);
+        assertThat(read(START).next()).isEqualTo(sealed);
+        assertThat(read(sealed).next()).isEqualTo(end);
+        assertThat(outbox.read(START, Fixtures.allCounterShards(), 1, new ByteWriter())
+                        .next())
+                .isEqualTo(first);
+    }
+
+    @Test
+    void tellsAReaderWhoIsAheadFromOneWithAnotherHistory() throws IOException {
+        Cursor first = append(NOON - 1);
+        Cursor end = append(NOON);
+        assertThat(read(end).relation()).isEqualTo(Relation.AT_END);
+        assertThat(read(new Cursor(1, 3, 7, NOON)).relation()).isEqualTo(Relation.AHEAD);
+        assertThat(read(new Cursor(1, 3, 7, NOON - 1)).relation()).isEqualTo(Relation.DIVERGED);
+        assertThat(read(new Cursor(1, 2, 7, NOON)).relation()).isEqualTo(Relation.DIVERGED);
+        assertThat(read(new Cursor(1, 1, first.head() + 1, NOON - 1)).relation())
+                .isEqualTo(Relation.DIVERGED);
+    }
+
+    @Test
+    void aSnapshotIsUntouchedByLaterChunksAndByTrimming() throws IOException {
+        append(NOON);
+        Cursor then = append(NOON + 1);
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        outbox.linkInto(snapshot);
+        append(NOON + 2);
+        outbox.trimThrough(NOON);
+        assertThat(read(START).relation()).isEqualTo(Relation.BEHIND);
+        outbox.trimThrough(NOON + 1);
+        assertThat(read(START).relation()).isEqualTo(Relation.TRIMMED);
+        assertThat(read(then).relation()).isEqualTo(Relation.BEHIND);
+
+        outbox.restart(then, snapshot);
+        assertThat(read(read(START).next()).next()).isEqualTo(then);
+        assertThat(read(then).relation()).isEqualTo(Relation.AT_END);
+    }
+
+    @Test
+    void anyDamagedByteIsNoticedAndStopsTheReplica() throws IOException {
+        Cursor end = append(NOON);
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        outbox.linkInto(snapshot);
+        Path file = Directories.list(snapshot).getFirst();
+        byte[] sound = Files.readAllBytes(file);
+        for (int at = 0; at < sound.length; at++) {
+            Files.write(file, sound);
+            outbox.restart(end, snapshot);
+            byte[] bytes = sound.clone();
+            bytes[at] ^= 0x40;
+            Files.write(file, bytes);
+            assertThatThrownBy(() -> read(START)).isInstanceOf(DamagedFileException.class);
+            assertThatThrownBy(() -> append(NOON + 1)).isInstanceOf(DamagedFileException.class);
+        }
+    }
+
+    @Test
+    void chunksThatHaveLeftMemoryAreReadFromFilesThatPassTheManifest() throws IOException {
+        Path snapshot = root;
+        ByteWriter fromMemory = new ByteWriter();
+        for (int segment = 0; segment < 4; segment++) {
+            Cursor from = Objects.requireNonNull(outbox.end());
+            append(NOON - 1);
+            outbox.read(from, Fixtures.allCounterShards(), 1 << 20, fromMemory);
+            snapshot = Files.createDirectory(root.resolve("snapshot-" + segment));
+            outbox.linkInto(snapshot);
+        }
+        ByteWriter again = new ByteWriter();
+        outbox.read(START, Fixtures.allCounterShards(), 1 << 20, again);
+        assertThat(again.toByteArray()).isNotEmpty().isEqualTo(fromMemory.toByteArray());
+        Manifest.seal(snapshot);
+        Manifest.verify(snapshot);
+    }
+
+    private Cursor append(int sealedMinute) throws IOException {
+        RowSums sums = new RowSums();
+        sums.add(1, new byte[] {0, 1, 'a'}, 0, 3);
+        sums.add(-1, new byte[] {0, 1, 'b'}, 0, 3);
+        outbox.append(sums.cut(Objects.requireNonNull(outbox.end()), GENESIS, sealedMinute, 0)
+                .getFirst());
+        return Objects.requireNonNull(outbox.end());
+    }
+
+    private Outbox.Reading read(Cursor from) throws IOException {
+        return outbox.read(from, Fixtures.allCounterShards(), 1 << 20, new ByteWriter());
+    }
+}

@@ -1,0 +1,32 @@
+package hushcount.server.view;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The views of a test that plays the controller. */
+public abstract class StagedViews implements ClusterView {
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private volatile View view;
+
+    @Override
+    public View current() {
+        return view;
+    }
+
+    @Override
+    public final void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public final void reportSoon() {}
+
+    protected final long nextVersion() {
+        return view == null ? 1 : view.version() + 1;
+    }
+
+    protected final void show(View next) {
+        view = next;
+        listeners.forEach(Runnable::run);
+    }
+}
