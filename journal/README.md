@@ -47,7 +47,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | | [one-core-nodes.md](one-core-nodes.md) | What held back one-core nodes: the compiler, then look-ups behind ingest |
 | | [cold-start.md](cold-start.md) | What the compilers cost a starting node, and why it has no AOT cache |
 | | [real-machines.md](real-machines.md) | Every run on separate machines, up to 997: priorities, a retry storm, slow machines, running out of memory, and the cost of a message |
-| Reviews | [privacy-review.md](privacy-review.md) | An attempt to break the proof and its code |
+| Reviews | [privacy-review.md](privacy-review.md) | Two attempts to break the proof and its code, the second on self-set caps, pacing and bounded state |
 | | [safety-review.md](safety-review.md) | A search for lost events, changed answers and stalls |
 | | [library-assumptions.md](library-assumptions.md) | The HTTP server and the Kafka connectors against their libraries' source |
 | | [fresh-start.md](fresh-start.md) | Following the manual as a new user |

@@ -86,3 +86,34 @@ another secret, and fresh noise could not be planted in it.
 
 I did not check the quantile function's error (A4) again. I read the controller's witness, rollback and restore rules, on
 which A5 rests, and found nothing, but ran no attack on them. The time at which a release appears was not measured.
+
+## A second review, for release 2.0.0
+
+A model that wrote none of it read the proof's new parts against the code: self-set caps, pacing and the bounded ledger state. It ran no
+test and no cluster, only a short calculation of the accountant that shares no code with it. No human has checked this.
+**It found no way to pass a day's epsilon under the stated assumptions**, and four statements that claimed too much.
+
+### What held
+
+| Claim | Why |
+|---|---|
+| The activity has norm 4 | Demand only rises, and saturates. It is stored after refused events too, so no level is reached twice. An event that gets `retry` changes nothing. |
+| The shares add up | The keys get 1 − q − a, the tallies q and the activity a, and q is at most 0.5. The calculation gave the proof's multiplier of 2.854, its reserve, and its totals for 7, 30 and 90 days. |
+| Choosing caps reads nothing exact | `CapPlanner` gets the levels through `LookUp`, which adds the noise at the counter. Of a node's memory it reads the configured share alone. `ListenerBytes` is a formula, and the number of listeners in it is the noisy one. |
+| A stray event does not move `replay`'s caps | Its clusters start at midnight, and a skipped day keeps the caps, as one under eight standard deviations does. |
+| Pacing cannot raise the norm | It only turns a fit into a refusal. Its 27 bits lie between the points spent and the tally count, and a refused event changes neither the points nor any key's plays. Hourly caps use the same bits, but `Caps` refuses the two together. |
+| A verdict reads one listener | Pacing reads the cap word, the minute and the id's hash. A filter is sized from its owner's record. Shared tables compare the owner's whole number, and a slot refuses to outgrow those 24 bits. Expiry compares minutes, not places. |
+| Filters only overstate | The first absent play is the one entered, older filters are still read, and a time cell gives its span's last minute. A later minute never lowers a spaced charge. A false fourth play goes on in the exact table from the overstated number. |
+| An expired id is harmless | The list still counts its play, and the filter keeps it, so counting it again is charged as a repeat. |
+| Rollups are apart | Each has its own table, cap word and tallies. A rollup's list holds ids too, but never one that the main key's has let expire. |
+
+### Findings
+
+| | Finding | What was done |
+|---|---|---|
+| 1 | Under self-set caps a resend is not idempotent. A refused event that comes again adds to the demand, so it can change that listener's later verdicts and activity. Resends follow lost answers, and so load, to which the target adds. This is the kind of dependence that the first review's finding 3 removed from the tallies. | A1 now assumes the same resends in both worlds. **It stays open.** Remembering every refused id would undo the bounded state, and [demand from counted events alone](self-set-caps.md#what-to-measure) stops too early. Under fixed caps a refusal changes nothing that later verdicts read. |
+| 2 | Step 8 put the reported total within 0.1% of a bound for any choice of caps. That is the spread among caps that stay the same all month: 11.810 to 11.816. Caps that react need the least noise together with the largest sampler's error, which gives 11.90, and 22.61 for 90 days in place of 22.35. | It now says 0.8% and 1.2%. The reported total is unchanged. |
+| 3 | The caps also depend on whether the activity can be read within 10 s, which depends on load. Analysts see the caps, so a delay can show in published values, not only in time. | Stated in step 8. Each day's own guarantee holds for any caps. |
+| 4 | "A capped event is sampled at most once" fails once its id has expired and it comes with a new time. The tiers' capacities bound the norm all the same. | Reworded. |
+
+I did not check that snapshots and splits carry the new tables whole, or the reading of format 1. Only their tests cover those.
