@@ -106,6 +106,7 @@ test and no cluster, only a short calculation of the accountant that shares no c
 | Filters only overstate | The first absent play is the one entered, older filters are still read, and a time cell gives its span's last minute. A later minute never lowers a spaced charge. A false fourth play goes on in the exact table from the overstated number. |
 | An expired id is harmless | The list still counts its play, and the filter keeps it, so counting it again is charged as a repeat. |
 | Rollups are apart | Each has its own table, cap word and tallies. A rollup's list holds ids too, but never one that the main key's has let expire. |
+| Snapshots and splits keep the charges | A cap word is noted for a running dump before it changes, on a refusal too, and so are filter lines and table entries. A halved slot copies every filter and renumbers the owners. A loaded ledger sets its expiry before it judges. |
 
 ### Findings
 
@@ -116,4 +117,4 @@ test and no cluster, only a short calculation of the accountant that shares no c
 | 3 | The caps also depend on whether the activity can be read within 10 s, which depends on load. Analysts see the caps, so a delay can show in published values, not only in time. | Stated in step 8. Each day's own guarantee holds for any caps. |
 | 4 | "A capped event is sampled at most once" fails once its id has expired and it comes with a new time. The tiers' capacities bound the norm all the same. | Reworded. |
 
-I did not check that snapshots and splits carry the new tables whole, or the reading of format 1. Only their tests cover those.
+I did not check the reading of format 1 into the new tables, or the copy that only stores. Only their tests cover those.
