@@ -166,6 +166,36 @@ In the run of 207 faults, three shards had no leader for 100 s after the last on
 200 questions a second. A quiet group had never reached its log's limit. Now it takes a snapshot once a minute while that is cheap, the questions
 slow down, and a leader's replay has priority.
 
+## Checking 2.0.0's promises
+
+The ledger's tables, the caps, the client and the answer to full memory were all new, so the promises were listed again and checked from outside.
+[The results](../docs/results.md#faults-on-separate-machines) have the figures. There were two runs, at the same time, and neither was repeated.
+
+| Promise | Evidence in the two runs |
+|---|---|
+| P1: a published value never changes | 87,600 values, read in every format during the faults and again at the end |
+| P2: an acknowledged event counts once; a late one is refused by name | Exact counts of 965,000 events, and 499,000 answers of `duplicate`. For 6,206 events a lost answer left doubt. |
+| P3: releases are whole, in order and without gaps | 146 minutes, also through the stream and Kafka |
+| P4: nobody passes the caps | 177,000 answers of `capped`, across moves and a split |
+| P5: no release without its budget | Only that a day's plan stays the same. There was no noise, and no rollback of every disk. |
+| Pacing thins only listeners past 40 points and a third of the day's | 11,467 thinned events. How evenly they are thinned is not judged. |
+| A rollup's own caps change no verdict | Its counts are exact for light listeners, and bounded for those whom it may cap or thin. |
+| With large caps, an id is kept for the lateness, and a resend is then `late` | A lateness of 5 minutes in a run of 71 |
+| A filter never lets a listener pass a cap, and refuses at most 1% more | A quarter of the heavy listeners play far more than the 180 events that are kept exactly. No refusal was surely a filter's. |
+| A full node stops no majority | Twice a node started with too little memory. It gave away its copies, and ingest went on. They were gone within 35 s, so a copy that only stores was hardly tested. |
+| A fault costs only time | Every node came back unasked. Verdict totals shrank four times, each with an emptied disk. |
+| Losing one node costs seconds, and `retry` comes within 8 s | **Missed** |
+
+Not checked here: wrong clocks, full or damaged disks, destroyed machines, self-set caps that change at midnight, and filters with spaced repeats.
+
+- The checker was wrong in one respect, found by reading before the runs: it took a thinned event for a refusal without cause.
+- A plan of faults drawn at random was stopped after three, since it would have emptied two copies of a shard within 35 s, which is outside the fault
+  model. A fixed plan followed. The third of those had emptied the folder of a node that was just starting, and that node refilled it.
+- Recovery from power loss on all took 41 to 87 s, against 35 and 40 s before, when the checker sent 500 events a second and not 800. The longest was also when three added nodes first started. A node needed 10 to 13 s
+  to listen, and for 20 s more its peers' requests timed out. Cold code under the clients' retries is the guess. The old build was not run beside it.
+- The stall of 25 s followed one power loss among three nodes, just after `status` had shown all three as up. It ended when the node was back. The node that had
+  restarted 32 s before may still have been behind [its gate](../docs/replication.md#the-restart-gate) for some shards; the logs do not say. **This is open.**
+
 ## Wrong guesses
 
 - That pinned local nodes stand for small machines. They hide the cost of a message, which turned out to be the limit.
