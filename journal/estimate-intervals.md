@@ -51,8 +51,37 @@ These are the percentages of a large key's readings from 03:00 on, over four dra
 | Unflagged, and the interval too low | 99 | 76 | 11 | 3 | 0 | 1 | 0 | 0 |
 | 300 events each: unflagged and too low | 10 | 11 | 10 | 5 | 1 | 1 | 0 | 0 |
 
-With 20 or 92 events each, nothing was flagged or too low. Flagging every audience under 2,000 would close the rest, and would tell
-each small trial with nothing capped that its counts had frozen.
+With 20 or 92 events each, nothing was flagged or too low. Flagging every audience under 2,000 would tell
+each small trial with nothing capped that its counts had frozen, so the rest is left to the upper end.
+
+## What the upper end cannot rule out
+
+The upper end assumed light listening wherever the tallies said nothing. Now, if they do not confirm the ratio and the activity levels do not rule
+heavy listening out, it takes the highest ratio that the first two capped tiers allow. Where the counted tally may be mere noise no ratio is
+too high, so it stops at 39, where a flat prior on the counted share would. The key's own noise is scaled by that ratio too.
+These are the percentages of unflagged and too low readings with 2,016 events each, before and after. They come from `SimulatedDay`: every seventh minute
+from 03:00, four draws of the noise, and a key with a thousandth of the events, whose own noise hides some misses.
+
+| Listeners | 300 | 1,000 | 2,000 | 4,000 | 8,000 |
+|---|---|---|---|---|---|
+| Self-set caps | 60, 0 | 54, 0 | 14, 3 | 5, 3 | 0, 0 |
+| Fixed caps | 58, 0 | 91, 0 | 86, 0 | 26, 0 | 21, 0 |
+
+Light audiences pay with a wide upper end: up to about 2,000 listeners under self-set caps, and 8,000 or more under fixed ones.
+At first the movers' test took the allowance as each period's own bias, and missed four of ten albums that had grown fiftyfold. It now leaves it out.
+
+Pacing spends points early, so a key that is played only in the evening has a far higher ratio than the day. Once under half of the events
+is counted, the upper end of a running total reaches that of the later half's ratio. For a key played from 18:00 on, at midnight of a first day with ten million listeners:
+
+| Events a listener | 92 | 150 | 200 | 300 | 600 | 1,500 | 3,240 |
+|---|---|---|---|---|---|---|---|
+| Refused | 18% | 35% | 46% | 61% | 80% | 92% | 96% |
+| Upper end over raw count, before | 0.87 | 0.72 | 0.62 | 0.51 | 0.42 | 0.41 | 0.43 |
+| After | 0.87 | 0.72 | 0.62 | 1.05 | 1.16 | 1.24 | 1.31 |
+
+A running total does not say when its key was played, so every key of such a day gets the wide upper end. Ordinary days are left alone, since
+their intervals hold 95 to 99% already. Telling the keys apart needs each one's value at a third minute in every kind of read, which was not built.
+`bench/run estimates --shapes albums,realistic,casual --events 3e7` gave the same coverage and right share before and after.
 
 ## What did not help
 

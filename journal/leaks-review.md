@@ -20,7 +20,8 @@ useless, and it would stay in every later total. Naming the days lets an operato
 
 For the estimate, raising the ratio to its lower confidence bound would also have moved values where they are tuned to be steady. A
 flag moves none. Of 90 simulated readings (1,000 to a million listeners, three activities, three minutes), 16 had an interval below the raw count
-and no flag. Seven remain, all with 2,016 plays a listener and at most 15,000 listeners.
+and no flag. The flag left seven, all with 2,016 plays a listener and at most 15,000 listeners. The interval's
+[upper end](estimate-intervals.md#what-the-upper-end-cannot-rule-out) now allows for such listening.
 
 ## What held
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A change is scaled up by the ratio of its own minutes. Each correction fades where its tallies are mostly noise.
  *
  * <p>All of them assume that the key's listeners are capped as often as the group's. The interval allows for the usual
- * differences between keys. Where nearly all events are refused, the few that count may be any few, and the estimate is
+ * differences between keys, and its upper end for a ratio that an audience is too small to measure. Where nearly all events are refused, the few that count may be any few, and the estimate is
  * marked as saturated.
  */
 public final class Estimator {
@@ -37,6 +37,12 @@ public final class Estimator {
 
     /** An estimate that is surely this many times too low is no estimate: its audience is too small to measure a ratio. */
     private static final double MOST_SHORTFALL = 1.5;
+
+    /** Were every share of counted events as likely, a 95% interval would end at this ratio: one in 40 counted. */
+    private static final double MOST_UNMEASURED_RATIO = 39;
+
+    /** Below this share of counted events, pacing has spent so much early that it matters when a key was played. */
+    private static final double FRONT_LOADED_SHARE = 0.5;
 
     /** The least standard deviation, between a group's keys, of the logarithm of their ratios. */
     private static final double TASTE_SPREAD = 0.15;
@@ -63,9 +69,14 @@ public final class Estimator {
      *
      * @param ratio the capped events for each counted one
      * @param down how much lower a key's ratio may be
+     * @param ceiling a ratio, at least the one used, that the upper end allows for whatever {@code up} is
      * @param run refusals come in runs of about this many from one listener on one key, so their number varies more
      */
-    private record Scaling(double ratio, double down, double up, int run, boolean saturated) {
+    private record Scaling(double ratio, double down, double up, double ceiling, int run, boolean saturated) {
+        Scaling allowing(double higher) {
+            return new Scaling(ratio, down, up, Math.max(ceiling, higher), run, saturated);
+        }
+
         Estimate of(double counted, double variance) {
             long value = Math.round(counted * (1 + ratio));
             double chance = run * ratio * Math.abs((double) value);
@@ -74,15 +85,27 @@ public final class Estimator {
                     square(1 + ratio) * variance + chance,
                     counted * down,
                     counted * up,
+                    new Estimate.UpperEnd(
+                            square(1 + ceiling) * variance + chance, counted * Math.max(up, ceiling - ratio)),
                     ratio / (1 + ratio),
                     Math.max(1, Math.abs((double) value)),
                     saturated);
         }
     }
 
-    /** All that the estimates of a minute's running totals need. */
+    /**
+     * All that the estimates of a minute's running totals need.
+     *
+     * @param unmeasuredRatio the highest ratio that is not ruled out; 0 if the one used is confirmed
+     */
     private record Day(
-            Trend trend, Belief kept, Belief keptLately, Scaling scaling, double anchorVariance, boolean fallsShort) {}
+            Trend trend,
+            Belief kept,
+            Belief keptLately,
+            Scaling scaling,
+            double anchorVariance,
+            boolean fallsShort,
+            double unmeasuredRatio) {}
 
     private final Calibration calibration;
     private final int keyIndex;
@@ -189,27 +212,52 @@ public final class Estimator {
             double usedShare = 1 / (1 + trend.ratio());
             Belief prior = loosened(everyones == null ? new Belief(usedShare, kept.variance()) : everyones.keptLately);
             Belief lately = keptShare(halfway(minute), minute, prior);
-            boolean fallsShort = (everyones != null ? everyones.fallsShort : isUnconfirmed(trend.ratio(), minute))
+            boolean fallsShort = (everyones != null ? everyones.fallsShort : isDoubted(trend.ratio(), minute))
                     || tallies.surelyExceeds(MOST_SHORTFALL * (1 + trend.ratio()) - 1, minute);
             boolean frozen = fallsShort || isFrozen(kept, kept) || isFrozen(lately, kept);
             double anchorVariance = square(calibration.stddev(keyIndex, anchor(minute))
                     * (1 + trend.growth().mean()));
-            Scaling scaling = scaling(trend.ratio(), kept, tallies.overflow(minute, 1 / kept.mean() - 1), frozen);
-            return new Day(trend, kept, lately, scaling, anchorVariance, fallsShort);
+            double unmeasured = everyones != null ? everyones.unmeasuredRatio : unmeasuredRatio(trend.ratio(), minute);
+            Scaling scaling = scaling(trend.ratio(), kept, tallies.overflow(minute, 1 / kept.mean() - 1), frozen)
+                    .allowing(unmeasured)
+                    .allowing(lateKeysRatio(kept, lately));
+            return new Day(trend, kept, lately, scaling, anchorVariance, fallsShort, unmeasured);
         });
     }
 
     /** Where many listeners are known to be far past the caps, it is for the tallies to show that a ratio is not too low. */
+    private boolean isDoubted(double ratio, int minute) {
+        return (heavyListening.isCommon(anchor(minute)) || heavyListening.isCommon(minute))
+                && isUnconfirmed(ratio, minute);
+    }
+
     private boolean isUnconfirmed(double ratio, int minute) {
         Belief measured = tallies.through(minute).ratio();
-        return (heavyListening.isCommon(anchor(minute)) || heavyListening.isCommon(minute))
-                && 1 + measured.mean() + Interval.Z_95 * measured.stddev() > MOST_SHORTFALL * (1 + ratio);
+        return 1 + measured.mean() + Interval.Z_95 * measured.stddev() > MOST_SHORTFALL * (1 + ratio);
+    }
+
+    /** The ratio in use assumes light listening until the tallies show otherwise. The upper end must not. */
+    private double unmeasuredRatio(double ratio, int minute) {
+        int anchor = anchor(minute);
+        return isUnconfirmed(ratio, anchor) && isUnconfirmed(ratio, minute) && !heavyListening.isRuledOut(anchor)
+                ? Math.min(MOST_UNMEASURED_RATIO, tallies.highestRatio(anchor))
+                : 0;
+    }
+
+    /** A running total does not say when its key was played, so it may have had the ratio of the later half alone. */
+    private double lateKeysRatio(Belief kept, Belief lately) {
+        if (kept.mean() >= FRONT_LOADED_SHARE) {
+            return 0;
+        }
+        Scaling late = scaling(1 / lately.mean() - 1, lately, 0, false);
+        return late.ratio + late.up;
     }
 
     private Scaling scalingBetween(int since, int minute) {
         Belief kept = keptBetween(since, minute);
         double overflow = tallies.overflow(minute, 1 / day(minute).kept.mean() - 1);
-        return scaling(1 / kept.mean() - 1, kept, overflow, day(minute).fallsShort || isFrozen(kept, day(minute).kept));
+        return scaling(1 / kept.mean() - 1, kept, overflow, day(minute).fallsShort || isFrozen(kept, day(minute).kept))
+                .allowing(day(minute).unmeasuredRatio);
     }
 
     private Belief keptBetween(int since, int minute) {
@@ -248,6 +296,7 @@ public final class Estimator {
                 ratio,
                 Math.min(ratio, Math.hypot(ratio - least, ratio - ratio / taste)),
                 Math.hypot(most - ratio, ratio * (taste - 1 + overflow)),
+                ratio,
                 Math.clamp(calibration.parameters().capsOf(keyIndex).perKey(), LEAST_RUN, Caps.MAX_PER_KEY_SPACED),
                 frozen || overflow >= MOST_OVERFLOW);
     }

@@ -48,8 +48,18 @@ public final class HeavyListening {
             return false;
         }
         double heavy = mean(POOLED, minute);
-        return heavy > SURPRISE * calibration.stddev(Activity.KEY_INDEX, minute) / Math.sqrt(POOLED)
-                && heavy > LEAST_SHARE * mean(0, minute);
+        return heavy > SURPRISE * stddevOfMean(minute) && heavy > LEAST_SHARE * mean(0, minute);
+    }
+
+    /** Whether the levels show that it is not common. In the smallest audiences they show neither. */
+    boolean isRuledOut(int minute) {
+        return calibration.parameters().caps().selfSet()
+                && Math.max(0, mean(POOLED, minute)) + Interval.Z_95 * stddevOfMean(minute)
+                        < LEAST_SHARE * mean(0, minute);
+    }
+
+    private double stddevOfMean(int minute) {
+        return calibration.stddev(Activity.KEY_INDEX, minute) / Math.sqrt(POOLED);
     }
 
     private double mean(int first, int minute) {

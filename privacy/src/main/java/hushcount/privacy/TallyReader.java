@@ -163,6 +163,24 @@ final class TallyReader {
         return false;
     }
 
+    /**
+     * The most capped events for each counted one that the first two tiers of them allow, with nothing expected of either.
+     * Infinite if the counted events may be mere noise.
+     */
+    double highestRatio(int minute) {
+        double noise = square(calibration.stddev(tallyIndex, minute));
+        double capped = 0;
+        double variance = 0;
+        for (int tier = FIRST_CAPPED_TIER; tier < Math.min(rule.tiers(), FIRST_CAPPED_TIER + 2); tier++) {
+            capped += weight(tier) * (double) value(tier, minute);
+            variance += square(weight(tier)) * noise;
+        }
+        double surelyCounted = (double) counted(minute) - Interval.Z_95 * Math.sqrt(noise);
+        return surelyCounted < 0
+                ? Double.POSITIVE_INFINITY
+                : (Math.max(0, capped) + Interval.Z_95 * Math.sqrt(variance)) / Math.max(1, surelyCounted);
+    }
+
     private Belief[] tiersAt(int minute) {
         return tiersByMinute.computeIfAbsent(minute, _ -> {
             double noise = square(calibration.stddev(tallyIndex, minute));

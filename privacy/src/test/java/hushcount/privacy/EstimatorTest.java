@@ -110,7 +110,8 @@ class EstimatorTest {
     void aSmallAudiencesEstimateIsFlaggedIfItsTalliesShowItFarTooLow(int events, int listeners, boolean flagged) {
         SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT), events, listeners);
         Estimate total = day.total(MINUTES - 1);
-        assertThat(total.high() < day.raw(MINUTES - 1)).isEqualTo(flagged);
+        assertThat((flagged ? 2 * total.value() : total.high()) < day.raw(MINUTES - 1))
+                .isEqualTo(flagged);
         assertThat(total.saturated()).isEqualTo(flagged);
         assertThat(day.change(1379, 1439).saturated()).isEqualTo(flagged);
     }
@@ -122,6 +123,32 @@ class EstimatorTest {
         assertThat(IntStream.of(655, 719, 1000, MINUTES - 1))
                 .allMatch(minute ->
                         day.total(minute).saturated() || day.total(minute).high() >= day.raw(minute));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, true", "1000, true", "300, false", "1000, false", "2000, false"})
+    void theUpperEndAllowsForHeavyListeningThatASmallAudienceCannotRuleOut(int listeners, boolean selfSet) {
+        SimulatedDay day =
+                new SimulatedDay(selfSet ? Calibration.of(Parameters.DEFAULT) : CALIBRATION, 2016, listeners);
+        assertThat(IntStream.range(180, MINUTES))
+                .allMatch(minute ->
+                        day.total(minute).saturated() || day.total(minute).high() >= day.raw(minute));
+    }
+
+    @Test
+    void theUpperEndDoesNotAllowForHeavyListeningThatTheActivityRulesOut() {
+        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT), 92, 8000);
+        assertThat(day.total(MINUTES - 1).high()).isBetween(day.raw(MINUTES - 1), 3 * day.raw(MINUTES - 1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1500, 200, 1e7", "600, 1e7, 2", "3240, 1e7, 2"})
+    void theUpperEndHoldsAnEveningsKeyWherePacingRefusesMostEvents(int events, double listeners, double epsilon) {
+        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT.withEpsilon(epsilon)), events, listeners);
+        for (int minute : new int[] {1200, MINUTES - 1}) {
+            assertThat(day.eveningTotal(minute).saturated()).isFalse();
+            assertThat(day.eveningTotal(minute).high()).isBetween(day.eveningRaw(minute), 2 * day.eveningRaw(minute));
+        }
     }
 
     @Test

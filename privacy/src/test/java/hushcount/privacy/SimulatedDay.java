@@ -8,13 +8,18 @@ import java.util.SplittableRandom;
 
 /**
  * Uneven listeners who play steadily all day, through the real caps, tallies and noise. A sample of them stands for the
- * audience. One key has a fixed share of everyone's events.
+ * audience. One key has a fixed share of everyone's events, and another has a share of those from 18:00 on.
  */
 final class SimulatedDay {
     private static final int SAMPLE = 4000;
     private static final double KEY_SHARE = 0.001;
     private static final double ACTIVITY_SPREAD = 0.7;
 
+    private static final int EVENING = 18 * 60;
+    private static final double EVENING_KEY_SHARE = 0.01;
+
+    private final long[] eveningRaw;
+    private final long[] eveningCounts;
     private final long[] raw;
     private final long[] counts;
     private final Estimator estimator;
@@ -53,6 +58,10 @@ final class SimulatedDay {
         double scale = listeners / SAMPLE;
         raw = running(all, scale * KEY_SHARE);
         counts = Fixtures.published(publisher, Fixtures.key(1), running(counted, scale * KEY_SHARE));
+        Arrays.fill(all, 0, EVENING, 0);
+        Arrays.fill(counted, 0, EVENING, 0);
+        eveningRaw = running(all, scale * EVENING_KEY_SHARE);
+        eveningCounts = Fixtures.published(publisher, Fixtures.key(2), running(counted, scale * EVENING_KEY_SHARE));
         Arrays.setAll(
                 tallies, tier -> Fixtures.published(publisher, tallyKeys.get(tier), running(tallies[tier], scale)));
         Arrays.setAll(
@@ -80,6 +89,14 @@ final class SimulatedDay {
 
     Estimate total(int minute) {
         return estimator.total(minute, counts[Estimator.anchor(minute)], counts[minute]);
+    }
+
+    long eveningRaw(int minute) {
+        return eveningRaw[minute];
+    }
+
+    Estimate eveningTotal(int minute) {
+        return estimator.total(minute, eveningCounts[Estimator.anchor(minute)], eveningCounts[minute]);
     }
 
     Estimate change(int since, int minute) {
