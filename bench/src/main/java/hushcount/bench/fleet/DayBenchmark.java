@@ -11,6 +11,7 @@ import hushcount.cli.local.LocalNode;
 import hushcount.server.identity.Role;
 import hushcount.server.store.Directories;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -60,7 +61,7 @@ public final class DayBenchmark implements Callable<Integer> {
             cluster.awaitSettled();
             Path out = cluster.directory().resolve("results");
             List<String> shared =
-                    List.of("--dir=" + cluster.directory(), "--out=" + out, "--scale=" + scale, "--shape=" + shape);
+                    List.of("--dir=" + cluster.directory(), "--out=" + out, "--scale=" + BigDecimal.valueOf(scale).toPlainString(), "--shape=" + shape);
             List<CompletableFuture<Integer>> producers = Stream.of("0/2", "1/2")
                     .map(share -> start(new DayProducer(), shared, "--producer=" + share))
                     .toList();
