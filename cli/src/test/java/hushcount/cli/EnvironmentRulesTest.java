@@ -91,7 +91,8 @@ class EnvironmentRulesTest {
     @Test
     void chanceComesFromTheEnvironment() {
         forbid(
-                SIMULATED.and(DescribedPredicate.not(nameMatching(".*\\.(Genesis|Token|Sealing|ColdPages)"))),
+                SIMULATED.and(
+                        DescribedPredicate.not(nameMatching(".*\\.(Genesis|Token|AuthenticatedStream|ColdPages)"))),
                 "java.security.SecureRandom.<init>|java.util.concurrent.ThreadLocalRandom.current|java.util.UUID.randomUUID"
                         + "|java.lang.Math.random|java.util.\\w*Random.<init>\\(\\)|java.util.Collections.shuffle\\(java.util.List\\)");
     }
@@ -100,7 +101,7 @@ class EnvironmentRulesTest {
     void filesAndConnectionsAreHandedIn() {
         forbid(
                 SIMULATED,
-                "java.nio.file.(Path.of|Path.toFile|Paths.get)|java.io.File\\w*.<init>|hushcount.wire.Rpc(Server|Connection).<init>|java.net.\\w*Socket.<init>");
+                "java.nio.file.(Path.of|Path.toFile|Paths.get)|java.io.File\\w*.<init>|hushcount.rpc.Rpc(Server|Connection).<init>|java.net.\\w*Socket.<init>");
     }
 
     private static void forbid(DescribedPredicate<JavaClass> classes, String members) {

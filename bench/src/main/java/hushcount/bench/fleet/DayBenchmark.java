@@ -60,8 +60,11 @@ public final class DayBenchmark implements Callable<Integer> {
                 .start()) {
             cluster.awaitSettled();
             Path out = cluster.directory().resolve("results");
-            List<String> shared =
-                    List.of("--dir=" + cluster.directory(), "--out=" + out, "--scale=" + BigDecimal.valueOf(scale).toPlainString(), "--shape=" + shape);
+            List<String> shared = List.of(
+                    "--dir=" + cluster.directory(),
+                    "--out=" + out,
+                    "--scale=" + BigDecimal.valueOf(scale).toPlainString(),
+                    "--shape=" + shape);
             List<CompletableFuture<Integer>> producers = Stream.of("0/2", "1/2")
                     .map(share -> start(new DayProducer(), shared, "--producer=" + share))
                     .toList();
