@@ -166,6 +166,30 @@ In the run of 207 faults, three shards had no leader for 100 s after the last on
 200 questions a second. A quiet group had never reached its log's limit. Now it takes a snapshot once a minute while that is cheap, the questions
 slow down, and a leader's replay has priority.
 
+## Twelve servers before and after 2.0.0
+
+The aim was 220,000 events a second for each. All six runs had the same twelve servers within an hour, four producers on two four-core machines, 10 million listeners, caps of
+192 points and 13 a key, and an hour's lateness. Nothing was refused. The first four began two minutes after the nodes did.
+
+| Build | Offered in each minute, millions a second | Acknowledged | Counted in the releases, millions | Worst lag | Duplicates, millions | Counts |
+|---|---|---|---|---|---|---|
+| 1.0.0 | 1.2, 2.1, 2.7 | 1.19, 1.67, 1.80 | 287 | 3.1 s | 1.5 | Right |
+| 5457d05: the new client, no compiler lists | The same | 1.18, 1.38, 0.92 | 271 | 6.1 s | 6.3 | **Failed** in the last minute |
+| 9f66dde: batches sized by answer time. Started a minute too late to warm up. | The same | 1.19, 1.09, 0.84 | 258 | 4.3 s | 0.01 | Right; 2.3 million events got no verdict |
+| 9f66dde with the old compiler lists | The same | 1.12, 1.49, 1.12 | 279 | 4.0 s | 0.06 | **Failed** in the last minute |
+| 1.0.0 | 0.4, 0.4, 1.5, 2.1 | 0.40, 0.40, 1.49, 1.56 | 239 | 1.7 s | 1.6 | Right |
+| 471304f | The same | 0.40, 0.40, 1.46, 1.35 | 258 | 1.8 s | 0 | Right |
+
+- In the two failed checks the producers gave up on 15 and 22 million events, and the largest keys were published 2.0 and 3.2 million above their acknowledgements. A third of
+  all events are on one key, so events without a verdict can explain that, but nothing proves it. Those rows' totals leave such events out.
+- The first reading, that the new build collapsed to half, was wrong. *Acknowledged* counts whole sends, and the new client no longer holds the fast shards back to the slowest one's
+  pace. The totals in the releases compare the servers. Still, a caller waited up to a minute, against half a minute before, and some got `retry`.
+- The duplicates of 5457d05 were put down to batches that outlasted the leader's patience. Sizing batches by answer time removed them.
+- On one server, the optimizing compiler had used 31 of the node's 130 CPU-seconds without the lists, and 12 of 128 with them. The two runs differ in their warm-up too, so they do not decide the matter.
+- Every overloaded run had a median CPU of 98 to 100% from outside, where that was read. Inside, about 46% of a core was in programs, 35% in the kernel and 17% steal, for either build.
+  So code that took half the time would gain at most 30% on these machines. Producers used under half a core each.
+- With the lists, four nodes reported full memory after about 300 million events. 1.0.0 took 313 million without that.
+
 ## Checking 2.0.0's promises
 
 The ledger's tables, the caps, the client and the answer to full memory were all new, so the promises were listed again and checked from outside.
