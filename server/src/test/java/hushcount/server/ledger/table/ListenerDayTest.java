@@ -2,6 +2,7 @@ package hushcount.server.ledger.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.CapRule;
@@ -12,8 +13,10 @@ import hushcount.privacy.RuleVersions;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +27,7 @@ class ListenerDayTest {
     private static final HashRange UPPER = HashRange.ALL.split(2).getLast();
 
     private final EventBlock block = new EventBlock(1);
+    private final BitSet counted = new BitSet();
     private Parameters parameters = LARGE.withVersions(RuleVersions.FIRST);
     private Admission admission = new Admission(Calibration.of(parameters));
 
@@ -48,9 +52,11 @@ class ListenerDayTest {
             assertThat(after).isGreaterThan(before + 60_000);
             restored.expireIdsBefore(firstLiveMinute(before - 1));
             assertSame(restored, undisturbed, after);
+            assertMinutes(restored, before, bounded, _ -> true);
 
             play(restored, before, after);
             assertSame(restored, day, after);
+            assertMinutes(restored, after, bounded, _ -> true);
             assertThat(minuteOf(day, 0) < 0).isEqualTo(bounded);
         }
     }
@@ -73,6 +79,8 @@ class ListenerDayTest {
             while (parent.tidy()) {}
 
             assertThat(parent.bytes()).isLessThan(whole.bytes() * 3 / 4);
+            assertMinutes(child, events, bounded, event -> UPPER.contains(load(event).hashes[0]));
+            assertMinutes(parent, events, bounded, event -> !UPPER.contains(load(event).hashes[0]));
             for (int event = 0; event < events; event += 7) {
                 ListenerDay half = UPPER.contains(load(event).hashes[0]) ? child : parent;
                 assertThat(answers(half, event)).isEqualTo(answers(whole, event));
@@ -96,6 +104,20 @@ class ListenerDayTest {
                 assertThat(turnTo(day, load(0, 1 << bit, 0, 0))).isNegative();
             }
             assertThat(turnTo(day, load(0, 0, 0, 0))).isEqualTo(9);
+        }
+    }
+
+    @Test
+    void veryManyListenersThatShareTheirRoutingHashAreToldApart() {
+        int listeners = 400_000;
+        try (ListenerDay day = empty()) {
+            for (int tag = 0; tag < listeners; tag++) {
+                assertThat(turnTo(day, load(42, tag, 0, 0))).isNegative();
+                count(day, load(42, tag, 0, 0), tag % Minutes.PER_DAY);
+            }
+            assertThat(IntStream.range(0, listeners)
+                            .filter(tag -> turnTo(day, load(42, tag, 0, 0)) != tag % Minutes.PER_DAY))
+                    .isEmpty();
         }
     }
 
@@ -153,6 +175,16 @@ class ListenerDayTest {
                 .isEmpty();
     }
 
+    /** Each of the first events has the minute that it was counted in, unless it was capped or has expired. */
+    private void assertMinutes(ListenerDay day, int events, boolean idsExpire, IntPredicate isHeld) {
+        IntPredicate isLive = event -> counted.get(event) && (!idsExpire || minuteFor(event) >= firstLiveMinute(events - 1));
+        assertThat(IntStream.range(0, events).filter(isHeld.and(isLive)).count()).isGreaterThan(10_000);
+        assertThat(IntStream.range(0, events)
+                        .filter(isHeld)
+                        .filter(event -> Math.max(-1, minuteOf(day, event)) != (isLive.test(event) ? minuteFor(event) : -1)))
+                .isEmpty();
+    }
+
     /** The id's minute, and the states that a new event on its key would meet. */
     private List<Number> answers(ListenerDay day, int event) {
         int minute = Math.max(-1, minuteOf(day, event));
@@ -173,7 +205,7 @@ class ListenerDayTest {
     private void play(ListenerDay day, int from, int to) {
         for (int event = from; event < to; event++) {
             day.expireIdsBefore(firstLiveMinute(event));
-            count(day, load(event), minuteFor(event));
+            counted.set(event, count(day, load(event), minuteFor(event)));
             if (event % 1_000 == 0) {
                 day.tidy();
             }
@@ -193,15 +225,17 @@ class ListenerDayTest {
         return block;
     }
 
-    /** An event that does not fit is remembered as a tallied one is. */
-    private void count(ListenerDay day, EventBlock event, int minute) {
+    /** An event that does not fit is remembered as a tallied one is. Returns whether it fits. */
+    private boolean count(ListenerDay day, EventBlock event, int minute) {
         turnTo(day, event);
         day.readStates(admission);
-        if (admission.fit(minute, 0) == CapRule.Fit.FITS) {
+        boolean fits = admission.fit(minute, 0) == CapRule.Fit.FITS;
+        if (fits) {
             day.writeStates(admission, admission.count(minute, 0), minute);
         } else {
             day.noteTallied(minute);
         }
+        return fits;
     }
 
     private int minuteOf(ListenerDay day, int event) {
