@@ -18,11 +18,13 @@ class DemoIT {
     @Test
     void showsMovingCountsAndLeavesNothingBehind(@TempDir Path work) throws IOException {
         List<ProcessHandle> nodesAndJanitor;
+        List<ProcessHandle> nodes;
         Path dir;
         try (Cli.Run demo = Cli.in(work).start("demo", "--port", FreePorts.find(3))) {
             demo.await(() ->
                     demo.out().lines().filter(line -> line.contains("top: ")).count() >= 2);
             nodesAndJanitor = demo.process().children().toList();
+            nodes = nodesAndJanitor.stream().filter(child -> !isJanitor(child)).toList();
             Matcher printed = Pattern.compile("Dashboard: (\\S+)/#token=(\\S+).*?--dir (\\S+)", Pattern.DOTALL)
                     .matcher(demo.out());
             assertThat(printed.find()).isTrue();
@@ -36,11 +38,16 @@ class DemoIT {
                     .isNotEmpty();
         }
         assertThat(nodesAndJanitor).hasSize(4);
-        assertThat(nodesAndJanitor.stream().filter(ProcessHandle::isAlive)).hasSizeLessThan(2);
+        assertThat(nodes).hasSize(3).noneMatch(ProcessHandle::isAlive);
         Eventually.await(
                 "the janitor to end",
                 Cli.PATIENCE,
                 () -> nodesAndJanitor.stream().noneMatch(ProcessHandle::isAlive));
         assertThat(dir).doesNotExist();
+    }
+
+    /** By an option that comes before the class path, since the JDK reads only the start of a long command line. */
+    private static boolean isJanitor(ProcessHandle process) {
+        return process.info().commandLine().orElseThrow().contains(" -Xmx32m ");
     }
 }
