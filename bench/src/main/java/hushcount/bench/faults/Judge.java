@@ -27,6 +27,7 @@ final class Judge {
         Findings findings = new Findings();
         VerdictJudge verdicts = new VerdictJudge(rules, keys, findings);
         Fate.byUser(history.exchanges).forEach(verdicts::judgeListener);
+        verdicts.judgeFilters();
         new ReleaseJudge(history, rules, keys, verdicts, findings).judge();
         history.reads.forEach(read -> judgeOrder(read, findings));
         Rollback rollback = history.rollback;

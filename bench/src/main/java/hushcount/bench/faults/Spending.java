@@ -56,6 +56,11 @@ final class Spending {
         return mayHaveFilter() ? rules.filterLoss() * events + 3 * Math.sqrt(rules.filterLoss() * events) : 0;
     }
 
+    /** How many events there are, if a filter may have judged some, and otherwise 0. */
+    int filteredEvents() {
+        return mayHaveFilter() ? events : 0;
+    }
+
     /** Whether pacing may have refused events that had room. Until its first refusal, what is asked for is spent. */
     boolean mayBeThinned() {
         return caps().paced() && mostPoints >= UNPACED_POINTS && UNPACED_PART * mostPoints >= caps().points();

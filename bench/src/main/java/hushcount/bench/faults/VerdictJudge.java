@@ -49,6 +49,8 @@ final class VerdictJudge {
     private final List<Counted> acknowledged = new ArrayList<>();
     private int otherPayloads;
     private int cappedWithRoom;
+    private int keptByFilters;
+    private int lostToFilters;
 
     VerdictJudge(Rules rules, Keys keys, Findings findings) {
         this.keys = keys;
@@ -72,10 +74,12 @@ final class VerdictJudge {
         fates.stream().filter(this::isInDoubt).forEach(this::allowFor);
         expectAcknowledged();
         Set<Integer> overstatedKeys = new HashSet<>();
-        double mostFilterErrors = perhapsSpent.entrySet().stream()
+        List<Spending> days = perhapsSpent.entrySet().stream()
                 .filter(account -> account.getKey().kind() == 0)
-                .mapToDouble(account -> account.getValue().mostFilterErrors())
-                .sum();
+                .map(Map.Entry::getValue)
+                .toList();
+        double mostFilterErrors = days.stream().mapToDouble(Spending::mostFilterErrors).sum();
+        keptByFilters += days.stream().mapToInt(Spending::filteredEvents).sum();
         for (Fate fate : fates) {
             if (fate.attempts().stream().allMatch(attempt -> attempt.status() == Status.RETRY)) {
                 findings.add(RECOVERY, "never got a verdict: " + fate);
@@ -94,12 +98,21 @@ final class VerdictJudge {
             if (uncaused.contains(Status.CAPPED)) {
                 overstatedKeys.add(keys.of(fate.play())[0]);
                 if (overstatedKeys.size() <= mostFilterErrors) {
+ lostToFilters++;
                     uncaused.remove(Status.CAPPED);
                 }
             }
             if (!uncaused.isEmpty()) {
                 findings.add(REFUSALS_ARE_JUSTIFIED, "refused without cause: " + fate);
             }
+        }
+    }
+
+    /** After the last listener. One may be unlucky, but together they must lose no more than the documented share. */
+    void judgeFilters() {
+        int fitting = keptByFilters + lostToFilters;
+        if (lostToFilters > rules.filterLoss() * fitting) {
+            findings.add(REFUSALS_ARE_JUSTIFIED, "filters refused %d of heavy listeners' %d events that had room".formatted(lostToFilters, fitting));
         }
     }
 

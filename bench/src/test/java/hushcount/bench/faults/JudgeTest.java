@@ -303,6 +303,25 @@ class JudgeTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"false, 2, true", "false, 3, false", "true, 12, true", "true, 13, false"})
+    void filtersRefuseNoMoreThanTheirShareOfWhatHasRoom(boolean spaced, int capped, boolean allowed) {
+        Rules rules = new Rules(
+                Integer.MAX_VALUE,
+                spaced ? Rules.spaced(Collections.nCopies(Rules.LEVELS, 1.0 / 12)) : Rules.SQUARED,
+                600_000,
+                120_000,
+                false,
+                true,
+                List.of(new Kind(KEY, 1, 2_000, 2, false, 1, 0, 0, 2, 2)));
+        Story story = new Story().pastMidnight().oneEach(7, 200);
+        for (int event = 0; event < capped; event++) {
+            story.send(story.play(7, 10 + event), CAPPED);
+        }
+
+        assertThat(story.broken(rules)).isEqualTo(allowed ? Set.of() : Set.of(REFUSALS_ARE_JUSTIFIED));
+    }
+
+    @ParameterizedTest
     @MethodSource
     void aDoctoredHistoryFails(Promise promise, Consumer<Story> doctor) {
         Story story = new Story();
