@@ -2,10 +2,13 @@ package hushcount.simulation;
 
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
+import hushcount.privacy.KeyCodec;
 import hushcount.server.admin.Refusal;
 import hushcount.server.read.PrivacyReport;
 import hushcount.server.read.Release;
 import hushcount.server.read.Table;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads through any node, asks old questions again, and keeps the values for the {@link CountJudge}. */
@@ -33,13 +37,18 @@ final class Analyst {
 
     private record Cell(int minute, List<String> key, String column) {}
 
+    private static final int COPIES = 3;
+
     final Set<Value> values = new LinkedHashSet<>();
     final Set<Download> downloads = new LinkedHashSet<>();
 
     private final World world;
     private final Cluster cluster;
     private final Publications publications;
-    private final Map<Question, Answer> answers = new LinkedHashMap<>();
+
+    /** The first answer for each number of readable minutes. */
+    private final Map<Question, Map<Long, Answer>> answers = new LinkedHashMap<>();
+
     private final Map<Cell, Object> cells = new HashMap<>();
 
     Analyst(World world, Cluster cluster, Publications publications) {
@@ -76,6 +85,40 @@ final class Analyst {
                                 + view.standing(question.minute()));
             }
         }
+    }
+
+    /** In a cluster that is whole again, each of a shard's three copies must answer for every readable minute. */
+    void readEveryCopy() throws InterruptedException {
+        View view = cluster.freshView();
+        if (!view.topology().counters().stream().allMatch(shard -> shard.members().size() == COPIES)) {
+            throw new Stuck("a counter shard does not have three copies: " + view.topology().counters());
+        }
+        List<byte[]> keys = IntStream.range(0, Workload.TRACKS)
+                .mapToObj(number -> KeyCodec.encode(0, List.of(Workload.track(number), Workload.REGIONS.getFirst())))
+                .toList();
+        for (int minute : publications.minutes()) {
+            if (view.standing(minute) instanceof View.Published) {
+                for (int copy = 0; copy < COPIES; copy++) {
+                    readCopy(copy, minute, keys);
+                }
+            }
+        }
+    }
+
+    private void readCopy(int copy, int minute, List<byte[]> keys) throws InterruptedException {
+        cluster.insist("copy " + copy + " of " + Minutes.format(minute), () -> cluster.any().ask(api -> {
+            Release release = api.releases().at(minute);
+            return api.services().counter.reader()
+                    .lookUp(withOnlyCopy(release.view().topology(), copy), release.day(), keys, new int[] {minute})
+                    .get();
+        }));
+    }
+
+    private static Topology withOnlyCopy(Topology whole, int copy) {
+        List<Placement> counters = whole.counters().stream()
+                .map(shard -> Placement.on(List.of(shard.members().get(copy))))
+                .toList();
+        return new Topology(whole.version(), whole.roster(), whole.origin(), whole.ledgers(), counters, whole.tokens());
     }
 
     private void readOnce() {
@@ -124,9 +167,9 @@ final class Analyst {
             Release release = api.releases().at(question.minute());
             return read(question, release, question.ask(api, release));
         });
-        Answer first = answers.putIfAbsent(question, answer);
+        Answer first = answers.computeIfAbsent(question, _ -> new HashMap<>()).putIfAbsent(answer.readableMinutes(), answer);
         world.check(
-                first == null || first.equals(answer) || first.readableMinutes() != answer.readableMinutes(),
+                first == null || first.equals(answer),
                 Promise.P1_ONE_VALUE,
                 () -> question + " gave " + first + ", and then " + answer);
         if (question.kind() != Question.Kind.SUM && question.kind() != Question.Kind.PERIODS) {

@@ -4,7 +4,6 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.KeyCodec;
-import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -97,7 +96,7 @@ final class CountJudge {
         }
     }
 
-    /** Under exact caps an event is refused only if, on one of the days that it may have been judged on, it does not fit. */
+    /** Pacing and filters aside, an event is refused only if, on one of the days that it may have been judged on, it does not fit. */
     private void judgeRefusals(List<Play> own) {
         for (Play refused : own) {
             if (refused.capped
@@ -105,7 +104,7 @@ final class CountJudge {
                     && refused.minute == Play.NOT_COUNTED
                     && own.stream().noneMatch(play -> play.mayBeLost)) {
                 boolean fits = plans.values().stream()
-                        .allMatch(plan -> isExact(plan.calibration().parameters())
+                        .allMatch(plan -> !new Spending(plan.calibration(), 0, own).mayLoseWhatFits()
                                 && new Spending(
                                                 plan.calibration(),
                                                 0,
@@ -121,11 +120,6 @@ final class CountJudge {
                 world.check(!fits, Promise.P4_CAPS, () -> refused + " was capped, although it fits");
             }
         }
-    }
-
-    /** Pacing and the filters of large caps may refuse an event that fits. */
-    private static boolean isExact(Parameters parameters) {
-        return !parameters.caps().selfSet() && !parameters.hasLargeCaps(0);
     }
 
     private static List<Play> countedOn(int day, List<Play> plays) {

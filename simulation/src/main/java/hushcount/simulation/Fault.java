@@ -201,25 +201,35 @@ public enum Fault {
             node.start();
         }
     },
-    /** Ledgers split, and copies move. */
+    /** Copies move. */
     ADD_NODE {
         @Override
         void strike(Stage stage) throws InterruptedException {
             stage.cluster().addNode();
         }
     },
-    /** A node is drained, alive or dead. */
+    /** The cluster grows by over a third of its first size, so that its ledgers split. */
+    GROW {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            while (3 * stage.cluster().nodes.size() <= 4 * stage.world().scenario.nodes()) {
+                stage.cluster().addNode();
+            }
+        }
+    },
+    /** A live node is drained. */
+    DRAIN_NODE {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.cluster().remove(spareNode(stage.cluster()));
+        }
+    },
+    /** A dead node is drained. */
     REPLACE_NODE {
         @Override
         void strike(Stage stage) throws InterruptedException {
-            stage.cluster().settle();
-            SimulatedNode victim = stage.cluster().any();
-            if (stage.cluster().nodes.size() < 5) {
-                stage.cluster().addNode();
-            }
-            if (stage.world().random.nextBoolean()) {
-                victim.losePower();
-            }
+            SimulatedNode victim = spareNode(stage.cluster());
+            victim.losePower();
             stage.cluster().remove(victim);
         }
 
@@ -250,6 +260,16 @@ public enum Fault {
                             api.services().ingest.totals(api.services().ingest.today()));
         }
     };
+
+    /** Picks a node of a settled cluster, and adds another if the cluster is small. */
+    private static SimulatedNode spareNode(Cluster cluster) throws InterruptedException {
+        cluster.settle();
+        SimulatedNode node = cluster.any();
+        if (cluster.nodes.size() < 5) {
+            cluster.addNode();
+        }
+        return node;
+    }
 
     /** Those that lose nothing that was synced, and so may strike during this one. */
     List<Fault> mishaps() {

@@ -10,6 +10,7 @@ import java.util.Map;
  * @param maxLagSeconds from a minute's end until a node could serve it; 0 on a test clock
  * @param messagesPerNodeSecond sent and received by the busiest server
  * @param peersPerNode the most other processes that one server exchanged messages with
+ * @param hasSplit whether a ledger shard was split
  */
 public record Outcome(
         long trace,
@@ -21,4 +22,5 @@ public record Outcome(
         int checkedValues,
         double maxLagSeconds,
         double messagesPerNodeSecond,
-        int peersPerNode) {}
+        int peersPerNode,
+ boolean hasSplit) {}

@@ -19,7 +19,8 @@ final class Publications {
     private LongSupplier mostMillis = () -> Long.MAX_VALUE;
     private int nextMinute;
     private double maxLagSeconds;
-    private boolean hasAbandonedDays;
+    private long notBeforeMillis;
+    private boolean hasSplit;
 
     Publications(World world) {
         this.world = world;
@@ -32,7 +33,8 @@ final class Publications {
 
     void see(View view) {
         Publication published = view.progress().published();
-        hasAbandonedDays |= view.topology().origin().notBeforeMillis() > 0;
+        notBeforeMillis = Math.max(notBeforeMillis, view.topology().origin().notBeforeMillis());
+        hasSplit |= view.topology().ledgers().stream().anyMatch(shard -> shard.parent() != 0);
         if (published == null) {
             return;
         }
@@ -77,8 +79,13 @@ final class Publications {
         return maxLagSeconds;
     }
 
-    boolean hasAbandonedDays() {
-        return hasAbandonedDays;
+    /** Earlier events are late, since their day was abandoned; 0 if none was. */
+    long notBeforeMillis() {
+        return notBeforeMillis;
+    }
+
+    boolean hasSplit() {
+        return hasSplit;
     }
 
     private void note(DayPlan plan) {

@@ -36,8 +36,11 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
 
     private static final int PERIOD_MINUTES = 3;
 
-    /** A change rightly covers less once the day before has expired, or is lost. */
+    /** A change rightly covers less once the day before has expired, or is lost. 0 for a question without a period. */
     long readableMinutes(Release release) {
+        if (kind != Kind.LOOK_UP && kind != Kind.SUM && kind != Kind.RISERS) {
+            return 0;
+        }
         return IntStream.rangeClosed(minute - PERIOD_MINUTES, minute)
                 .filter(earlier -> release.view().standing(earlier) instanceof View.Published)
                 .count();

@@ -47,12 +47,15 @@ public record Scenario(
             "[privacy]\nepsilon = 20.0\n[caps]\npoints = 12\nper_key = 2\n[time]\nlateness = \"30m\"\n",
             "[privacy]\nepsilon = 20.0\nlookups = \"listed\"\n[caps]\npoints = 14\nper_key = 3\nper_hour = 9\nrepeats = \"spaced\"\n");
 
+    /** Growth is listed twice, since hardly anything else splits a ledger. */
+    private static final List<Fault> FAULTS = Stream.concat(Stream.of(Fault.values()), Stream.of(Fault.GROW)).toList();
+
     /** A small cluster with a hard life. Most pass a midnight. */
     public static Scenario of(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         boolean testClock = random.nextInt(3) > 0;
         int nodes = World.pick(random, List.of(3, 3, 3, 3, 4, 4, 5, 6));
-        List<Fault> faults = Stream.generate(() -> World.pick(random, List.of(Fault.values())))
+        List<Fault> faults = Stream.generate(() -> World.pick(random, FAULTS))
                 .limit(random.nextInt(2, 6))
                 .toList();
         return new Scenario(

@@ -108,6 +108,7 @@ public final class Simulation {
             awaitRelease();
             running = false;
             analyst.readAllAgain();
+            analyst.readEveryCopy();
         }
         return true;
     }
@@ -154,7 +155,8 @@ public final class Simulation {
                                 .max()
                                 .orElse(0)
                         / seconds,
-                cluster.everyNode.stream().mapToInt(SimulatedNode::peers).max().orElse(0));
+                cluster.everyNode.stream().mapToInt(SimulatedNode::peers).max().orElse(0),
+ publications.hasSplit());
     }
 
     /** Lets the nodes free their native memory. */

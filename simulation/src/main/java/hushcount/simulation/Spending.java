@@ -12,10 +12,17 @@ import java.util.stream.Collectors;
 final class Spending {
     private static final double ROUNDING = 1e-6;
 
-    /** Under caps that set themselves, a listener who asks for more than this part of the points may be thinned. */
+    /** Under caps that set themselves, a listener who asks for this part of the points may be thinned. */
     private static final int UNPACED_DIVISOR = 3;
 
+    /** Nobody is thinned before asking for this many points. */
+    private static final int UNPACED_POINTS = 40;
+
+    /** A listener with no more events has no filter, whatever tallies add. */
+    private static final int ALWAYS_EXACT_EVENTS = 120;
+
     private final Caps caps;
+    private final boolean hasLargeCaps;
     private final List<Double> levelShares;
     private final Collection<List<Play>> byKey;
     private final List<Play> plays;
@@ -23,6 +30,7 @@ final class Spending {
     Spending(Calibration calibration, int keyIndex, List<Play> plays) {
         this.plays = plays;
         caps = calibration.parameters().capsOf(keyIndex);
+        hasLargeCaps = calibration.parameters().hasLargeCaps(keyIndex);
         levelShares = calibration.levelShares();
         List<String> fields = calibration.parameters().keys().get(keyIndex).fields();
         byKey = plays.stream()
@@ -45,11 +53,20 @@ final class Spending {
 
     /** Whether they fit in every order and in any minutes, with no thinning. */
     boolean surelyFits() {
-        return fits((caps.selfSet() ? UNPACED_DIVISOR : 1)
-                        * byKey.stream()
-                                .mapToDouble(same -> (double) same.size() * same.size())
-                                .sum())
-                && (caps.perHour() == 0 || plays.size() <= caps.perHour());
+        return fits(mostPoints()) && !mayBePaced() && (caps.perHour() == 0 || plays.size() <= caps.perHour());
+    }
+
+    /** Whether pacing or the filter of large caps may refuse one of these events although it fits. */
+    boolean mayLoseWhatFits() {
+        return mayBePaced() || (hasLargeCaps && plays.size() > ALWAYS_EXACT_EVENTS);
+    }
+
+    private boolean mayBePaced() {
+        return caps.selfSet() && mostPoints() >= UNPACED_POINTS && UNPACED_DIVISOR * mostPoints() >= caps.points();
+    }
+
+    private double mostPoints() {
+        return byKey.stream().mapToDouble(same -> (double) same.size() * same.size()).sum();
     }
 
     private boolean fits(double points) {

@@ -64,10 +64,11 @@ final class VerdictJudge {
                     !play.toldCounted
                             && !wasAcknowledged
                             && minute >= firstUnpublished
+ && minute >= Minutes.of(leastMillis)
                             && leastMillis <= lateAfter
                             && time.mostMillis() >= earlyBefore;
                 case DUPLICATE -> true;
-                case LATE -> time.mostMillis() > lateAfter || publications.hasAbandonedDays();
+                case LATE -> time.mostMillis() > lateAfter || play.timeMillis < publications.notBeforeMillis();
                 case EARLY -> !wasAcknowledged && leastMillis < earlyBefore;
                 default -> !wasAcknowledged && verdict != Verdict.INVALID;
             };

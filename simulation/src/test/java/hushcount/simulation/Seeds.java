@@ -9,7 +9,8 @@ import java.util.stream.LongStream;
 final class Seeds {
     private static final int COUNT = 200;
 
-    private Seeds() {}
+    private int runs;
+    private int splits;
 
     static LongStream where(Predicate<Scenario> wanted) {
         return LongStream.range(0, COUNT).filter(seed -> wanted.test(Scenario.of(seed)));
@@ -19,10 +20,16 @@ final class Seeds {
         return Simulation.run(Scenario.of(seed), _ -> {});
     }
 
-    static void assertPromisesHold(long seed) {
+    void assertPromisesHold(long seed) {
         Outcome outcome = run(seed);
+        runs++;
+        splits += outcome.hasSplit() ? 1 : 0;
         assertThat(outcome.violations()).as("seed %d", seed).isEmpty();
         assertThat(outcome.countedEvents()).isPositive();
         assertThat(outcome.checkedValues()).isPositive();
+    }
+
+    void assertATenthSplit() {
+        assertThat(splits).as("seeds that split a ledger, of %d", runs).isGreaterThanOrEqualTo(runs / 10);
     }
 }
