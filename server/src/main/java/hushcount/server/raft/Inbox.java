@@ -40,6 +40,9 @@ final class Inbox {
     }
 
     CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) throws IOException {
+        if (isOutdated(request)) {
+            return laterTerm();
+        }
         admit(request);
         if (isTooFarBehind()) {
             throw new IOException("too many entries are waiting to be applied");
@@ -59,6 +62,9 @@ final class Inbox {
     }
 
     CompletableFuture<AppendEntriesReplyProto> heartbeat(AppendEntriesRequestProto request) throws IOException {
+        if (isOutdated(request)) {
+            return laterTerm();
+        }
         admit(request);
         return division.getRaftServer().appendEntriesAsync(request);
     }
@@ -134,6 +140,18 @@ final class Inbox {
         return unappliedWeight() > 2 * parts.snapshotter().weightLimit()
                 && division.getInfo().getLastAppliedIndex()
                         < division.getRaftLog().getLastCommittedIndex();
+    }
+
+    private boolean isOutdated(AppendEntriesRequestProto request) {
+        return request.getLeaderTerm() < parts.gate().floorTerm();
+    }
+
+    /** Makes the leader step down. If this replica was killed as a candidate, nobody else knows of its term. */
+    private CompletableFuture<AppendEntriesReplyProto> laterTerm() {
+        return CompletableFuture.completedFuture(AppendEntriesReplyProto.newBuilder()
+                .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+                .setTerm(parts.gate().floorTerm())
+                .build());
     }
 
     private void admit(AppendEntriesRequestProto request) throws IOException {

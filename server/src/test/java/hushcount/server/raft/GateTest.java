@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.peer.Peers;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,22 @@ class GateTest extends RaftContract {
             group.wipe(follower);
             group.start(follower);
             // With no new entry to reveal the loss.
+            group.awaitOpen(follower);
+            group.assertNothingLost();
+        }
+    }
+
+    /** A candidate saves its term before it asks for votes, so after a kill in between only its own disk knows it. */
+    @Test
+    void aReplicaThatReturnsWithALaterTermThanTheLeadersCatchesUp() throws Exception {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            String follower = group.others(group.leader()).getFirst();
+            group.stop(follower);
+            group.write(3, SMALL);
+            long term = group.status(group.leader()).term() + 1;
+            Files.writeString(group.files(follower, "raft-meta").getFirst(), "term=" + term + "\nvotedFor=" + follower + "\n");
+            group.start(follower);
             group.awaitOpen(follower);
             group.assertNothingLost();
         }

@@ -143,6 +143,9 @@ final class ModelVoter {
 
     /** The answer is the term, whether the log holds what came before the entries, its last index, and how far it could lead from. */
     CompletableFuture<byte[]> append(String sender, long term, ByteReader in, boolean heartbeat) {
+        if (term < gate.floorTerm()) {
+            return CompletableFuture.completedFuture(appendAnswer(gate.floorTerm(), false));
+        }
         if (!gate.admitsLeader(term)) {
             return CompletableFuture.failedFuture(new IOException("the replica is gated"));
         }
@@ -169,13 +172,16 @@ final class ModelVoter {
         if (fits) {
             commit(Math.min(leadersCommit, index));
         }
-        Supplier<byte[]> answer = () -> new ByteWriter()
-                .writeVarint(log.term())
+        return syncs ? sync().thenApply(_ -> appendAnswer(log.term(), fits)) : CompletableFuture.completedFuture(appendAnswer(log.term(), fits));
+    }
+
+    private byte[] appendAnswer(long term, boolean fits) {
+        return new ByteWriter()
+                .writeVarint(term)
                 .writeBoolean(fits)
                 .writeSignedVarint(log.lastIndex())
                 .writeSignedVarint(gate.isOpen() && !storesOnly ? appliedIndex : Integer.MIN_VALUE)
                 .toByteArray();
-        return syncs ? sync().thenApply(_ -> answer.get()) : CompletableFuture.completedFuture(answer.get());
     }
 
     /** The answer is the term, and whether the vote is given. */
