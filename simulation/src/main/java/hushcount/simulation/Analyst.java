@@ -90,8 +90,10 @@ final class Analyst {
     /** In a cluster that is whole again, each of a shard's three copies must answer for every readable minute. */
     void readEveryCopy() throws InterruptedException {
         View view = cluster.freshView();
-        if (!view.topology().counters().stream().allMatch(shard -> shard.members().size() == COPIES)) {
-            throw new Stuck("a counter shard does not have three copies: " + view.topology().counters());
+        if (!view.topology().counters().stream()
+                .allMatch(shard -> shard.members().size() == COPIES)) {
+            throw new Stuck("a counter shard does not have three copies: "
+                    + view.topology().counters());
         }
         List<byte[]> keys = IntStream.range(0, Workload.TRACKS)
                 .mapToObj(number -> KeyCodec.encode(0, List.of(Workload.track(number), Workload.REGIONS.getFirst())))
@@ -106,12 +108,18 @@ final class Analyst {
     }
 
     private void readCopy(int copy, int minute, List<byte[]> keys) throws InterruptedException {
-        cluster.insist("copy " + copy + " of " + Minutes.format(minute), () -> cluster.any().ask(api -> {
-            Release release = api.releases().at(minute);
-            return api.services().counter.reader()
-                    .lookUp(withOnlyCopy(release.view().topology(), copy), release.day(), keys, new int[] {minute})
-                    .get();
-        }));
+        cluster.insist(
+                "copy " + copy + " of " + Minutes.format(minute),
+                () -> cluster.any().ask(api -> {
+                    Release release = api.releases().at(minute);
+                    return api.services()
+                            .counter
+                            .reader()
+                            .lookUp(withOnlyCopy(release.view().topology(), copy), release.day(), keys, new int[] {
+                                minute
+                            })
+                            .get();
+                }));
     }
 
     private static Topology withOnlyCopy(Topology whole, int copy) {
@@ -167,7 +175,8 @@ final class Analyst {
             Release release = api.releases().at(question.minute());
             return read(question, release, question.ask(api, release));
         });
-        Answer first = answers.computeIfAbsent(question, _ -> new HashMap<>()).putIfAbsent(answer.readableMinutes(), answer);
+        Answer first =
+                answers.computeIfAbsent(question, _ -> new HashMap<>()).putIfAbsent(answer.readableMinutes(), answer);
         world.check(
                 first == null || first.equals(answer),
                 Promise.P1_ONE_VALUE,

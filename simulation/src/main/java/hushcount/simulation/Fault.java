@@ -212,7 +212,8 @@ public enum Fault {
     GROW {
         @Override
         void strike(Stage stage) throws InterruptedException {
-            while (3 * stage.cluster().nodes.size() <= 4 * stage.world().scenario.nodes()) {
+            while (3 * stage.cluster().nodes.size()
+                    <= 4 * stage.world().scenario.nodes()) {
                 stage.cluster().addNode();
             }
         }

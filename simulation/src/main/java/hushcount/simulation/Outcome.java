@@ -23,4 +23,4 @@ public record Outcome(
         double maxLagSeconds,
         double messagesPerNodeSecond,
         int peersPerNode,
- boolean hasSplit) {}
+        boolean hasSplit) {}

@@ -48,7 +48,8 @@ public record Scenario(
             "[privacy]\nepsilon = 20.0\nlookups = \"listed\"\n[caps]\npoints = 14\nper_key = 3\nper_hour = 9\nrepeats = \"spaced\"\n");
 
     /** Growth is listed twice, since hardly anything else splits a ledger. */
-    private static final List<Fault> FAULTS = Stream.concat(Stream.of(Fault.values()), Stream.of(Fault.GROW)).toList();
+    private static final List<Fault> FAULTS =
+            Stream.concat(Stream.of(Fault.values()), Stream.of(Fault.GROW)).toList();
 
     /** A small cluster with a hard life. Most pass a midnight. */
     public static Scenario of(long seed) {

@@ -156,7 +156,7 @@ public final class Simulation {
                                 .orElse(0)
                         / seconds,
                 cluster.everyNode.stream().mapToInt(SimulatedNode::peers).max().orElse(0),
- publications.hasSplit());
+                publications.hasSplit());
     }
 
     /** Lets the nodes free their native memory. */

@@ -66,7 +66,9 @@ final class Spending {
     }
 
     private double mostPoints() {
-        return byKey.stream().mapToDouble(same -> (double) same.size() * same.size()).sum();
+        return byKey.stream()
+                .mapToDouble(same -> (double) same.size() * same.size())
+                .sum();
     }
 
     private boolean fits(double points) {

@@ -64,7 +64,7 @@ final class VerdictJudge {
                     !play.toldCounted
                             && !wasAcknowledged
                             && minute >= firstUnpublished
- && minute >= Minutes.of(leastMillis)
+                            && minute >= Minutes.of(leastMillis)
                             && leastMillis <= lateAfter
                             && time.mostMillis() >= earlyBefore;
                 case DUPLICATE -> true;

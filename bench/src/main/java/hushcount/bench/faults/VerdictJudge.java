@@ -78,7 +78,8 @@ final class VerdictJudge {
                 .filter(account -> account.getKey().kind() == 0)
                 .map(Map.Entry::getValue)
                 .toList();
-        double mostFilterErrors = days.stream().mapToDouble(Spending::mostFilterErrors).sum();
+        double mostFilterErrors =
+                days.stream().mapToDouble(Spending::mostFilterErrors).sum();
         keptByFilters += days.stream().mapToInt(Spending::filteredEvents).sum();
         for (Fate fate : fates) {
             if (fate.attempts().stream().allMatch(attempt -> attempt.status() == Status.RETRY)) {
@@ -98,7 +99,7 @@ final class VerdictJudge {
             if (uncaused.contains(Status.CAPPED)) {
                 overstatedKeys.add(keys.of(fate.play())[0]);
                 if (overstatedKeys.size() <= mostFilterErrors) {
- lostToFilters++;
+                    lostToFilters++;
                     uncaused.remove(Status.CAPPED);
                 }
             }
@@ -112,7 +113,9 @@ final class VerdictJudge {
     void judgeFilters() {
         int fitting = keptByFilters + lostToFilters;
         if (lostToFilters > rules.filterLoss() * fitting) {
-            findings.add(REFUSALS_ARE_JUSTIFIED, "filters refused %d of heavy listeners' %d events that had room".formatted(lostToFilters, fitting));
+            findings.add(
+                    REFUSALS_ARE_JUSTIFIED,
+                    "filters refused %d of heavy listeners' %d events that had room".formatted(lostToFilters, fitting));
         }
     }
 

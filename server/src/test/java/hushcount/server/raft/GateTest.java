@@ -112,7 +112,8 @@ class GateTest extends RaftContract {
             group.stop(follower);
             group.write(3, SMALL);
             long term = group.status(group.leader()).term() + 1;
-            Files.writeString(group.files(follower, "raft-meta").getFirst(), "term=" + term + "\nvotedFor=" + follower + "\n");
+            Files.writeString(
+                    group.files(follower, "raft-meta").getFirst(), "term=" + term + "\nvotedFor=" + follower + "\n");
             group.start(follower);
             group.awaitOpen(follower);
             group.assertNothingLost();

@@ -172,7 +172,9 @@ final class ModelVoter {
         if (fits) {
             commit(Math.min(leadersCommit, index));
         }
-        return syncs ? sync().thenApply(_ -> appendAnswer(log.term(), fits)) : CompletableFuture.completedFuture(appendAnswer(log.term(), fits));
+        return syncs
+                ? sync().thenApply(_ -> appendAnswer(log.term(), fits))
+                : CompletableFuture.completedFuture(appendAnswer(log.term(), fits));
     }
 
     private byte[] appendAnswer(long term, boolean fits) {

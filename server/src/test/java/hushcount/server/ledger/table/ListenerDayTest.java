@@ -177,11 +177,14 @@ class ListenerDayTest {
 
     /** Each of the first events has the minute that it was counted in, unless it was capped or has expired. */
     private void assertMinutes(ListenerDay day, int events, boolean idsExpire, IntPredicate isHeld) {
-        IntPredicate isLive = event -> counted.get(event) && (!idsExpire || minuteFor(event) >= firstLiveMinute(events - 1));
-        assertThat(IntStream.range(0, events).filter(isHeld.and(isLive)).count()).isGreaterThan(10_000);
+        IntPredicate isLive =
+                event -> counted.get(event) && (!idsExpire || minuteFor(event) >= firstLiveMinute(events - 1));
+        assertThat(IntStream.range(0, events).filter(isHeld.and(isLive)).count())
+                .isGreaterThan(10_000);
         assertThat(IntStream.range(0, events)
                         .filter(isHeld)
-                        .filter(event -> Math.max(-1, minuteOf(day, event)) != (isLive.test(event) ? minuteFor(event) : -1)))
+                        .filter(event ->
+                                Math.max(-1, minuteOf(day, event)) != (isLive.test(event) ? minuteFor(event) : -1)))
                 .isEmpty();
     }
 
