@@ -129,10 +129,14 @@ record Administration(
                 throw new Refusal(409, "Node " + other.id() + " uses those ports already.");
             }
         }
-        Roster roster = new Roster(
-                old.roster().version() + 1,
-                plus(old.roster().nodes(), node),
-                old.roster().controller());
+        Roster roster = CellPlanner.arrange(
+                new Roster(
+                        old.roster().version() + 1,
+                        plus(old.roster().nodes(), node),
+                        old.roster().controller(),
+                        old.roster().cells()),
+                old.ledgers(),
+                state.policy().settings());
 
         return new Decision(
                 state.with(old.with(roster)),

@@ -33,13 +33,13 @@ final class Calendar {
         int minute = Minutes.of(nowMillis);
         Roster roster = Placements.firstRoster(genesis);
         List<NodeAddress> holders = roster.withoutSpared(genesis.nodes());
-        List<LedgerShard> ledgers = Placements.ledgers(holders, 1);
+        List<LedgerShard> ledgers = Placements.ledgers(roster, holders, 1);
         Topology topology = new Topology(
                 1,
                 roster,
                 origin(minute, 0, ledgers),
                 ledgers,
-                Placements.spread(holders, genesis.counterShards()),
+                Placements.spread(roster, holders, genesis.counterShards()),
                 genesis.tokens());
         Schedule schedule = new Schedule(1, minute, 0, List.of());
         Progress progress = new Progress(null, minute, minute - 1, genesis.onTestClock() ? nowMillis : 0, 0);
@@ -119,7 +119,7 @@ final class Calendar {
         // Nodes that kept running hold versions from the lost history, and accept only higher ones.
         long version = Math.max(state.version(), seenVersion) + (1L << 32);
         Topology lost = state.topology();
-        Roster roster = new Roster(version, lost.roster().nodes(), lost.roster().controller());
+        Roster roster = lost.roster().withVersion(version);
         Topology topology =
                 new Topology(version, roster, lost.origin(), lost.ledgers(), lost.counters(), lost.tokens());
         Schedule schedule = new Schedule(
@@ -154,7 +154,7 @@ final class Calendar {
         int minute = Minutes.firstOf(day + 1);
         // Ids from a history that was rolled back must not come again.
         int firstId = Math.max(state.policy().nextLedgerId(), (day + 1) * 10_000);
-        List<LedgerShard> ledgers = Placements.ledgers(usable, firstId);
+        List<LedgerShard> ledgers = Placements.ledgers(state.topology().roster(), usable, firstId);
         Topology old = state.topology();
         Progress progress = state.progress();
         Schedule days = state.schedule();

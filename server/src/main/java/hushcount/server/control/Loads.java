@@ -1,7 +1,9 @@
 package hushcount.server.control;
 
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.Cells;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,13 +25,24 @@ final class Loads {
                     node -> Math.round(node.load() / TOLERANCE))
             .thenComparingInt(Node::order);
 
-    private record Node(String id, String zone, int order, double load) {}
+    private record Node(String id, int cell, String zone, int order, double load) {}
 
     private final Map<String, Node> nodes = new HashMap<>();
-    private final Map<String, NavigableSet<Node>> zones = new HashMap<>();
+    private final Map<Integer, Map<String, NavigableSet<Node>>> zonesByCell = new HashMap<>();
+    private final Cells cells;
 
+    /** Without regard to cells. */
     Loads(List<NodeAddress> usable) {
-        usable.forEach(node -> put(new Node(node.id(), node.zone(), nodes.size(), 0)));
+        this(usable, Cells.single(usable));
+    }
+
+    Loads(List<NodeAddress> usable, Cells cells) {
+        this.cells = cells;
+        usable.forEach(node -> put(new Node(node.id(), cells.cellOf(node.id()), node.zone(), nodes.size(), 0)));
+    }
+
+    boolean isUsable(String id) {
+        return nodes.containsKey(id);
     }
 
     double of(String id) {
@@ -41,27 +54,52 @@ final class Loads {
     void add(String id, double weight) {
         Node node = nodes.get(id);
         if (node != null) {
-            zone(node.zone()).remove(node);
-            put(new Node(id, node.zone(), node.order(), node.load() + weight));
+            zone(node).remove(node);
+            put(new Node(id, node.cell(), node.zone(), node.order(), node.load() + weight));
         }
     }
 
     /** Places a new shard of weight 1. */
-    List<String> choose(int copies) {
+    List<String> choose(int cell, int copies) {
         List<String> members = new ArrayList<>();
         while (members.size() < copies) {
-            String node = best(members, candidate -> true).orElseThrow();
+            String node = best(cell, members, candidate -> true).orElseThrow();
             add(node, 1);
             members.add(node);
         }
         return List.copyOf(members);
     }
 
-    /** The allowed node to join these members: in the zone that they use least, and then the least loaded. */
+    /** The allowed node to join these members, preferably in the cell of the last. */
     Optional<String> best(List<String> members, Predicate<String> allowed) {
+        return best(cells.cellOfNewest(members), members, allowed);
+    }
+
+    /** The allowed node to join these members in a cell: in the zone that they use least, and then the least loaded. */
+    Optional<String> bestIn(int cell, List<String> members, Predicate<String> allowed) {
+        return bestOf(zonesByCell.getOrDefault(cell, Map.of()).values(), members, allowed);
+    }
+
+    /** Safety goes before the cell: a node outside it is chosen if none inside may be, or if it adds a zone. */
+    private Optional<String> best(int cell, List<String> members, Predicate<String> allowed) {
+        Optional<String> inside = bestIn(cell, members, allowed);
+        int sharing = inside.map(node -> sharingZone(node, members)).orElse(Integer.MAX_VALUE);
+        if (sharing == 0) {
+            return inside;
+        }
+        List<NavigableSet<Node>> everyZone = zonesByCell.values().stream()
+                .flatMap(zones -> zones.values().stream())
+                .toList();
+        return bestOf(everyZone, members, allowed)
+                .filter(node -> sharingZone(node, members) < sharing)
+                .or(() -> inside);
+    }
+
+    private Optional<String> bestOf(
+            Collection<NavigableSet<Node>> zones, List<String> members, Predicate<String> allowed) {
         Node best = null;
         int fewest = Integer.MAX_VALUE;
-        for (NavigableSet<Node> zone : zones.values()) {
+        for (NavigableSet<Node> zone : zones) {
             int sharing = sharingZone(zone.first().id(), members);
             for (Node node : zone) {
                 if (best != null && (sharing > fewest || (sharing == fewest && IDLEST_FIRST.compare(node, best) > 0))) {
@@ -95,10 +133,12 @@ final class Loads {
 
     private void put(Node node) {
         nodes.put(node.id(), node);
-        zone(node.zone()).add(node);
+        zone(node).add(node);
     }
 
-    private NavigableSet<Node> zone(String name) {
-        return zones.computeIfAbsent(name, _ -> new TreeSet<>(IDLEST_FIRST));
+    private NavigableSet<Node> zone(Node node) {
+        return zonesByCell
+                .computeIfAbsent(node.cell(), _ -> new HashMap<>())
+                .computeIfAbsent(node.zone(), _ -> new TreeSet<>(IDLEST_FIRST));
     }
 }

@@ -2,12 +2,14 @@ package hushcount.server.control;
 
 import hushcount.server.admin.NodeReport;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.Cells;
 import hushcount.server.view.Placement;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -43,7 +45,9 @@ final class Mover {
 
     private record Move(List<String> staying, String to) {}
 
+    private final Cells cells;
     private final Loads loads;
+    private final CellLoads cellLoads;
     private final NodeReports nodeReports;
     private final MemoryForecast forecast;
     private final Predicate<String> unwanted;
@@ -58,12 +62,15 @@ final class Mover {
      */
     Mover(
             List<NodeAddress> usable,
+            Cells cells,
             NodeReports nodeReports,
             MemoryForecast forecast,
             Predicate<String> unwanted,
             int copies,
             Throttle throttle) {
-        this.loads = new Loads(usable);
+        this.cells = cells;
+        this.loads = new Loads(usable, cells);
+        this.cellLoads = new CellLoads(cells, unwanted.negate());
         this.nodeReports = nodeReports;
         this.forecast = forecast;
         this.unwanted = unwanted;
@@ -74,6 +81,7 @@ final class Mover {
     /** Must be called for every shard before any move is chosen. */
     void count(Placement placement, Cargo cargo) {
         placement.target().forEach(node -> loads.add(node, cargo.weight()));
+        cellLoads.add(placement, cargo.weight());
     }
 
     /** The same, for every shard whose move, if it has one, can make progress. */
@@ -147,13 +155,20 @@ final class Mover {
     }
 
     /**
-     * Moves one copy if that spreads the shard over more zones, or leaves the nodes more even. Empty if no move would, and
+     * Moves one copy if that spreads the shard over more zones, brings it into one cell, or leaves the cells or the nodes more even. Empty if no move would, and
      * the same placement if the move must wait its turn.
      */
     Optional<Placement> balance(Placement placement, Cargo cargo) {
         List<String> members = placement.target();
         if (!isSteady(placement)) {
             return Optional.empty();
+        }
+        boolean straddles = cells.straddles(placement);
+        OptionalInt bound =
+                straddles ? OptionalInt.of(cells.cellOf(placement)) : cellLoads.evener(placement, cargo.weight());
+        Optional<Move> toCell = bound.isPresent() ? intoCell(members, bound.getAsInt(), cargo) : Optional.empty();
+        if (toCell.isPresent()) {
+            return Optional.of(start(placement, toCell.get(), cargo));
         }
         for (String from : members.stream()
                 .sorted(Comparator.comparingDouble(loads::of).reversed())
@@ -162,13 +177,29 @@ final class Mover {
             Optional<String> to = loads.best(staying, node -> !node.equals(from) && fits(node, cargo));
             if (to.isPresent()) {
                 int zoneGain = loads.sharingZone(from, staying) - loads.sharingZone(to.get(), staying);
-                boolean evener = loads.of(from) - loads.of(to.get()) > cargo.weight() + Loads.TOLERANCE;
+                boolean evener = !straddles
+                        && cells.cellOf(to.get()) == cells.cellOf(from)
+                        && loads.of(from) - loads.of(to.get()) > cargo.weight() + Loads.TOLERANCE;
                 if (zoneGain > 0 || (zoneGain == 0 && evener)) {
                     return Optional.of(start(placement, new Move(staying, to.get()), cargo));
                 }
             }
         }
         return Optional.empty();
+    }
+
+    /** The move of one more copy into a cell, if one costs the shard no zone. */
+    private Optional<Move> intoCell(List<String> members, int cell, Cargo cargo) {
+        return members.stream()
+                .filter(from -> cells.cellOf(from) != cell)
+                .sorted(Comparator.comparingDouble(loads::of).reversed())
+                .flatMap(from -> {
+                    List<String> staying = without(members, from);
+                    return loads.bestIn(cell, staying, node -> fits(node, cargo)).stream()
+                            .filter(to -> loads.sharingZone(to, staying) <= loads.sharingZone(from, staying))
+                            .map(to -> new Move(staying, to));
+                })
+                .findFirst();
     }
 
     private boolean isSteady(Placement placement) {
@@ -190,6 +221,7 @@ final class Mover {
                 placement.members(),
                 Stream.concat(move.staying().stream(), Stream.of(move.to())).toList());
         placement.target().forEach(node -> loads.add(node, -cargo.weight()));
+        cellLoads.add(placement, -cargo.weight());
         count(moving, cargo);
         countTraffic(moving, cargo);
         return moving;

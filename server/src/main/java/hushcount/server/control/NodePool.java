@@ -2,6 +2,7 @@ package hushcount.server.control;
 
 import hushcount.server.control.Mover.Throttle;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.Cells;
 import hushcount.server.view.Roster;
 import java.util.List;
 
@@ -11,6 +12,7 @@ final class NodePool {
     private final NodeReports nodeReports;
     private final List<NodeAddress> usable;
     private final List<NodeAddress> forShards;
+    private final Cells cells;
     private final int staying;
     private final MemoryForecast forecast;
 
@@ -27,6 +29,7 @@ final class NodePool {
                         .isPresent())
                 .toList();
         forShards = roster.withoutSpared(usable);
+        cells = Cells.of(roster);
         staying = roster.nodes().size() - state.policy().draining().size();
     }
 
@@ -37,6 +40,10 @@ final class NodePool {
     /** The usable nodes, less those that a large cluster keeps for its controller. */
     List<NodeAddress> forShards() {
         return forShards;
+    }
+
+    Cells cells() {
+        return cells;
     }
 
     /** How many a shard should have. */
@@ -50,11 +57,18 @@ final class NodePool {
     }
 
     Mover mover(Throttle throttle) {
-        return new Mover(forShards, nodeReports, forecast, this::isUnwanted, copies(), throttle);
+        return new Mover(forShards, cells, nodeReports, forecast, this::isUnwanted, copies(), throttle);
     }
 
     Mover controllerMover(Throttle throttle) {
-        return new Mover(usable, nodeReports, forecast, this::isLeaving, Placements.controllerSize(staying), throttle);
+        return new Mover(
+                usable,
+                Cells.single(usable),
+                nodeReports,
+                forecast,
+                this::isLeaving,
+                Placements.controllerSize(staying),
+                throttle);
     }
 
     boolean isUnwanted(String node) {

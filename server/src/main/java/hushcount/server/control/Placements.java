@@ -2,6 +2,7 @@ package hushcount.server.control;
 
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.Cells;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
@@ -16,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Where shards go at first: evenly, and with each shard's copies in different zones. */
+/** Where shards go at first: evenly, and with each shard's copies in one cell and in different zones. */
 final class Placements {
     static final int COPIES = 3;
     static final Comparator<LedgerShard> BY_RANGE =
@@ -33,26 +34,31 @@ final class Placements {
 
     static Roster firstRoster(Genesis genesis) {
         List<NodeAddress> nodes = genesis.nodes();
-        return new Roster(1, nodes, Placement.on(new Loads(nodes).choose(controllerSize(nodes.size()))));
+        Placement controller = Placement.on(new Loads(nodes).choose(0, controllerSize(nodes.size())));
+        return CellPlanner.arrange(new Roster(1, nodes, controller), List.of(), genesis.settings());
     }
 
-    static List<LedgerShard> ledgers(List<NodeAddress> nodes, int firstId) {
-        List<Placement> placements = spread(nodes, LEDGERS_PER_NODE * nodes.size());
+    static List<LedgerShard> ledgers(Roster roster, List<NodeAddress> nodes, int firstId) {
+        List<Placement> placements = spread(roster, nodes, LEDGERS_PER_NODE * nodes.size());
         List<HashRange> ranges = HashRange.ALL.split(placements.size());
         return IntStream.range(0, ranges.size())
                 .mapToObj(i -> new LedgerShard(firstId + i, ranges.get(i), placements.get(i), 0, 0, null))
                 .toList();
     }
 
-    static List<Placement> spread(List<NodeAddress> nodes, int shards) {
-        Loads loads = new Loads(nodes);
+    static List<Placement> spread(Roster roster, List<NodeAddress> nodes, int shards) {
+        Cells cells = Cells.of(roster);
+        Loads loads = new Loads(nodes, cells);
+        CellLoads cellLoads = new CellLoads(cells, loads::isUsable);
         Map<String, Integer> led = new HashMap<>();
         List<Placement> placements = new ArrayList<>();
         for (int shard = 0; shard < shards; shard++) {
-            List<String> members = new ArrayList<>(loads.choose(Math.min(COPIES, nodes.size())));
+            List<String> members =
+                    new ArrayList<>(loads.choose(cellLoads.idlest(1).orElse(0), Math.min(COPIES, nodes.size())));
             members.sort(Comparator.comparing(node -> led.getOrDefault(node, 0)));
             led.merge(members.getFirst(), 1, Integer::sum);
             placements.add(Placement.on(List.copyOf(members)));
+            cellLoads.add(placements.getLast(), 1);
         }
         return placements;
     }

@@ -89,10 +89,12 @@ final class Planner {
                 .filter(node ->
                         holders.contains(node.id()) || !policy.draining().contains(node.id()))
                 .toList();
-        Roster roster = nodes.equals(old.roster().nodes())
-                        && controller.equals(old.roster().controller())
-                ? old.roster()
-                : new Roster(old.roster().version() + 1, nodes, controller);
+        Roster arranged = CellPlanner.arrange(
+                new Roster(
+                        old.roster().version(), nodes, controller, old.roster().cells()),
+                ledgers,
+                policy.settings());
+        Roster roster = arranged.equals(old.roster()) ? old.roster() : arranged.withVersion(arranged.version() + 1);
         if (roster.equals(old.roster()) && ledgers.equals(old.ledgers()) && counters.equals(old.counters())) {
             return Optional.empty();
         }
@@ -245,7 +247,9 @@ final class Planner {
             List<String> idlestFirst =
                     members.stream().sorted(Comparator.comparingDouble(led::of)).toList();
             double weight = Placements.weight(shard);
+            // While it straddles two cells, the order of its copies says which it is bound for.
             if (!healthy(shard)
+                    || pool.cells().straddles(shard.placement())
                     || led.of(members.getFirst()) - led.of(idlestFirst.getFirst()) <= weight + Loads.TOLERANCE) {
                 return shard;
             }

@@ -82,7 +82,7 @@ public final class RosterKeeper {
                     + String.join(", ", old.controller().holders()));
         }
         // Higher than any roster that the lost members made after this node last heard from them.
-        Roster alone = new Roster(old.version() + (1L << 31), old.nodes(), Placement.on(List.of(self)));
+        Roster alone = new Roster(old.version() + (1L << 31), old.nodes(), Placement.on(List.of(self)), old.cells());
         AtomicFile.write(orderFile(file), ORDER_FORMAT, Json.write(alone.version()));
         AtomicFile.write(file, FORMAT, Json.write(alone));
     }

@@ -2,13 +2,20 @@ package hushcount.server.settings;
 
 import hushcount.privacy.Parameters;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's choices. Each day runs under the settings that were current when its plan was frozen.
  *
  * @param retentionDays how long a closed day stays readable; 0 keeps it for ever
+ * @param cellSize how many nodes a cell should have, from now on; null leaves it to the cluster
  */
-public record Settings(Parameters privacy, Duration lateness, Duration earliness, int retentionDays) {
+public record Settings(
+        Parameters privacy,
+        Duration lateness,
+        Duration earliness,
+        int retentionDays,
+        @Nullable Integer cellSize) {
     public static final Settings DEFAULT =
             new Settings(Parameters.DEFAULT, Duration.ofHours(1), Duration.ofMinutes(5), 0);
 
@@ -23,6 +30,19 @@ public record Settings(Parameters privacy, Duration lateness, Duration earliness
         if (retentionDays < 0) {
             throw new IllegalArgumentException("retention.days must be positive");
         }
+        if (cellSize != null && cellSize < 3) {
+            throw new IllegalArgumentException(
+                    "cluster.cell_size must be at least 3, since a cell holds all copies of a shard");
+        }
+    }
+
+    /** Settings that leave the cells to the cluster. */
+    public Settings(Parameters privacy, Duration lateness, Duration earliness, int retentionDays) {
+        this(privacy, lateness, earliness, retentionDays, null);
+    }
+
+    public Settings withCellSize(int nodes) {
+        return new Settings(privacy, lateness, earliness, retentionDays, nodes);
     }
 
     /** Refuses a budget that protects nobody, unless the cluster runs on a test clock. */

@@ -41,7 +41,8 @@ public final class SettingsToml {
             "rollups.points",
             "rollups.per_key",
             "rollups.repeats",
-            "retention.days");
+            "retention.days",
+            "cluster.cell_size");
 
     private SettingsToml() {}
 
@@ -54,7 +55,8 @@ public final class SettingsToml {
                 requireNonNullElse(time.duration("earliness"), Settings.DEFAULT.earliness()),
                 requireNonNullElse(
                         root.table("retention").positiveInteger("days", Integer.MAX_VALUE),
-                        Settings.DEFAULT.retentionDays()));
+                        Settings.DEFAULT.retentionDays()),
+                root.table("cluster").positiveInteger("cell_size", Integer.MAX_VALUE));
     }
 
     /**
@@ -125,6 +127,9 @@ public final class SettingsToml {
         }
         if (settings.retentionDays() > 0) {
             lines.addAll(List.of("\n[retention]", "days = " + settings.retentionDays()));
+        }
+        if (settings.cellSize() != null) {
+            lines.addAll(List.of("\n[cluster]", "cell_size = " + settings.cellSize()));
         }
         return String.join("\n", lines) + "\n";
     }

@@ -3,10 +3,32 @@ package hushcount.server.view;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
-/** The nodes, and which of them run the controller. Of two rosters, the one with the higher version is newer. */
-public record Roster(long version, List<NodeAddress> nodes, Placement controller) {
+/**
+ * The nodes, and which of them run the controller. Of two rosters, the one with the higher version is newer.
+ *
+ * @param cells each node is in one; see {@link Cells}. Stored format 1 names none, and all its nodes are one cell.
+ */
+public record Roster(long version, List<NodeAddress> nodes, Placement controller, List<List<String>> cells) {
+    public Roster {
+        cells = Objects.requireNonNullElseGet(cells, () -> oneCell(nodes));
+    }
+
+    /** One whose nodes are all one cell. */
+    public Roster(long version, List<NodeAddress> nodes, Placement controller) {
+        this(version, nodes, controller, oneCell(nodes));
+    }
+
+    private static List<List<String>> oneCell(List<NodeAddress> nodes) {
+        return List.of(nodes.stream().map(NodeAddress::id).toList());
+    }
+
+    public Roster withVersion(long changed) {
+        return new Roster(changed, nodes, controller, cells);
+    }
+
     /** Whether a node is kept free of shards, for the controller's sake. */
     public boolean spares(String node) {
         return Genesis.sparesController(nodes.size()) && controller.target().contains(node);

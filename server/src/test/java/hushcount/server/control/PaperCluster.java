@@ -54,10 +54,14 @@ final class PaperCluster {
     private long millis;
 
     PaperCluster(int nodes, int zones) {
+        this(nodes, zones, Settings.DEFAULT);
+    }
+
+    PaperCluster(int nodes, int zones, Settings settings) {
         List<NodeAddress> addresses =
                 IntStream.range(0, nodes).mapToObj(i -> node(i, zones)).toList();
         Genesis genesis = Genesis.create(
-                addresses, Settings.DEFAULT, List.of(Token.of("root", Role.OPERATOR, "secret")), START.toEpochMilli());
+                addresses, settings, List.of(Token.of("root", Role.OPERATOR, "secret")), START.toEpochMilli());
         state = Calendar.create(genesis, START.toEpochMilli());
         nodeReports.advance(0, state.topology().roster());
         freeze(START.toEpochMilli());

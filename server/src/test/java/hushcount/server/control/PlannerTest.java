@@ -229,7 +229,9 @@ class PlannerTest {
                         .mapToDouble(Placements::weight)
                         .sum())
                 .summaryStatistics();
-        assertThat(shares.getMax() / shares.getMin()).isLessThan(1.25);
+        assertThat(shares.getMax() / shares.getAverage()).isLessThan(1.1);
+        // The hundredth node gives one zone of one small cell a node more than the others have.
+        assertThat(shares.getMin() / shares.getAverage()).isGreaterThan(0.5);
         assertThat(topology.roster().nodes())
                 .allMatch(node -> topology.counters().stream().anyMatch(placement -> placement.heldBy(node.id())));
     }
