@@ -79,6 +79,18 @@ public final class CapChooser {
         return given == null ? settings : new CapChooser(settings, given, memory).choose(yesterday);
     }
 
+    /** A day of self-set caps with at least as many points as could have been chosen for it. */
+    static Parameters withMostPoints(Parameters day) {
+        Parameters most = day;
+        for (int step = Integer.highestOneBit(MOST_POINTS); step > 0; step /= 2) {
+            Caps caps = most.caps();
+            int points = Math.clamp(MOST_POINTS, caps.points(), caps.points() + step);
+            most = day.tryCaps(new Caps(points, caps.perKey(), 0, caps.repeats(), caps.selfSetting()))
+                    .orElse(most);
+        }
+        return most;
+    }
+
     private Parameters choose(@Nullable Yesterday yesterday) {
         Integer expected = given.expectedEvents();
         SelfSetting before = yesterday == null ? null : yesterday.caps.selfSetting();

@@ -1,9 +1,26 @@
 package hushcount.privacy;
 
+import java.util.HashMap;
+import java.util.Map;
+
 import java.util.List;
 
 /** A differential privacy guarantee for one listener. */
 public record Guarantee(double epsilon, double delta) {
+    /** What one day adds to the total. */
+    private record Charge(double multiplier, SamplerError samplerError) {
+        /** Self-set caps react to the day before, so they get the least noise and the largest error of any choice. */
+        static Charge of(Parameters day) {
+            if (!day.caps().selfSet()) {
+                Budget budget = Budget.of(day);
+                return new Charge(budget.multiplier(), budget.samplerError());
+            }
+            return new Charge(
+                    Accountant.multiplier(day.epsilon(), Budget.GAUSSIAN_DELTA * day.delta()),
+                    Budget.of(CapChooser.withMostPoints(day)).samplerError());
+        }
+    }
+
     /**
      * What these days add up to for a listener who is active on all of them. The deltas add, and epsilon grows about as
      * the square root of the number of days at first, because Gaussian mechanisms compose into one. Past an epsilon of about 30 the proof gives only the plain sum.
@@ -13,14 +30,11 @@ public record Guarantee(double epsilon, double delta) {
         SamplerError samplerError = SamplerError.NONE;
         double plainSum = 0;
         double delta = 0;
-        Budget budget = null;
-        for (int day = 0; day < days.size(); day++) {
-            Parameters parameters = days.get(day);
-            if (budget == null || !parameters.equals(days.get(day - 1))) {
-                budget = Budget.of(parameters);
-            }
-            precision += 1 / (budget.multiplier() * budget.multiplier());
-            samplerError = samplerError.plus(budget.samplerError());
+        Map<Parameters, Charge> charges = new HashMap<>();
+        for (Parameters parameters : days) {
+            Charge charge = charges.computeIfAbsent(parameters, Charge::of);
+            precision += 1 / (charge.multiplier * charge.multiplier);
+            samplerError = samplerError.plus(charge.samplerError);
             plainSum += parameters.epsilon();
             delta += parameters.delta();
         }

@@ -79,12 +79,26 @@ class AccountantTest {
     void daysComposeIntoOneGaussianMechanism() {
         assertThat(Guarantee.ofDays(List.of())).isEqualTo(new Guarantee(0, 0));
         assertThat(Guarantee.ofDays(List.of(Parameters.DEFAULT)).epsilon()).isBetween(1.999, 2.0);
-        Guarantee month = Guarantee.ofDays(Collections.nCopies(30, Parameters.DEFAULT));
+        Guarantee month = Guarantee.ofDays(Collections.nCopies(30, Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed())));
         assertThat(month.delta()).isCloseTo(3e-8, within(1e-20));
         // SciPy gives 11.809 without the sampler's reserve.
         assertThat(month.epsilon()).isBetween(11.809, 11.82);
         assertThat(Guarantee.ofDays(Collections.nCopies(365, Parameters.DEFAULT))
                         .epsilon())
                 .isEqualTo(730);
+    }
+
+    /** At epsilon 0.1 the budget refuses the most points that the chooser knows. */
+    @ParameterizedTest
+    @CsvSource({"2, 11.89, 11.91", "0.1, 0.5, 0.9"})
+    void theTotalOfSelfSetDaysHoldsWhateverCapsWereChosen(double epsilon, double least, double most) {
+        Parameters settings = Parameters.DEFAULT.withEpsilon(epsilon);
+        double total = Guarantee.ofDays(Collections.nCopies(30, settings)).epsilon();
+        assertThat(total).isBetween(least, most);
+        for (int points : new int[] {48, 190, 1000}) {
+            Parameters chosen = settings.withCaps(new Caps(points, 4, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS));
+            assertThat(Guarantee.ofDays(Collections.nCopies(30, chosen)).epsilon())
+                    .isEqualTo(total);
+        }
     }
 }
