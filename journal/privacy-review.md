@@ -112,8 +112,8 @@ test and no cluster, only a short calculation of the accountant that shares no c
 
 | | Finding | What was done |
 |---|---|---|
-| 1 | Under self-set caps a resend is not idempotent. A refused event that comes again adds to the demand, so it can change that listener's later verdicts and activity. Resends follow lost answers, and so load, to which the target adds. This is the kind of dependence that the first review's finding 3 removed from the tallies. | A1 now assumes the same resends in both worlds. **It stays open.** Remembering every refused id would undo the bounded state, and [demand from counted events alone](self-set-caps.md#what-to-measure) stops too early. Under fixed caps a refusal changes nothing that later verdicts read. |
-| 2 | Step 8 put the reported total within 0.1% of a bound for any choice of caps. That is the spread among caps that stay the same all month: 11.810 to 11.816. Caps that react need the least noise together with the largest sampler's error, which gives 11.90, and 22.61 for 90 days in place of 22.35. | It now says 0.8% and 1.2%. The reported total is unchanged. |
+| 1 | Under self-set caps a resend is not idempotent. A refused event that comes again adds to the demand, so it can change that listener's later verdicts and activity. Resends follow lost answers, and so load, to which the target adds. This is the kind of dependence that the first review's finding 3 removed from the tallies. | Closed: demand now comes [from remembered events alone](self-set-caps.md#resends), and A1 is as it was. |
+| 2 | Step 8 put the reported total within 0.1% of a bound for any choice of caps. That is the spread among caps that stay the same all month: 11.810 to 11.816. Caps that react need the least noise together with the largest sampler's error, which gives 11.90, and 22.61 for 90 days in place of 22.35. | `Guarantee` now reports the bound. |
 | 3 | The caps also depend on whether the activity can be read within 10 s, which depends on load. Analysts see the caps, so a delay can show in published values, not only in time. | Stated in step 8. Each day's own guarantee holds for any caps. |
 | 4 | "A capped event is sampled at most once" fails once its id has expired and it comes with a new time. The tiers' capacities bound the norm all the same. | Reworded. |
 

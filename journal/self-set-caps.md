@@ -23,8 +23,19 @@ epsilon near 0.1 cannot pay the sampler's reserve for the further tallies, and s
 | Listeners by their number of events | It misses repeats. The full-rate day's best points are five times its mean events. |
 | **Listeners by the points that they asked for** | Sixteen levels at 0.4% of the budget have a noise of 570 listeners. Chosen. |
 
-Demand counts refused events too, so a resend counts again. Estimating it from counted events alone, each weighted by its
-chance, would be idempotent, but it stops when the points are gone, just where the next day needs it.
+## Resends
+
+At first every event added to the demand, so a resent refusal added again and changed that listener's later verdicts.
+
+| Demand from | Outcome |
+|---|---|
+| All events, with every refused id remembered | Not built: it undoes the bounded state. |
+| Counted events, each weighted by one over its chance | Not built: it stops when the points are gone, just where the next day needs it. |
+| Counted events, and the tallies' sample of refusals, whose ids are remembered anyway | Too coarse. Past 2,000 refusals one sampled event stands for 1,024, and only 56% of listeners with a demand of 2,880 reached the level of 2,048. |
+| **Both: weighted counted events for the thinned ones, and the sample for those that did not fit** | Chosen. It needs no new state, and an unsampled refusal now writes nothing. |
+
+That left a second way for a resend to matter: the chance of being kept rises with the clock, so a thinned event could count on its second try.
+Self-set caps now judge an event at its own time. That also stops a backlog from looking like a burst.
 
 ## Where to put the caps
 

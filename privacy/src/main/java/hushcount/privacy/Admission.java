@@ -1,7 +1,6 @@
 package hushcount.privacy;
 
 import hushcount.privacy.CapRule.Fit;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -10,13 +9,18 @@ import java.util.stream.IntStream;
  * nothing.
  *
  * <p>The caller fills {@link #capStates} and {@link #keyStates} for an event that is no duplicate, and asks {@link #fit}.
- * Then it calls {@link #ask}, {@link #count} if the event fits, and {@link #tally}, and stores both arrays again. All
- * states are 0 when a day starts.
+ * If it fits, the caller calls {@link #count}. If not, and it is in the sample of refusals, the caller calls {@link
+ * #sampleRefusal} the first time that it sees the id. Only those two change the arrays, so a resend changes nothing. All
+ * states are 0 when a day starts. A fingerprint is evenly spread bits of the event's id.
  */
 public final class Admission {
-    /** Takes the events that are sampled for the {@link Tallies} of the main key or of a rollup. */
-    public interface TallySink {
+    /** Takes what an event adds to the reserved keys. */
+    public interface Sink {
+        /** The event is sampled for the {@link Tallies} of the main key or of a rollup. */
         void tally(int keyIndex, int tier);
+
+        /** The listener has reached a level of {@link Activity}. */
+        void reach(int level);
     }
 
     /** The listener's state for the day under each {@link CapRule}, the main key's first. */
@@ -26,17 +30,19 @@ public final class Admission {
     public final int[] keyStates;
 
     private final boolean paces;
+    private final boolean estimates;
     private final CapRule[] rules;
-    /** Empty on a day without estimates. */
+    /** Without estimates, pacing still needs the main key's sample. */
     private final TallyRule[] tallyRules;
 
     public Admission(Calibration calibration) {
         Parameters parameters = calibration.parameters();
         paces = parameters.caps().selfSet();
+        estimates = parameters.estimation().enabled();
         rules = IntStream.range(0, parameters.capRules())
                 .mapToObj(keyIndex -> new CapRule(calibration, keyIndex))
                 .toArray(CapRule[]::new);
-        tallyRules = IntStream.range(0, parameters.estimation().enabled() ? rules.length : 0)
+        tallyRules = IntStream.range(0, estimates ? rules.length : paces ? 1 : 0)
                 .mapToObj(keyIndex -> new TallyRule(parameters, keyIndex))
                 .toArray(TallyRule[]::new);
         capStates = new long[rules.length];
@@ -51,35 +57,70 @@ public final class Admission {
     /**
      * The event's verdict. It changes nothing.
      *
-     * @param fingerprint evenly spread bits of the event's id
+     * @param minute the one that the event would count in
+     * @param ownMinute that of its own time, which is negative before this day. Self-set caps judge by it, so that what
+     *     they refuse once they refuse whenever it comes again.
      */
-    public Fit fit(int minute, long fingerprint) {
-        return rules[0].pacedFit(capStates[0], keyStates, minute, fingerprint);
+    public Fit fit(int minute, int ownMinute, long fingerprint) {
+        return rules[0].pacedFit(
+                capStates[0], keyStates, paces ? Math.clamp(ownMinute, 0, minute) : minute, fingerprint);
     }
 
-    /** Whether {@link #ask} does anything. */
-    public boolean paces() {
-        return paces;
-    }
-
-    /** Adds the event to the listener's demand, and gives each level of {@link Activity} that this reaches. */
-    public void ask(int minute, IntConsumer levelReached) {
-        int level = rules[0].activityLevels(capStates[0]);
-        capStates[0] = rules[0].ask(capStates[0], keyStates, minute);
-        for (int reached = rules[0].activityLevels(capStates[0]); level < reached; level++) {
-            levelReached.accept(level);
+    /**
+     * Charges an event that fits, and returns a bit for each key index on which it counts.
+     *
+     * @param listenerHash evenly spread low bits, the same for all of the listener's events
+     */
+    public int count(int minute, long fingerprint, long listenerHash, Sink sink) {
+        if (paces) {
+            ask(minute, 1 / rules[0].chance(capStates[0], minute), sink);
         }
-    }
-
-    /** Charges an event that fits, and returns a bit for each key index on which it counts. */
-    public int count(int minute, long fingerprint) {
         int countedKeys = charge(0, minute);
         for (int rollup = 1; rollup < rules.length; rollup++) {
             Fit fit = rules[rollup].pacedFit(capStates[rollup], keyStates, minute, fingerprint);
-            capStates[rollup] = rules[rollup].ask(capStates[rollup], keyStates, minute);
+            capStates[rollup] = rules[rollup].ask(capStates[rollup], keyStates, minute, 1);
             countedKeys |= fit == Fit.FITS ? charge(rollup, minute) : 0;
         }
+        for (int index = 0; index < tallyRules.length; index++) {
+            int tier = (countedKeys >>> index & 1) == 0
+                    ? tierOfCapped(index, fingerprint)
+                    : tallyRules[index].tierOfCounted(
+                            CapRule.tallied(capStates[index]),
+                            fingerprint,
+                            CapRule.spent(capStates[index]),
+                            listenerHash);
+            tally(index, tier, sink);
+        }
         return countedKeys;
+    }
+
+    /** Whether a refused event is in the sample. One that is not never will be. */
+    public boolean samplesRefusal(long fingerprint) {
+        for (int index = 0; index < tallyRules.length; index++) {
+            if (tierOfCapped(index, fingerprint) != TallyRule.NO_TIER) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Tallies a refused event, which is missing from every rollup too. Unless it was thinned, it adds to the demand. */
+    public void sampleRefusal(int minute, long fingerprint, Sink sink) {
+        int mainTier = paces ? tierOfCapped(0, fingerprint) : TallyRule.NO_TIER;
+        if (mainTier != TallyRule.NO_TIER && rules[0].fit(capStates[0], keyStates, minute) != Fit.FITS) {
+            ask(minute, (double) tallyRules[0].stride(mainTier), sink);
+        }
+        for (int index = 0; index < tallyRules.length; index++) {
+            tally(index, tierOfCapped(index, fingerprint), sink);
+        }
+    }
+
+    private void ask(int minute, double events, Sink sink) {
+        int level = rules[0].activityLevels(capStates[0]);
+        capStates[0] = rules[0].ask(capStates[0], keyStates, minute, events);
+        for (int reached = rules[0].activityLevels(capStates[0]); level < reached; level++) {
+            sink.reach(level);
+        }
     }
 
     private int charge(int index, int minute) {
@@ -87,34 +128,19 @@ public final class Admission {
         return rules[index].advanceKeys(keyStates, minute);
     }
 
-    /** Whether {@link #tally} would take a refused event. If so, the caller remembers its id, to tally it only once. */
-    public boolean talliesRefusal(long fingerprint) {
-        for (int index = 0; index < tallyRules.length; index++) {
-            if (tallyRules[index].tierOfCapped(CapRule.tallied(capStates[index]), fingerprint) != TallyRule.NO_TIER) {
-                return true;
-            }
-        }
-        return false;
+    private int tierOfCapped(int index, long fingerprint) {
+        return tallyRules[index].tierOfCapped(CapRule.tallied(capStates[index]), fingerprint);
     }
 
-    /**
-     * Offers an event to each key's tallies.
-     *
-     * @param countedKeys the answer of {@link #count}, or 0 for a refused event, which is missing from every rollup too
-     * @param fingerprint evenly spread bits of the event's id
-     * @param listenerHash evenly spread low bits, the same for all of the listener's events
-     */
-    public void tally(int countedKeys, long fingerprint, long listenerHash, TallySink sink) {
-        for (int index = 0; index < tallyRules.length; index++) {
-            TallyRule rule = tallyRules[index];
-            int tallied = CapRule.tallied(capStates[index]);
-            int tier = (countedKeys >>> index & 1) != 0
-                    ? rule.tierOfCounted(tallied, fingerprint, CapRule.spent(capStates[index]), listenerHash)
-                    : rule.tierOfCapped(tallied, fingerprint);
-            if (tier != TallyRule.NO_TIER) {
-                capStates[index] = rule.usesUpCapacity(tier) ? CapRule.afterTally(capStates[index]) : capStates[index];
-                sink.tally(index, tier);
-            }
+    private void tally(int index, int tier, Sink sink) {
+        if (tier == TallyRule.NO_TIER) {
+            return;
+        }
+        if (tallyRules[index].usesUpCapacity(tier)) {
+            capStates[index] = CapRule.afterTally(capStates[index]);
+        }
+        if (estimates) {
+            sink.tally(index, tier);
         }
     }
 }

@@ -82,19 +82,22 @@ public final class CapRule {
     /** {@link #fit}, after which {@link Pacing} may still refuse the event for want of points. */
     Fit pacedFit(long listener, int[] keyStates, int minute, long fingerprint) {
         Fit fit = fit(listener, keyStates, minute);
-        return paced
-                        && fit == Fit.FITS
-                        && !Pacing.keeps(pacing(listener), spent(listener), budget, minute, fingerprint, firstKey)
+        return paced && fit == Fit.FITS && !Pacing.keeps(chance(listener, minute), fingerprint, firstKey)
                 ? Fit.POINTS
                 : fit;
     }
 
-    /** The listener's state after an event has asked for its points, whether it gets them or not. */
-    long ask(long listener, int[] keyStates, int minute) {
+    /** That {@link Pacing} keeps an event which fits. */
+    double chance(long listener, int minute) {
+        return Pacing.chance(pacing(listener), spent(listener), budget, minute);
+    }
+
+    /** The listener's state after so many events like this one have asked for their points, whether they get them or not. */
+    long ask(long listener, int[] keyStates, int minute, double events) {
         if (!paced || plays(keyStates[firstKey]) >= perKey) {
             return listener;
         }
-        long asked = Pacing.ask(pacing(listener), cost(keyStates, minute), minute);
+        long asked = Pacing.ask(pacing(listener), (long) (events * cost(keyStates, minute)), minute);
         return (listener & ~HOURS_MASK) | asked << LATEST_SHIFT;
     }
 

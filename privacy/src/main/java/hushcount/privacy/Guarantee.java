@@ -1,9 +1,8 @@
 package hushcount.privacy;
 
 import java.util.HashMap;
-import java.util.Map;
-
 import java.util.List;
+import java.util.Map;
 
 /** A differential privacy guarantee for one listener. */
 public record Guarantee(double epsilon, double delta) {

@@ -5,7 +5,9 @@ package hushcount.privacy;
  * and reads nothing but that listener's own state, so the caps' bound holds whatever it does.
  *
  * <p>The state is the listener's <i>demand</i>, the points that the day's events have asked for, whether they got them
- * or not, and the time of the first. It takes 27 bits, and is 0 before that event.
+ * or not, and the time of the first. It takes 27 bits, and is 0 before that event. It is estimated from the events whose
+ * ids a ledger remembers, so that a resend adds nothing: a kept event stands for the thinned ones, and a sampled refusal
+ * for those that did not fit.
  */
 final class Pacing {
     private static final int DEMAND_BITS = 20;
@@ -41,23 +43,29 @@ final class Pacing {
     }
 
     /**
-     * Whether an event is kept. A thinned listener's chance is the points left over those that the rest of the day would
-     * ask for at the pace so far. It only falls within a minute, so sending a thinned event again at once gains nothing.
+     * The chance that an event which fits is kept. A thinned listener's is the points left over those that the rest of the
+     * day would ask for at the pace so far. For a given minute it only falls as the state moves on, so a thinned event
+     * stays thinned.
      *
      * @param budget the day's points, in thousandths, as {@code spent} is
-     * @param fingerprint a keyed hash of the listener and the event's id
      */
-    static boolean keeps(int state, long spent, long budget, int minute, long fingerprint, int keyIndex) {
+    static double chance(int state, long spent, long budget, int minute) {
         long demand = (long) demand(state) * KeySpec.UNITS;
         if (demand(state) < FREE_POINTS || FREE_PART * demand < budget) {
-            return true;
+            return 1;
         }
         int elapsed = Math.max(0, minute - (state >>> DEMAND_BITS) * START_STEP_MINUTES);
         long left = budget - spent;
         long wanted = demand * (Tree.MINUTES - minute);
-        return wanted <= FAR * left * (elapsed + PATIENT_MINUTES)
-                || lot(fingerprint, keyIndex) * wanted
-                        < (left * (elapsed + SILENT_MINUTES * budget / Math.max(budget, demand))) << CHANCE_BITS;
+        if (wanted <= FAR * left * (elapsed + PATIENT_MINUTES)) {
+            return 1;
+        }
+        return Math.min(1, (double) (left * (elapsed + SILENT_MINUTES * budget / Math.max(budget, demand))) / wanted);
+    }
+
+    /** @param fingerprint a keyed hash of the listener and the event's id */
+    static boolean keeps(double chance, long fingerprint, int keyIndex) {
+        return lot(fingerprint, keyIndex) < chance * (1 << CHANCE_BITS);
     }
 
     /** Mixed anew for each key index, so that neither a rollup's thinning nor a tally's sample follows the main key's. */

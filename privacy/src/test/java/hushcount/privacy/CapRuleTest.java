@@ -4,7 +4,6 @@ import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.CapRule.Fit;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +22,7 @@ class CapRuleTest {
         final Calibration calibration;
         final Admission admission;
         final SplittableRandom ids = new SplittableRandom(1);
-        final List<Integer> levels = new ArrayList<>();
+        final Additions additions = new Additions();
         final Map<List<Integer>, Integer> states = new HashMap<>();
         final Map<List<Integer>, int[]> counts = new HashMap<>();
 
@@ -35,15 +34,21 @@ class CapRuleTest {
         Fit play(int minute, int... keys) {
             Arrays.setAll(admission.keyStates, index -> states.getOrDefault(List.of(index, keys[index]), 0));
             long fingerprint = ids.nextLong();
-            Fit fit = admission.fit(minute, fingerprint);
-            admission.ask(minute, levels::add);
-            int countedKeys = fit == Fit.FITS ? admission.count(minute, fingerprint) : 0;
+            Fit fit = admission.fit(minute, minute, fingerprint);
+            int countedKeys = additions.offer(admission, minute, fingerprint, 0);
             for (int index = 0; index < keys.length; index++) {
                 states.put(List.of(index, keys[index]), admission.keyStates[index]);
                 counts.computeIfAbsent(List.of(index, keys[index]), _ -> new int[MINUTES])[minute] +=
                         countedKeys >>> index & 1;
             }
             return fit;
+        }
+
+        /** Each level of the activity, as often as the listener has added to it. */
+        IntStream levels() {
+            return IntStream.range(0, Activity.LEVELS)
+                    .flatMap(level -> IntStream.generate(() -> level)
+                            .limit(Arrays.stream(additions.activity[level]).sum()));
         }
 
         int counted(int keyIndex, int key) {
@@ -152,14 +157,14 @@ class CapRuleTest {
     void aListenerReachesEachLevelOfActivityOnceAndOnlyUnderSelfSetCaps() {
         Listener paced = new Listener(Fixtures.plain(Caps.DEFAULT));
         Listener fixed = new Listener(Fixtures.plain(Caps.DEFAULT.fixed()));
-        IntStream.range(0, 100).forEach(key -> List.of(paced, fixed).forEach(listener -> listener.play(0, key)));
-        assertThat(paced.levels).containsExactly(0, 1, 2, 3, 4);
-        assertThat(fixed.levels).isEmpty();
+        IntStream.range(0, 100).forEach(key -> List.of(paced, fixed).forEach(listener -> listener.play(1400, key)));
+        assertThat(paced.levels()).containsExactly(0, 1, 2, 3, 4);
+        assertThat(fixed.levels()).isEmpty();
         for (int event = 0; event < 1_200_000; event++) {
-            paced.admission.keyStates[0] = 0;
-            paced.admission.ask(event % MINUTES, paced.levels::add);
+            paced.admission.setPlays(0, 3, MINUTES - 1);
+            paced.additions.offer(paced.admission, event % MINUTES, paced.ids.nextLong(), 0);
         }
-        assertThat(paced.levels)
+        assertThat(paced.levels())
                 .containsExactlyElementsOf(
                         IntStream.range(0, Activity.LEVELS).boxed().toList());
     }

@@ -153,7 +153,8 @@ class EstimatorTest {
 
     @Test
     void pacedCountsAreNotSaturatedHoweverFewAreCounted() {
-        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT), 3240, 1e7);
+        // The usual sample of listeners would put an evening hour 7% off by chance.
+        SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT), 3240, 1e7, 20_000);
         Estimate total = day.total(MINUTES - 1);
         assertThat(total.refusedPercent()).isGreaterThan(90);
         assertThat(total.saturated()).isFalse();

@@ -17,15 +17,14 @@ class PacingTest {
     private static final int LISTENERS = 200;
 
     private final SplittableRandom random = new SplittableRandom(1);
+    private final Additions additions = new Additions();
 
     /** Plays a new track, which is the listener's second on its key of any rollup. Returns the keys that count it. */
-    private static int play(Admission admission, int minute, long id) {
+    private int play(Admission admission, int minute, long id) {
         for (int key = 0; key < admission.keyStates.length; key++) {
             admission.setPlays(key, key == 0 ? 0 : 1, key == 0 ? 0 : minute);
         }
-        boolean fits = admission.fit(minute, id) == Fit.FITS;
-        admission.ask(minute, _ -> {});
-        return fits ? admission.count(minute, id) : 0;
+        return additions.offer(admission, minute, id, 0);
     }
 
     /** By hour, one key's mean counted events of listeners who play steadily from an hour until midnight. */
@@ -74,13 +73,26 @@ class PacingTest {
     }
 
     @Test
-    void aThinnedEventThatIsSentAgainAtOnceStaysThinned() {
+    void aThinnedEventStaysThinnedWheneverItIsSentAgain() {
         Admission admission = new Admission(Calibration.of(Parameters.DEFAULT));
         long[] thinned =
                 random.longs(500).filter(id -> play(admission, 100, id) == 0).toArray();
 
         assertThat(CapRule.spent(admission.capStates[0])).isLessThan(100_000);
-        assertThat(Arrays.stream(thinned).mapToInt(id -> play(admission, 100, id)))
-                .containsOnly(0);
+        assertThat(Arrays.stream(thinned).mapToObj(id -> admission.fit(MINUTES - 1, 100, id)))
+                .containsOnly(Fit.POINTS);
+    }
+
+    @Test
+    void theRememberedEventsGiveTheDemandOfAll() {
+        Admission admission = new Admission(Calibration.of(Parameters.DEFAULT));
+        for (int listener = 0; listener < LISTENERS; listener++) {
+            Arrays.fill(admission.capStates, 0);
+            IntStream.range(0, 2 * MINUTES).forEach(event -> play(admission, event / 2, random.nextLong()));
+        }
+
+        int below = Activity.levelsOf(2 * MINUTES) - 1;
+        assertThat(Arrays.stream(additions.activity[below]).sum()).isGreaterThan(LISTENERS * 3 / 4);
+        assertThat(Arrays.stream(additions.activity[below + 1]).sum()).isLessThan(LISTENERS / 4);
     }
 }

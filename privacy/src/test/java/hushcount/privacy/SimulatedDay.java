@@ -25,19 +25,19 @@ final class SimulatedDay {
     private final Estimator estimator;
 
     SimulatedDay(Calibration calibration, int meanEvents, double listeners) {
-        this(calibration, meanEvents, listeners, Fixtures.DAY);
+        this(calibration, meanEvents, listeners, SAMPLE);
     }
 
-    /** The day decides the noise. */
-    SimulatedDay(Calibration calibration, int meanEvents, double listeners, int day) {
+    SimulatedDay(Calibration calibration, int meanEvents, double listeners, int sample) {
         List<byte[]> tallyKeys = Tallies.keys(calibration.parameters(), 0, List.of());
-        long[][] tallies = new long[tallyKeys.size()][MINUTES];
-        long[][] activity = new long[Activity.LEVELS][MINUTES];
+        Additions additions = new Additions();
+        long[][] tallies = Arrays.copyOf(additions.tallies, tallyKeys.size());
+        long[][] activity = additions.activity;
         long[] all = new long[MINUTES];
         long[] counted = new long[MINUTES];
         SplittableRandom random = new SplittableRandom(1);
         Admission admission = new Admission(calibration);
-        for (int listener = 0; listener < SAMPLE; listener++) {
+        for (int listener = 0; listener < sample; listener++) {
             Arrays.fill(admission.capStates, 0);
             long hash = random.nextLong();
             double gap =
@@ -45,17 +45,12 @@ final class SimulatedDay {
             for (double time = random.nextDouble(gap); time < MINUTES; time += gap) {
                 int minute = (int) time;
                 admission.keyStates[0] = 0;
-                long id = random.nextLong();
-                boolean fits = admission.fit(minute, id) == CapRule.Fit.FITS;
-                admission.ask(minute, level -> activity[level][minute]++);
-                int countedKeys = fits ? admission.count(minute, id) : 0;
                 all[minute]++;
-                counted[minute] += countedKeys;
-                admission.tally(countedKeys, id, hash, (_, tier) -> tallies[tier][minute]++);
+                counted[minute] += additions.offer(admission, minute, random.nextLong(), hash);
             }
         }
-        Publisher publisher = new Publisher(new DayPlan(day, calibration, Fixtures.SECRET));
-        double scale = listeners / SAMPLE;
+        Publisher publisher = new Publisher(new DayPlan(Fixtures.DAY, calibration, Fixtures.SECRET));
+        double scale = listeners / sample;
         raw = running(all, scale * KEY_SHARE);
         counts = Fixtures.published(publisher, Fixtures.key(1), running(counted, scale * KEY_SHARE));
         Arrays.fill(all, 0, EVENING, 0);

@@ -18,11 +18,23 @@ class TallyRuleTest {
     private long[] tallies(Admission admission, int events, double repeats, LongSupplier fingerprints) {
         long[] tallies = new long[TallyRule.tiers(RuleVersions.NEWEST)];
         long hash = random.nextLong();
+        Admission.Sink sink = new Admission.Sink() {
+            @Override
+            public void tally(int keyIndex, int tier) {
+                tallies[tier]++;
+            }
+
+            @Override
+            public void reach(int level) {}
+        };
         Arrays.fill(admission.capStates, 0);
         for (int event = 0; event < events; event++) {
             admission.keyStates[0] = event > 0 && random.nextDouble() < repeats ? admission.keyStates[0] : 0;
-            int countedKeys = admission.fit(0, 0) == CapRule.Fit.FITS ? admission.count(0, 0) : 0;
-            admission.tally(countedKeys, fingerprints.getAsLong(), hash, (_, tier) -> tallies[tier]++);
+            if (admission.fit(0, 0, 0) == CapRule.Fit.FITS) {
+                admission.count(0, fingerprints.getAsLong(), hash, sink);
+            } else {
+                admission.sampleRefusal(0, fingerprints.getAsLong(), sink);
+            }
         }
         return tallies;
     }
@@ -66,6 +78,8 @@ class TallyRuleTest {
     @Test
     void nothingIsTalliedWithoutEstimates() {
         assertThat(tallies(new Admission(Calibration.of(Fixtures.plain())), 500, 0, () -> 0))
+                .containsOnly(0);
+        assertThat(tallies(new Admission(Calibration.of(Fixtures.plain(Caps.DEFAULT))), 500, 0, () -> 0))
                 .containsOnly(0);
     }
 }

@@ -60,6 +60,8 @@ public final class Trial implements Bounding {
         Admission admission = admissions.get();
         Arrays.fill(admission.capStates, 0);
         int followed = keyIndex();
+        long listenerHash = diary.listenerHash();
+        Recorder recorder = new Recorder();
         int[] mainStates = followed == 0 ? keyStates : new int[diary.size()];
         for (int event = 0; event < diary.size(); event++) {
             int minute = diary.minute(event);
@@ -68,18 +70,35 @@ public final class Trial implements Bounding {
             Arrays.fill(admission.keyStates, 0);
             admission.keyStates[0] = mainStates[diary.firstOnMainKey(event)];
             admission.keyStates[followed] = keyStates[diary.firstOnKey(event)];
-            boolean fits = admission.fit(minute, fingerprint) == CapRule.Fit.FITS;
-            admission.ask(minute, level -> activity.incrementAndGet(level * MINUTES + minute));
-            int countedKeys = fits ? admission.count(minute, fingerprint) : 0;
+            recorder.minute = minute;
+            recorder.key = diary.key(event);
+            int countedKeys = 0;
+            if (admission.fit(minute, minute, fingerprint) == CapRule.Fit.FITS) {
+                countedKeys = admission.count(minute, fingerprint, listenerHash, recorder);
+            } else {
+                admission.sampleRefusal(minute, fingerprint, recorder);
+            }
             counted[event] = (countedKeys >>> followed & 1) != 0;
             mainStates[diary.firstOnMainKey(event)] = admission.keyStates[0];
             keyStates[diary.firstOnKey(event)] = admission.keyStates[followed];
-            int group = population.groupOf(diary.key(event));
-            admission.tally(countedKeys, fingerprint, diary.listenerHash(), (keyIndex, tier) -> {
-                if (keyIndex == followed) {
-                    tallies.incrementAndGet((tiers() * group + tier) * MINUTES + minute);
-                }
-            });
+        }
+    }
+
+    /** Notes what the event in hand adds to the reserved keys. */
+    private final class Recorder implements Admission.Sink {
+        int minute;
+        long key;
+
+        @Override
+        public void tally(int keyIndex, int tier) {
+            if (keyIndex == keyIndex()) {
+                tallies.incrementAndGet((tiers() * population.groupOf(key) + tier) * MINUTES + minute);
+            }
+        }
+
+        @Override
+        public void reach(int level) {
+            activity.incrementAndGet(level * MINUTES + minute);
         }
     }
 

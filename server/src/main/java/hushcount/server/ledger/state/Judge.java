@@ -18,14 +18,13 @@ import hushcount.wire.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives events their verdicts, and counts those that pass. It reads a block of events, has the tables fetch what all of
  * them need, and then decides each in order.
  */
-final class Judge {
+final class Judge implements Admission.Sink {
     private final Genesis.HashKey countKey;
     private final Days days;
     private final Outflow outflow;
@@ -48,11 +47,9 @@ final class Judge {
     private int rowlessCount;
     private int openMinute;
     private final ByteWriter tallyKey = new ByteWriter();
-    private final Admission.TallySink tallies = this::tally;
-    private final IntConsumer activity = this::addActivity;
     private final List<byte[]> activityKeys = Activity.keys();
     private final long[] activityHashes;
-    /** The event that {@link #tallies} or {@link #activity} is told about. */
+    /** The event that {@link #tally} or {@link #reach} is told about. */
     private int charging;
 
     private boolean lackedRoom;
@@ -173,22 +170,22 @@ final class Judge {
         Admission admission = book.admission;
         charging = event;
         table.readStates(admission);
-        CapRule.Fit fit = admission.fit(minuteOfDay, block.id(event));
+        int ownMinute = Minutes.of(times[event]) - (minutes[event] - minuteOfDay);
+        CapRule.Fit fit = admission.fit(minuteOfDay, ownMinute, block.id(event));
         boolean fits = fit == CapRule.Fit.FITS;
-        boolean talliedRefusal = !fits && admission.talliesRefusal(block.id(event)) && !table.wasTallied();
-        if ((fits || talliedRefusal || admission.paces()) && !hasRoom(event)) {
+        if (!fits && (!admission.samplesRefusal(block.id(event)) || table.wasTallied())) {
+            return verdictFor(fit);
+        }
+        if (!hasRoom(event)) {
             return Verdict.RETRY;
         }
-        admission.ask(minuteOfDay, activity);
         if (!fits) {
-            if (talliedRefusal) {
-                admission.tally(0, block.id(event), block.listenerHash(event), tallies);
-                table.noteTallied(minuteOfDay);
-            }
+            admission.sampleRefusal(minuteOfDay, block.id(event), this);
+            table.noteTallied(minuteOfDay);
             table.writeStates(admission, 0, minuteOfDay);
             return verdictFor(fit);
         }
-        int countedKeys = admission.count(minuteOfDay, block.id(event));
+        int countedKeys = admission.count(minuteOfDay, block.id(event), block.listenerHash(event), this);
         if (minutes[event] == openMinute) {
             rowlessKeys[rowlessCount] = countedKeys;
             rowless[rowlessCount++] = event;
@@ -197,7 +194,6 @@ final class Judge {
                 keys.count(event, Integer.numberOfTrailingZeros(left), minutes[event], outflow);
             }
         }
-        admission.tally(countedKeys, block.id(event), block.listenerHash(event), tallies);
         table.writeStates(admission, countedKeys, minuteOfDay);
         return Verdict.COUNTED;
     }
@@ -229,7 +225,8 @@ final class Judge {
         return lacked;
     }
 
-    private void tally(int keyIndex, int tier) {
+    @Override
+    public void tally(int keyIndex, int tier) {
         CompiledDayRules book = Objects.requireNonNull(eventBooks[charging]);
         tallyKey.clear();
         tallyKey.writeByte(Tallies.indexOfTier(tier, keyIndex, false));
@@ -248,7 +245,8 @@ final class Judge {
         outflow.add(minute, hash, tallyKey.array(), 0, tallyKey.size());
     }
 
-    private void addActivity(int level) {
+    @Override
+    public void reach(int level) {
         byte[] key = activityKeys.get(level);
         outflow.add(minutes[charging], activityHashes[level], key, 0, key.length);
     }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.Estimation;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
@@ -22,9 +23,12 @@ import hushcount.wire.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerTest {
     private static final long T0 = Minutes.startMillis(NOON);
@@ -138,6 +142,41 @@ class LedgerTest {
                         .flatMap(chunk -> Fixtures.slices(chunk).stream())
                         .toList()))
                 .containsEntry(Tallies.ALL_CAPPED + ":", 1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.01})
+    void resendingRefusedEventsChangesNoVerdictAndNoRowUnderSelfSetCaps(double estimateShare) {
+        Parameters parameters = Parameters.DEFAULT.withEstimation(new Estimation(estimateShare, List.of()));
+        assertThat(heavyHours(parameters, true)).isEqualTo(heavyHours(parameters, false));
+    }
+
+    /** The first verdicts and the rows of a listener who plays 200 tracks an hour, and may resend all that were refused. */
+    private List<?> heavyHours(Parameters parameters, boolean resending) {
+        ledger.close();
+        ledger = Fixtures.emptyLedger(Fixtures.origin(NOON, 0));
+        chunks.clear();
+        ledger.apply(new Entry(List.of(new DayRules(DAY, Calibration.of(parameters), 12 * HOUR, 0)), T0, 0, List.of()));
+        SplittableRandom random = new SplittableRandom(1);
+        List<Verdict> verdicts = new ArrayList<>();
+        List<Event> refused = new ArrayList<>();
+        for (long time = T0; time < T0 + 11 * HOUR; time += HOUR / 200) {
+            Event event = new Event(1, random.nextLong(), time, "t" + random.nextInt(150));
+            verdicts.addAll(judge(time, event));
+            if (verdicts.getLast() != Verdict.COUNTED) {
+                refused.add(event);
+            }
+            if (resending && verdicts.size() % 100 == 0) {
+                assertThat(judge(time, refused.toArray(Event[]::new))).doesNotContain(Verdict.COUNTED);
+            }
+        }
+        judge(T0 + 11 * HOUR);
+        assertThat(refused).hasSizeGreaterThan(2000);
+        return List.of(
+                verdicts,
+                Fixtures.sums(chunks.stream()
+                        .flatMap(chunk -> Fixtures.slices(chunk).stream())
+                        .toList()));
     }
 
     @Test

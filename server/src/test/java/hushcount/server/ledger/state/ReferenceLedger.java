@@ -89,19 +89,25 @@ final class ReferenceLedger {
                 new Holder(day.day(), event.user(), ""), _ -> new long[admission.capStates.length]);
         Arrays.setAll(admission.capStates, index -> states[index]);
         Arrays.setAll(admission.keyStates, index -> keyStates.getOrDefault(keys.get(index), 0));
-        CapRule.Fit fit = admission.fit(Minutes.ofDay(minute), event.id());
-        admission.ask(Minutes.ofDay(minute), level -> count(minute, Activity.KEY_INDEX + ":" + level));
+        Admission.Sink sink = new Admission.Sink() {
+            @Override
+            public void tally(int keyIndex, int tier) {
+                addTally(event, day, minute, keyIndex, tier);
+            }
+
+            @Override
+            public void reach(int level) {
+                count(minute, Activity.KEY_INDEX + ":" + level);
+            }
+        };
+        int ofDay = Minutes.ofDay(minute);
+        CapRule.Fit fit = admission.fit(ofDay, Minutes.of(event.timeMillis()) - Minutes.firstOf(day.day()), event.id());
         boolean fits = fit == CapRule.Fit.FITS;
-        int countedKeys = fits ? admission.count(Minutes.ofDay(minute), event.id()) : 0;
-        if (fits
-                || (admission.talliesRefusal(event.id())
-                        && talliedAsCapped.putIfAbsent(new Holder(day.day(), event.user(), "" + event.id()), minute)
-                                == null)) {
-            admission.tally(
-                    countedKeys,
-                    event.id(),
-                    event.listenerHash(),
-                    (keyIndex, tier) -> tally(event, day, minute, keyIndex, tier));
+        int countedKeys = fits ? admission.count(ofDay, event.id(), event.listenerHash(), sink) : 0;
+        if (!fits
+                && admission.samplesRefusal(event.id())
+                && talliedAsCapped.putIfAbsent(new Holder(day.day(), event.user(), "" + event.id()), minute) == null) {
+            admission.sampleRefusal(ofDay, event.id(), sink);
         }
         Arrays.setAll(states, index -> admission.capStates[index]);
         if (!fits) {
@@ -117,7 +123,7 @@ final class ReferenceLedger {
         return new Ruling(Verdict.COUNTED, minute);
     }
 
-    private void tally(Event event, DayRules day, int minute, int keyIndex, int tier) {
+    private void addTally(Event event, DayRules day, int minute, int keyIndex, int tier) {
         Parameters parameters = day.calibration().parameters();
         List<List<String>> groups = new ArrayList<>(List.of(List.of()));
         if (parameters.estimation().groups(parameters.keys().get(keyIndex))) {

@@ -23,6 +23,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ListenerDayTest {
+    private static final Admission.Sink UNHEARD = new Admission.Sink() {
+        @Override
+        public void tally(int keyIndex, int tier) {}
+
+        @Override
+        public void reach(int level) {}
+    };
+
     private static final Parameters LARGE = Parameters.DEFAULT.withCaps(new Caps(20_000, 9, 0, Repeats.SPACED));
     private static final HashRange UPPER = HashRange.ALL.split(2).getLast();
 
@@ -232,9 +240,9 @@ class ListenerDayTest {
     private boolean count(ListenerDay day, EventBlock event, int minute) {
         turnTo(day, event);
         day.readStates(admission);
-        boolean fits = admission.fit(minute, 0) == CapRule.Fit.FITS;
+        boolean fits = admission.fit(minute, minute, 0) == CapRule.Fit.FITS;
         if (fits) {
-            day.writeStates(admission, admission.count(minute, 0), minute);
+            day.writeStates(admission, admission.count(minute, 0, 0, UNHEARD), minute);
         } else {
             day.noteTallied(minute);
         }

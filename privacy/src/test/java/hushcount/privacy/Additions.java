@@ -1,0 +1,33 @@
+package hushcount.privacy;
+
+import static hushcount.privacy.Tree.MINUTES;
+
+/** Offers events to an admission, each once and on time, and keeps what they add to the reserved keys. */
+final class Additions implements Admission.Sink {
+    /** Of the main key, by tier and minute. */
+    final long[][] tallies = new long[TallyRule.tiers(RuleVersions.NEWEST)][MINUTES];
+    /** By level and minute. */
+    final long[][] activity = new long[Activity.LEVELS][MINUTES];
+
+    private int minute;
+
+    /** Returns a bit for each key index that counts the event. */
+    int offer(Admission admission, int eventMinute, long fingerprint, long listenerHash) {
+        minute = eventMinute;
+        if (admission.fit(minute, minute, fingerprint) == CapRule.Fit.FITS) {
+            return admission.count(minute, fingerprint, listenerHash, this);
+        }
+        admission.sampleRefusal(minute, fingerprint, this);
+        return 0;
+    }
+
+    @Override
+    public void tally(int keyIndex, int tier) {
+        tallies[tier][minute] += keyIndex == 0 ? 1 : 0;
+    }
+
+    @Override
+    public void reach(int level) {
+        activity[level][minute]++;
+    }
+}
