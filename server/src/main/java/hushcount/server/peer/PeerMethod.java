@@ -15,6 +15,7 @@ public final class PeerMethod {
     public static final int RAFT_TAKE_OVER = 13;
     public static final int RAFT_STANDING = 14;
     public static final int RAFT_OFFER_SNAPSHOT = 15;
+    public static final int RAFT_DESCRIBE_SNAPSHOT = 19;
 
     public static final int OPEN_FILES = 20;
     public static final int READ_FILE = 21;

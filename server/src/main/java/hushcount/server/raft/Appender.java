@@ -153,13 +153,13 @@ final class Appender extends LogAppenderBase {
     }
 
     private void sendBatch() throws RaftLogIOException {
-        RaftLog log = getRaftLog();
+        EntryLog log = (EntryLog) getRaftLog();
         long next = getFollower().getNextIndex();
         long end = log.getNextIndex();
         TermIndex previous = getPrevious(next);
         List<LogEntryProto> entries = new ArrayList<>();
         for (long bytes = 0; next + entries.size() < end && bytes < BATCH_BYTES; ) {
-            LogEntryProto entry = log.get(next + entries.size());
+            LogEntryProto entry = log.read(next + entries.size());
             if (entry == null) {
                 break;
             }

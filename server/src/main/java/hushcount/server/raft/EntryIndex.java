@@ -12,6 +12,9 @@ final class EntryIndex {
     /** Beyond this, a slow follower's or machine's entries are read back from the disk. */
     private static final long MOST_CACHED_BYTES = 16 << 20;
 
+    /** An entry costs about this much heap and replay time, however small it is. */
+    private static final int ENTRY_WEIGHT_BYTES = 1024;
+
     /** One entry. It has its place before it loses its cached bytes. */
     static final class Slot {
         final LogEntryHeader header;
@@ -19,7 +22,14 @@ final class EntryIndex {
         volatile @Nullable LogEntryProto cached;
         volatile LogWriter.@Nullable Place place;
 
-        private Slot(LogEntryProto entry) {
+        /** The weights of all the entries before this one, and with it, since the run began. */
+        private final long weightBefore;
+
+        private final long weightThrough;
+
+        private Slot(LogEntryProto entry, long weightBefore, int bytes) {
+            this.weightBefore = weightBefore;
+            weightThrough = weightBefore + ENTRY_WEIGHT_BYTES + bytes;
             header = LogEntryHeader.valueOf(entry);
             cached = entry;
         }
@@ -64,12 +74,20 @@ final class EntryIndex {
         return List.copyOf(slots.subList(start, Math.clamp(to - first, start, slots.size())));
     }
 
-    synchronized Slot add(LogEntryProto entry) {
+    /** About the bytes of the entries that exist after one index and up to another. */
+    synchronized long weightBetween(long after, long through) {
+        Slot oldest = get(Math.max(after + 1, first));
+        Slot newest = get(Math.min(through, next() - 1));
+        return oldest == null || newest == null ? 0 : Math.max(0, newest.weightThrough - oldest.weightBefore);
+    }
+
+    /** @param bytes of the whole entry, which may be given as an outline */
+    synchronized Slot add(LogEntryProto entry, int bytes) {
         if (slots.isEmpty()) {
             first = entry.getIndex();
             firstCached = first;
         }
-        slots.add(new Slot(entry));
+        slots.add(new Slot(entry, slots.isEmpty() ? 0 : slots.getLast().weightThrough, bytes));
         cachedBytes += entry.getSerializedSize();
         return slots.getLast();
     }

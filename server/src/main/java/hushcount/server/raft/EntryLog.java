@@ -1,8 +1,11 @@
 package hushcount.server.raft;
 
+import static org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase.STATEMACHINELOGENTRY;
+
 import hushcount.server.raft.EntryIndex.Slot;
+import hushcount.server.store.DamagedFileException;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +31,7 @@ final class EntryLog extends RaftLogBase {
     private static final RaftLogMetrics NO_METRICS = _ -> {};
 
     private final RaftServer.Division division;
-    private final LogFiles files;
+    private final ReplicaFiles replicaFiles;
     private final EntryIndex index;
     private final DiskQueue disk;
 
@@ -40,7 +43,7 @@ final class EntryLog extends RaftLogBase {
                 () -> parts.files().snapshotLabel().position().getIndex(),
                 properties);
         this.division = division;
-        this.files = parts.files().log();
+        this.replicaFiles = parts.files();
         this.index = new EntryIndex(getSnapshotIndex());
         this.disk = new DiskQueue(parts, health, () -> {
             synced.run();
@@ -51,9 +54,9 @@ final class EntryLog extends RaftLogBase {
     @Override
     protected void openImpl(long snapshotIndex, Consumer<LogEntryProto> reader) throws IOException {
         disk.runNow(writer -> {
-            for (LogSegment segment : files.segments()) {
+            for (LogSegment segment : replicaFiles.log().segments()) {
                 writer.adopt(segment, (entry, place) -> {
-                    Slot slot = index.add(entry);
+                    Slot slot = index.add(entry, place.length());
                     slot.place = place;
                     synced(slot);
                     index.evictBefore(Long.MAX_VALUE);
@@ -93,8 +96,18 @@ final class EntryLog extends RaftLogBase {
         return index.between(from, to).stream().map(slot -> slot.header).toArray(LogEntryHeader[]::new);
     }
 
+    /** For Ratis, which passes every committed entry to the driver. A proposal that has left memory comes as an outline. */
     @Override
     public @Nullable LogEntryProto get(long at) throws RaftLogIOException {
+        Slot slot = index.get(at);
+        return slot != null && slot.cached == null && slot.header.getLogEntryBodyCase() == STATEMACHINELOGENTRY
+                ? LogSegment.outline(slot.header.getTerm(), at)
+                : read(at);
+    }
+
+    /** The whole entry, or null if the log does not hold it. */
+    @Nullable
+    LogEntryProto read(long at) throws RaftLogIOException {
         checkLogState();
         Slot slot = index.get(at);
         LogEntryProto cached = slot == null ? null : slot.cached;
@@ -106,6 +119,9 @@ final class EntryLog extends RaftLogBase {
             return place == null ? null : place.read(at);
         } catch (IOException e) {
             if (slot.equals(index.get(at))) {
+                if (e instanceof DamagedFileException || e instanceof NoSuchFileException) {
+                    replicaFiles.suspectDamage();
+                }
                 throw new RaftLogIOException(e);
             }
             return null; // purged or truncated meanwhile
@@ -117,7 +133,7 @@ final class EntryLog extends RaftLogBase {
         checkLogState();
         try (var _ = writeLock()) {
             validateLogEntry(entry);
-            Slot slot = index.add(entry);
+            Slot slot = index.add(entry, entry.getSerializedSize());
             disk.add(writer -> slot.place = writer.write(entry), () -> synced(slot));
             return slot.synced;
         }
@@ -154,6 +170,11 @@ final class EntryLog extends RaftLogBase {
         return done;
     }
 
+    /** About the bytes of the entries that it holds after one index and up to another. */
+    long weightBetween(long after, long through) {
+        return index.weightBetween(after, through);
+    }
+
     /** Ends the open segment, so that it can be deleted. Returns an index that no entry written so far is beyond. */
     long closeSegment() throws IOException {
         disk.runNow(LogWriter::closeSegment);
@@ -169,7 +190,7 @@ final class EntryLog extends RaftLogBase {
             index.removeThrough(covered.getLast().last());
         }
         for (LogSegment segment : covered) {
-            Files.delete(segment.file());
+            segment.delete();
         }
     }
 
@@ -203,7 +224,7 @@ final class EntryLog extends RaftLogBase {
 
     @Override
     public EntryWithData getEntryWithData(long at) throws RaftLogIOException {
-        return newEntryWithData(Objects.requireNonNull(get(at)), null);
+        return newEntryWithData(Objects.requireNonNull(read(at)), null);
     }
 
     @Override

@@ -31,7 +31,8 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
         VOTE(PeerMethod.RAFT_VOTE),
         TAKE_OVER(PeerMethod.RAFT_TAKE_OVER),
         STANDING(PeerMethod.RAFT_STANDING),
-        OFFER_SNAPSHOT(PeerMethod.RAFT_OFFER_SNAPSHOT);
+        OFFER_SNAPSHOT(PeerMethod.RAFT_OFFER_SNAPSHOT),
+        DESCRIBE_SNAPSHOT(PeerMethod.RAFT_DESCRIBE_SNAPSHOT);
 
         final int number;
 
@@ -73,6 +74,10 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
         return send(Method.STANDING, node, withNumber(leastTerm))
                 .thenApply(reply -> Optional.of(ReplicaStanding.decode(reply)))
                 .exceptionally(_ -> Optional.empty());
+    }
+
+    CompletableFuture<SnapshotFacts> snapshotOf(String node) {
+        return send(Method.DESCRIBE_SNAPSHOT, node, withNumber(0)).thenApply(SnapshotFacts::decode);
     }
 
     /** Tells a follower that the entries it needs are gone, and that it can copy this node's snapshot. */

@@ -27,8 +27,6 @@ final class Inbox {
     /** Ratis cannot take two batches at once. */
     private final Semaphore batchTurn = new Semaphore(1);
 
-    private final UnappliedBytes unapplied = new UnappliedBytes();
-
     /** After a restart, the floor's term does this job. */
     private long borrowedVoteTerm;
 
@@ -132,7 +130,8 @@ final class Inbox {
     }
 
     long unappliedWeight() {
-        return unapplied.weightAfter(division.getInfo().getLastAppliedIndex());
+        return ((EntryLog) division.getRaftLog())
+                .weightBetween(division.getInfo().getLastAppliedIndex(), Long.MAX_VALUE);
     }
 
     /** A slow follower falls behind and later copies a snapshot. With nothing committed to apply, it must take more. */
@@ -168,9 +167,6 @@ final class Inbox {
                 && division.getRaftLog().getFlushIndex() >= last;
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && !holds) {
             throw new IllegalStateException("the entries cannot be acknowledged now");
-        }
-        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
-            unapplied.add(request.getEntriesList());
         }
         return reply;
     }

@@ -1,5 +1,7 @@
 package hushcount.server.raft;
 
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.DirectOutput;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -8,9 +10,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -18,9 +23,12 @@ import org.apache.ratis.server.protocol.TermIndex;
 /** The files of a log, term and vote, which are checked and mended before every start. Its monitor guards the writer. */
 final class LogFiles {
     private static final String VOTE_FILE = "raft-meta";
+    private static final String DRAFT_FILE = "segment.tmp";
     private static final String MEMBERS_FILE = "raft-meta.conf";
     /** Puts a lone survivor's log ahead of any that the lost members may come back with. */
     private static final long TERM_LEAP = 1 << 20;
+
+    private static final LogSegment.Visitor UNSEEN = (_, _, _) -> {};
 
     interface Quarantine {
         /** Moves the file away, and returns where to. */
@@ -33,10 +41,15 @@ final class LogFiles {
         this.directory = directory;
     }
 
-    /** Leaves only synced, closed segments that continue the snapshot without a gap. Returns the last entry. */
-    TermIndex recover(SnapshotLabel snapshot, Quarantine quarantine) throws IOException {
-        Directories.create(directory);
-        TermIndex last = keepWhatContinues(snapshot.position(), quarantine);
+    /**
+     * Leaves only synced, closed segments that continue the snapshot without a gap. Returns the last entry.
+     *
+     * @param readsAll whether it also checks the segments that have a summary
+     */
+    TermIndex recover(SnapshotLabel snapshot, boolean readsAll, Quarantine quarantine) throws IOException {
+        Files.deleteIfExists(Directories.create(directory).resolve(DRAFT_FILE));
+        TermIndex last = keepWhatContinues(snapshot.position(), readsAll, quarantine);
+        deleteStraySummaries();
         // Ratis keeps these two without checksums. The snapshot knows the members, and the gate covers a lost vote.
         Files.deleteIfExists(directory.resolve(MEMBERS_FILE));
         if (snapshot.membersEntry().hasConfigurationEntry()) {
@@ -63,12 +76,40 @@ final class LogFiles {
                 .setConfigurationEntry(members)
                 .build();
         writeTerm(term);
-        Path draft = directory.resolve("segment.tmp");
-        try (var output = Files.newOutputStream(draft)) {
-            LogSegment.writeRecord(entry, LogSegment.writeHeader(output), 0, output);
+        writeSegment(List.of(entry));
+    }
+
+    /** Rewrites the first segment of a recovered log without the entries up to an index. Recovery ends it after a crash. */
+    void trimThrough(long index) throws IOException {
+        for (LogSegment segment : segments()) {
+            if (segment.first() <= index) {
+                List<LogEntryProto> entries = new ArrayList<>();
+                if (!segment.read((entry, _, _) -> entries.add(entry)).whole()) {
+                    throw new DamagedFileException(segment.file(), "it has changed since it was checked");
+                }
+                entries.removeIf(entry -> entry.getIndex() <= index);
+                writeSegment(entries);
+                segment.delete();
+                Directories.sync(directory);
+            }
+        }
+    }
+
+    private void writeSegment(List<LogEntryProto> entries) throws IOException {
+        Path draft = directory.resolve(DRAFT_FILE);
+        try (var output = new DirectOutput(draft)) {
+            LogSegment.writeHeader(output);
+            for (LogEntryProto entry : entries) {
+                LogSegment.writeRecord(entry, (int) output.size(), 0, output);
+            }
+            output.finish();
         }
         Directories.sync(draft);
-        Directories.move(draft, LogSegment.closed(directory, index, index).file());
+        long first = entries.getFirst().getIndex();
+        Directories.move(
+                draft,
+                LogSegment.closed(directory, first, entries.getLast().getIndex())
+                        .file());
     }
 
     LogWriter writer(int segmentBytes) {
@@ -80,12 +121,14 @@ final class LogFiles {
         Directories.sync(directory);
     }
 
-    private TermIndex keepWhatContinues(TermIndex snapshot, Quarantine quarantine) throws IOException {
+    private TermIndex keepWhatContinues(TermIndex snapshot, boolean readsAll, Quarantine quarantine)
+            throws IOException {
         TermIndex last = snapshot;
         List<LogSegment> segments = segments();
         for (int i = 0; i < segments.size(); i++) {
             LogSegment segment = segments.get(i);
-            if (segment.last() < snapshot.getIndex()) {
+            LogSegment trimmed = LogSegment.closed(directory, snapshot.getIndex() + 1, segment.last());
+            if (segment.last() < snapshot.getIndex() || (!segment.equals(trimmed) && segments.contains(trimmed))) {
                 Files.delete(segment.file());
                 continue;
             }
@@ -95,7 +138,7 @@ final class LogFiles {
                 quarantine.setAside(segment.file(), "the entries before it are missing");
                 continue;
             }
-            LogSegment.Contents contents = segment.read((_, _, _) -> {});
+            LogSegment.Contents contents = readsAll ? segment.read(UNSEEN) : segment.skim(UNSEEN);
             List<TermIndex> entries = contents.entries();
             if (entries.stream()
                     .anyMatch(entry -> entry.getIndex() == snapshot.getIndex() && !entry.equals(snapshot))) {
@@ -113,10 +156,21 @@ final class LogFiles {
                 Files.delete(segment.file());
             } else {
                 last = entries.getLast();
-                close(segment, contents.bytes(), last.getIndex());
+                if (segment.isOpen() || !contents.whole()) {
+                    close(segment, contents.bytes(), last.getIndex());
+                }
             }
         }
         return last;
+    }
+
+    private void deleteStraySummaries() throws IOException {
+        Set<Path> wanted = segments().stream().map(LogSegment::summaryFile).collect(Collectors.toSet());
+        for (Path file : Directories.list(directory)) {
+            if (file.getFileName().toString().startsWith(LogSegment.SUMMARY) && !wanted.contains(file)) {
+                Files.delete(file);
+            }
+        }
     }
 
     private void close(LogSegment segment, int bytes, long lastIndex) throws IOException {

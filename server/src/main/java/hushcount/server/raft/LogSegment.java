@@ -1,6 +1,5 @@
 package hushcount.server.raft;
 
-import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.FileChannels;
 import hushcount.wire.Crc;
 import java.io.IOException;
@@ -20,6 +19,8 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
@@ -34,9 +35,11 @@ import org.jspecify.annotations.Nullable;
  */
 record LogSegment(Path file, long first, long last) {
     private static final Pattern NAME = Pattern.compile("log_(?:(\\d+)-(\\d+)|inprogress_(\\d+))");
+    static final String SUMMARY = "summary_";
     /** A tag and the version. */
     private static final byte[] HEADER = {'H', 'C', 'R', 'L', 0, 0, 0, 2};
 
+    static final int FIRST_OFFSET = HEADER.length;
     private static final int MARK_BYTES = Long.BYTES;
     /** The least that a disk writes whole. */
     private static final int SECTOR_BYTES = 512;
@@ -72,10 +75,19 @@ record LogSegment(Path file, long first, long last) {
         return new LogSegment(directory.resolve("log_" + first + "-" + last), first, last);
     }
 
-    /** Returns the first record's offset. */
-    static int writeHeader(OutputStream output) throws IOException {
+    /** A proposed entry without its bytes, which is all that Ratis needs of it. */
+    static LogEntryProto outline(long term, long index) {
+        return LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                        .setClientId(ClientId.emptyClientId().toByteString())
+                        .setCallId(index))
+                .build();
+    }
+
+    static void writeHeader(OutputStream output) throws IOException {
         output.write(HEADER);
-        return HEADER.length;
     }
 
     static void writeRecord(LogEntryProto entry, int offset, int syncedBytes, OutputStream output) throws IOException {
@@ -87,6 +99,15 @@ record LogSegment(Path file, long first, long last) {
         entry.writeDelimitedTo(checked);
         output.write(
                 ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array());
+    }
+
+    Path summaryFile() {
+        return file.resolveSibling(SUMMARY + first);
+    }
+
+    void delete() throws IOException {
+        Files.deleteIfExists(summaryFile());
+        Files.delete(file);
     }
 
     boolean isOpen() {
@@ -123,15 +144,29 @@ record LogSegment(Path file, long first, long last) {
         return new Contents(entries, offset, isOpen() || first + entries.size() > last);
     }
 
-    LogEntryProto readRecord(FileChannel channel, int offset, int length, long index) throws IOException {
-        byte[] bytes = new byte[length];
-        LogEntryProto entry = FileChannels.readFully(channel, ByteBuffer.wrap(bytes), offset)
-                ? parse(bytes, 0, index).entry()
-                : null;
-        if (entry == null) {
-            throw new DamagedFileException(file, "entry " + index + " fails its checks");
+    /** As {@link #read}, but with a summary it shows only {@linkplain #outline outlines}, and checks only the last entry. */
+    Contents skim(Visitor visitor) throws IOException {
+        SegmentSummary summary = SegmentSummary.of(this).orElse(null);
+        if (summary == null) {
+            return read(visitor);
         }
-        return entry;
+        List<TermIndex> entries = new ArrayList<>();
+        int offset = FIRST_OFFSET;
+        for (int length : summary.lengths()) {
+            LogEntryProto entry = outline(summary.term(), first + entries.size());
+            visitor.accept(entry, offset, length);
+            entries.add(TermIndex.valueOf(entry));
+            offset += length;
+        }
+        return new Contents(entries, offset, true);
+    }
+
+    /** Empty if the record fails its checks. */
+    Optional<LogEntryProto> readRecord(FileChannel channel, int offset, int length, long index) throws IOException {
+        byte[] bytes = new byte[length];
+        return FileChannels.readFully(channel, ByteBuffer.wrap(bytes), offset)
+                ? Optional.ofNullable(parse(bytes, 0, index).entry())
+                : Optional.empty();
     }
 
     /** A record's entry, if it is sound, and where the record claims to end. */

@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.DirectOutput;
 import hushcount.server.store.Directories;
 import java.io.IOException;
@@ -44,7 +45,10 @@ final class LogWriter {
         /** Any thread may read a record that is synced. */
         LogEntryProto read(long index) throws IOException {
             try (FileChannel channel = file.open()) {
-                return file.segment().readRecord(channel, offset, length, index);
+                LogSegment segment = file.segment();
+                return segment.readRecord(channel, offset, length, index)
+                        .orElseThrow(
+                                () -> new DamagedFileException(segment.file(), "entry " + index + " fails its checks"));
             }
         }
     }
@@ -57,6 +61,7 @@ final class LogWriter {
     private final int segmentBytes;
     private final Deque<File> files = new ArrayDeque<>();
     private @Nullable DirectOutput output;
+    private SegmentSummary.Builder summary = new SegmentSummary.Builder();
     private long lastIndex;
     private int syncedBytes;
     private boolean unsynced;
@@ -70,9 +75,9 @@ final class LogWriter {
     /** Takes over a closed segment that follows the others. */
     void adopt(LogSegment segment, Visitor visitor) throws IOException {
         File file = new File(segment);
-        if (!segment.read((entry, offset, length) -> visitor.accept(entry, new Place(file, offset, length)))
+        if (!segment.skim((entry, offset, length) -> visitor.accept(entry, new Place(file, offset, length)))
                 .whole()) {
-            throw new IOException(segment.file() + " has changed since it was checked");
+            throw new DamagedFileException(segment.file(), "it has changed since it was checked");
         }
         files.add(file);
     }
@@ -86,6 +91,7 @@ final class LogWriter {
             output = new DirectOutput(segment.file());
             files.add(new File(segment));
             LogSegment.writeHeader(output);
+            summary = new SegmentSummary.Builder();
             syncedBytes = 0;
             nameUnsynced = true;
         }
@@ -93,7 +99,9 @@ final class LogWriter {
         LogSegment.writeRecord(entry, offset, syncedBytes, output);
         lastIndex = entry.getIndex();
         unsynced = true;
-        return new Place(files.getLast(), offset, (int) output.size() - offset);
+        Place place = new Place(files.getLast(), offset, (int) output.size() - offset);
+        summary.add(entry, place.length());
+        return place;
     }
 
     void sync() throws IOException {
@@ -115,6 +123,7 @@ final class LogWriter {
             output.finish();
             release();
             files.getLast().endAt(directory, lastIndex);
+            summary.writeBeside(files.getLast().segment());
         }
     }
 

@@ -4,13 +4,14 @@ import hushcount.env.Urgency;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -21,62 +22,105 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
-/** Ratis's state machine: applies committed entries to a {@link ReplicatedMachine}. */
+/**
+ * Ratis's state machine. It passes over committed entries until a {@link Loader} has brought the {@link ReplicatedMachine}
+ * up to them. From then on it decides: it applies each one, on Ratis's thread.
+ */
 final class MachineDriver extends BaseStateMachine {
     private static final CompletableFuture<Message> DONE = CompletableFuture.completedFuture(Message.EMPTY);
-    /** An entry costs about this much heap and replay time, however small it is. */
-    private static final int ENTRY_WEIGHT_BYTES = 1024;
     /** A follower does not put off entries up to this size, such as seals and the controller's releases. */
     private static final int LIGHT_ENTRY_BYTES = 64 << 10;
 
     /** A snapshot's place in the log, and the work that is left to write it. */
     record Capture(SnapshotLabel label, ReplicatedMachine.Remainder remainder) {}
 
+    /** What the driver needs of its run. */
+    interface Run {
+        EntryLog log();
+
+        /** It has won an election, and passed every entry of earlier leaders. Must not block. */
+        void elected();
+
+        /** It has passed an entry without applying it. Must not block. */
+        void passed();
+    }
+
     private record Waiter(long index, CompletableFuture<Boolean> applied) {}
 
     private final ReplicatedMachine machine;
-    private final boolean storesOnly;
     private final ReplicaParts parts;
+    private final Run run;
     private final Proposals proposals;
     private final Health health;
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
-    private final AtomicLong logWeight = new AtomicLong();
-    private volatile SnapshotLabel applied;
+    /** Guards the start of deciding. Unlike the driver's own monitor, it is not held while an entry is applied. */
+    private final Object passing = new Object();
+
+    private volatile long passedIndex;
+    private volatile SnapshotLabel applied = SnapshotLabel.NONE;
+    private volatile boolean decides;
     private volatile boolean leads;
 
-    /** The machine must be in the state of the files' snapshot, unless the run only stores and so never calls it. */
-    MachineDriver(
-            ReplicatedMachine machine, boolean storesOnly, ReplicaParts parts, Proposals proposals, Health health) {
+    MachineDriver(ReplicatedMachine machine, ReplicaParts parts, Run run, Proposals proposals, Health health) {
         this.machine = machine;
-        this.storesOnly = storesOnly;
         this.parts = parts;
+        this.run = run;
         this.proposals = proposals;
         this.health = health;
-        this.applied = parts.files().snapshotLabel();
-        setLastAppliedTermIndex(applied.position());
+        passedIndex = parts.files().snapshotLabel().index();
+        setLastAppliedTermIndex(parts.files().snapshotLabel().position());
     }
 
-    static long weightOf(LogEntryProto entry) {
-        return (long) ENTRY_WEIGHT_BYTES
-                + entry.getStateMachineLogEntry().getLogData().size();
+    boolean decides() {
+        return decides;
     }
 
-    boolean storesOnly() {
-        return storesOnly;
-    }
-
+    /** -1 unless it decides. */
     long appliedIndex() {
-        return storesOnly
-                ? ReplicaStanding.NOTHING.getIndex()
-                : applied.position().getIndex();
+        return decides ? applied.index() : SnapshotLabel.NONE.index();
     }
 
-    /** The bytes applied since the last capture. */
-    long logWeight() {
-        return logWeight.get();
+    /** How far the machine has come, also while it is being loaded. */
+    long loadedIndex() {
+        return applied.index();
     }
 
-    /** Completes with true once the index is applied, or with false if the run ends first. Indexes must not fall. */
+    long passedIndex() {
+        return passedIndex;
+    }
+
+    /** Puts the machine in the state of the files' snapshot. */
+    synchronized void restore() throws IOException {
+        health.check();
+        parts.files().restore(machine);
+        applied = parts.files().snapshotLabel();
+    }
+
+    /** Applies the next entry that was passed. Returns false if there is none. */
+    synchronized boolean replayNext() throws IOException {
+        if (applied.index() >= passedIndex) {
+            return false;
+        }
+        applyNext();
+        return true;
+    }
+
+    /** Returns false, and changes nothing, if an entry is left to replay. */
+    boolean beginDeciding() {
+        synchronized (passing) {
+            decides = applied.index() == passedIndex;
+            return decides;
+        }
+    }
+
+    synchronized void unload() throws IOException {
+        decides = false;
+        applied = SnapshotLabel.NONE;
+        machine.unload();
+        releaseWaiters();
+    }
+
+    /** Completes with true once the index is applied, or with false if it stops deciding first. Indexes must not fall. */
     CompletableFuture<Boolean> whenApplied(long index) {
         var waiter = new Waiter(index, new CompletableFuture<>());
         waiters.add(waiter);
@@ -86,7 +130,6 @@ final class MachineDriver extends BaseStateMachine {
 
     synchronized Capture capture(Path directory) throws IOException {
         health.check();
-        logWeight.set(0);
         return new Capture(applied, machine.snapshot(directory));
     }
 
@@ -101,25 +144,22 @@ final class MachineDriver extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        boolean awaited = leads || entry.getStateMachineLogEntry().getLogData().size() <= LIGHT_ENTRY_BYTES;
-        (awaited ? Urgency.VERDICT : Urgency.BULK).adopt();
-        if (!storesOnly) {
-            applyOrFail(entry).ifPresent(answer -> proposals.answer(entry.getStateMachineLogEntry(), answer));
-        }
+        // An outline is not light: its entry is one of a backlog.
+        int bytes = entry.getStateMachineLogEntry().getLogData().size();
+        (leads || !decides || (bytes > 0 && bytes <= LIGHT_ENTRY_BYTES) ? Urgency.VERDICT : Urgency.BULK).adopt();
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
         return DONE;
     }
 
+    /** Comes before Ratis calls a new leader ready, which {@link #notifyTermIndexUpdated} does not. */
     @Override
-    public synchronized void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
-        if (health.isUp()) {
-            var entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index).setConfigurationEntry(members);
-            applied = new SnapshotLabel(TermIndex.valueOf(term, index), entry.build());
-        }
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
+        take(index);
     }
 
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
+        take(index);
         updateLastAppliedTermIndex(term, index);
         releaseWaiters();
     }
@@ -136,15 +176,36 @@ final class MachineDriver extends BaseStateMachine {
     }
 
     @Override
+    public void notifyLeaderReady() {
+        run.elected();
+    }
+
+    @Override
     public @Nullable SnapshotInfo getLatestSnapshot() {
         TermIndex position = parts.files().snapshotLabel().position();
         return position.equals(ReplicaStanding.NOTHING) ? null : new FileListSnapshotInfo(List.of(), position);
     }
 
-    /** A failure ends the run under the lock, or a waiting snapshot could capture half an entry. */
-    private synchronized Optional<byte[]> applyOrFail(LogEntryProto entry) {
+    private void take(long index) {
+        boolean applies;
+        synchronized (passing) {
+            passedIndex = index;
+            applies = decides;
+        }
+        if (applies) {
+            applyOrFail(index).ifPresent(Runnable::run);
+        } else {
+            run.passed();
+        }
+    }
+
+    /**
+     * Returns what answers the proposer. A failure ends the run under the lock, or a waiting snapshot could capture half an
+     * entry.
+     */
+    private synchronized Optional<Runnable> applyOrFail(long index) {
         try {
-            return Optional.of(apply(entry));
+            return decides && applied.index() < index ? Optional.of(applyNext()) : Optional.empty();
         } catch (IOException | RuntimeException | Error e) {
             // Never thrown at Ratis, whose thread would spin for good if the replica were closing.
             health.fail(e);
@@ -152,19 +213,25 @@ final class MachineDriver extends BaseStateMachine {
         }
     }
 
-    private byte[] apply(LogEntryProto entry) throws IOException {
+    private Runnable applyNext() throws IOException {
         health.check();
-        byte[] answer = machine.apply(
-                entry.getIndex(), entry.getStateMachineLogEntry().getLogData().toByteArray());
-        applied = new SnapshotLabel(TermIndex.valueOf(entry), applied.membersEntry());
-        logWeight.addAndGet(weightOf(entry));
-        return answer;
+        LogEntryProto entry = Objects.requireNonNull(run.log().read(applied.index() + 1), "a committed entry");
+        StateMachineLogEntryProto proposal = entry.getStateMachineLogEntry();
+        byte[] answer = entry.hasStateMachineLogEntry()
+                ? machine.apply(entry.getIndex(), proposal.getLogData().toByteArray())
+                : new byte[0];
+        applied = applied.after(entry);
+        return () -> proposals.answer(proposal, answer);
     }
 
     private void releaseWaiters() {
-        for (Waiter first; (first = waiters.peek()) != null && (first.index() <= appliedIndex() || !health.isUp()); ) {
+        for (Waiter first; (first = waiters.peek()) != null && (first.index() <= appliedIndex() || !mayApply()); ) {
             waiters.remove(first);
-            first.applied().complete(health.isUp());
+            first.applied().complete(mayApply() && first.index() <= appliedIndex());
         }
+    }
+
+    private boolean mayApply() {
+        return health.isUp() && decides;
     }
 }

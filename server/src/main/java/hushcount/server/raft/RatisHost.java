@@ -28,6 +28,7 @@ public final class RatisHost implements RaftHost {
     private final Map<Long, RatisReplica> replicas = new ConcurrentHashMap<>();
     private final Set<Long> unborn = ConcurrentHashMap.newKeySet();
     private final Semaphore snapshotTurn = new Semaphore(1);
+    private final Semaphore restoreTurns = new Semaphore(Environment.SYSTEM.processors());
     /** Never shut down, so that late answers still fail their futures; its threads end when idle. */
     private final Executor pool = Executors.newCachedThreadPool(Urgency.VERDICT.daemons("raft-pool"));
 
@@ -72,7 +73,7 @@ public final class RatisHost implements RaftHost {
             if (unborn.remove(groupId)) {
                 gate.awaitOnlySeed();
             }
-            var parts = new ReplicaParts(link, files, gate, snapshotter, pool);
+            var parts = new ReplicaParts(link, files, gate, snapshotter, pool, restoreTurns);
             replica = new RatisReplica(parts, machine, view, copier, metrics);
             replicas.put(groupId, replica);
             replica.supervisor().start();

@@ -10,12 +10,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+import org.jspecify.annotations.Nullable;
 
 /** A replica as its owner and the other nodes see it, whether or not Ratis is running it at the moment. */
 final class RatisReplica implements Replica {
@@ -27,6 +29,7 @@ final class RatisReplica implements Replica {
     private final Supervisor supervisor;
     private final RaftMetrics metrics;
     private final Semaphore requests = new Semaphore(MOST_REQUESTS);
+    private final AtomicReference<@Nullable Path> lentSnapshot = new AtomicReference<>();
 
     RatisReplica(
             ReplicaParts parts, ReplicatedMachine machine, GroupView view, FileCopier copier, RaftMetrics metrics) {
@@ -34,7 +37,7 @@ final class RatisReplica implements Replica {
         this.metrics = metrics;
         this.fetcher = new SnapshotFetcher(
                 copier, parts.link().groupId(), parts.files().incoming());
-        this.supervisor = new Supervisor(parts, machine, view, fetcher, metrics);
+        this.supervisor = new Supervisor(parts, machine, view, new SnapshotIntake(parts, fetcher), metrics);
     }
 
     ReplicaFiles files() {
@@ -127,19 +130,23 @@ final class RatisReplica implements Replica {
         return Environment.SYSTEM.within(parts.link().tuning().patience(), answer);
     }
 
-    /** The snapshot's files, for a follower. If they have rotted, its copy fails, and the next is of a new snapshot. */
+    /** The snapshot's files, for a follower. If they have rotted, its copy fails, and asking again leads to a new snapshot. */
     FileCopier.Offer offerSnapshot() throws IOException {
         Path snapshot = parts.files().snapshot().orElseThrow(() -> new IOException("there is no snapshot"));
-        parts.pool().execute(() -> {
-            try {
-                Manifest.verify(snapshot);
-            } catch (IOException e) {
-                if (parts.files().snapshot().equals(Optional.of(snapshot))) {
-                    parts.snapshotter().request();
-                }
-            }
-        });
+        if (snapshot.equals(lentSnapshot.getAndSet(snapshot))) {
+            parts.pool().execute(() -> replaceIfRotten(snapshot));
+        }
         return FileCopier.Offer.wholeDirectory(snapshot);
+    }
+
+    private void replaceIfRotten(Path snapshot) {
+        try {
+            Manifest.verify(snapshot);
+        } catch (IOException e) {
+            if (parts.files().snapshot().equals(Optional.of(snapshot))) {
+                parts.snapshotter().request();
+            }
+        }
     }
 
     private CompletableFuture<byte[]> dispatch(RatisRun run, GroupLink.Method method, byte[] request) {
@@ -162,6 +169,9 @@ final class RatisReplica implements Replica {
                 case STANDING ->
                     CompletableFuture.completedFuture(
                             run.standingFrom(GroupLink.numberOf(request)).encode());
+                case DESCRIBE_SNAPSHOT ->
+                    CompletableFuture.completedFuture(
+                            parts.snapshotter().describe().encode());
                 case OFFER_SNAPSHOT -> {
                     fetcher.offer(GroupLink.senderOf(request), GroupLink.numberOf(request));
                     yield CompletableFuture.completedFuture(new byte[0]);
@@ -189,7 +199,8 @@ final class RatisReplica implements Replica {
 
     private ReplicaStatus status(RatisRun run, ReplicaStanding standing, long snapshotIndex) {
         boolean gated = standing.gate() != Gate.State.OPEN;
-        var following = run.driver().storesOnly() ? ReplicaStatus.Role.STORING : ReplicaStatus.Role.FOLLOWER;
+        var stateless = run.loader().storesOnly() ? ReplicaStatus.Role.STORING : ReplicaStatus.Role.LOADING;
+        var following = run.driver().decides() ? ReplicaStatus.Role.FOLLOWER : stateless;
         var working = run.isLeader() ? ReplicaStatus.Role.LEADER : following;
         return new ReplicaStatus(
                 gated ? ReplicaStatus.Role.GATED : working,

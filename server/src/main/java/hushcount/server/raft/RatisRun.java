@@ -1,5 +1,7 @@
 package hushcount.server.raft;
 
+import hushcount.env.Environment;
+import hushcount.env.Signal;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -24,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One run of a replica in Ratis, from a start on recovered files until a stop. Each group has a server to itself. */
-final class RatisRun {
+final class RatisRun implements MachineDriver.Run {
     private static final Logger LOGGER = LoggerFactory.getLogger(RatisRun.class);
     /** Writes wait until a successor has applied the whole log, which a newcomer does long after it has received it. */
     static final int HANDOVER_LAG_ENTRIES = 16;
@@ -39,14 +41,16 @@ final class RatisRun {
     private final EntryLog log;
     private final Inbox inbox;
     private final ReadBarriers barriers;
+    private final Loader loader;
+    private final Signal loaderMayGoOn = new Signal(Environment.SYSTEM);
     private final ClientId adminId = ClientId.randomId();
     private final AtomicBoolean administering = new AtomicBoolean();
 
-    RatisRun(ReplicaParts parts, ReplicatedMachine machine, boolean storesOnly, GroupView view) throws IOException {
+    RatisRun(ReplicaParts parts, ReplicatedMachine machine, GroupView view) throws IOException {
         this.parts = parts;
         this.link = parts.link();
         this.proposals = new Proposals(link, parts.pool(), health);
-        this.driver = new MachineDriver(machine, storesOnly, parts, proposals, health);
+        this.driver = new MachineDriver(machine, parts, this, proposals, health);
         // Used until the log names members. Ratis wants none for a replica that is yet to be added.
         List<String> firstMembers = view.members().contains(link.self()) ? view.members() : List.of();
         boolean standsEarly = parts.gate().awaitsOnlySeed() && firstMembers.indexOf(link.self()) == 0;
@@ -67,6 +71,7 @@ final class RatisRun {
             throw e;
         }
         this.inbox = new Inbox(division, parts, health, () -> standing().last());
+        this.loader = new Loader(parts, driver, log, health, loaderMayGoOn);
         this.barriers = new ReadBarriers(this, link, parts.pool());
     }
 
@@ -74,8 +79,23 @@ final class RatisRun {
         return inbox;
     }
 
-    EntryLog log() {
+    @Override
+    public EntryLog log() {
         return log;
+    }
+
+    @Override
+    public void elected() {
+        parts.pool().execute(this::passOnLead);
+    }
+
+    @Override
+    public void passed() {
+        loaderMayGoOn.raise();
+    }
+
+    Loader loader() {
+        return loader;
     }
 
     MachineDriver driver() {
@@ -108,9 +128,9 @@ final class RatisRun {
         }
     }
 
-    /** Whether it leads for its owner. One that only stores may win an election, but only to pass on its log and the lead. */
+    /** Whether it leads for its owner. One that does not decide may win an election, but only to pass on its log and the lead. */
     boolean isLeader() {
-        return isElected() && !driver.storesOnly();
+        return isElected() && driver.decides();
     }
 
     private boolean isElected() {
@@ -197,6 +217,7 @@ final class RatisRun {
     }
 
     void allowElections() throws IOException {
+        loaderMayGoOn.raise();
         if (division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING) {
             server.leaderElectionManagement(
                     LeaderElectionManagementRequest.newResume(adminId, division.getId(), link.ratisId(), 0));
@@ -211,6 +232,23 @@ final class RatisRun {
         if (isLeader() && !node.equals(link.self()) && members().current().contains(node)) {
             administer(() -> handOver(node));
         }
+    }
+
+    /** If it was elected but does not decide, offers the lead to whichever member first says that it could take it. */
+    boolean passOnLead() {
+        if (!isElected() || driver.decides()) {
+            return false;
+        }
+        for (String node : members().current()) {
+            if (!node.equals(link.self())) {
+                var _ = couldLead(node).thenAccept(could -> {
+                    if (could && !driver.decides()) {
+                        administer(() -> transferTo(node));
+                    }
+                });
+            }
+        }
+        return true;
     }
 
     /** Offers the lead to each of these members in turn, until one has it. Blocks meanwhile. */
@@ -240,8 +278,9 @@ final class RatisRun {
     }
 
     /** Returns how far the replica had come, if that can still be read. */
-    Optional<ReplicaStanding> stop() {
+    Optional<ReplicaStanding> stop() throws InterruptedException {
         driver.halt();
+        loader.pause();
         proposals.failAll();
         Optional<ReplicaStanding> reached = readableStanding();
         // The next run mends these files, so this one's writer must end even if Ratis does not.
@@ -266,15 +305,23 @@ final class RatisRun {
     }
 
     private void handOver(String node) throws IOException {
-        long nearEnough = Math.max(0, standing().last().getIndex() - HANDOVER_LAG_ENTRIES);
-        if (link.standing(node, 0)
-                .join()
-                .filter(to -> to.gate() == Gate.State.OPEN && to.appliedIndex() >= nearEnough)
-                .isPresent()) {
-            long millis = link.tuning().electionTimeout().toMillis();
-            server.transferLeadership(new TransferLeadershipRequest(
-                    adminId, division.getId(), link.ratisId(), 0, RaftPeerId.valueOf(node), millis));
+        if (couldLead(node).join()) {
+            transferTo(node);
         }
+    }
+
+    private CompletableFuture<Boolean> couldLead(String node) {
+        long nearEnough = Math.max(0, log.getNextIndex() - 1 - HANDOVER_LAG_ENTRIES);
+        return link.standing(node, 0)
+                .thenApply(
+                        answer -> answer.filter(to -> to.gate() == Gate.State.OPEN && to.appliedIndex() >= nearEnough)
+                                .isPresent());
+    }
+
+    private void transferTo(String node) throws IOException {
+        long millis = link.tuning().electionTimeout().toMillis();
+        server.transferLeadership(new TransferLeadershipRequest(
+                adminId, division.getId(), link.ratisId(), 0, RaftPeerId.valueOf(node), millis));
     }
 
     /** One at a time. A failure needs no handling, since callers repeat their wish until the status shows it. */

@@ -6,6 +6,7 @@ import hushcount.server.store.Directories;
 import hushcount.server.store.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.function.CheckedConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +41,10 @@ final class ReplicaFiles {
     private final LogFiles log;
     private volatile SnapshotLabel label = SnapshotLabel.NONE;
     private volatile boolean intact;
+    private volatile boolean snapshotChecked;
+    private volatile boolean suspect;
+    /** Found while the replica ran, and left for the next recovery. */
+    private volatile @Nullable DamagedFileException snapshotDamage;
 
     ReplicaFiles(Path directory, RaftGroupId id) {
         this.directory = directory;
@@ -78,6 +85,23 @@ final class ReplicaFiles {
         } catch (DamagedFileException e) {
             return false;
         }
+    }
+
+    /** Reads the snapshot through, unless that has been done since it was found, written or copied. */
+    void checkSnapshot() throws IOException {
+        useSnapshot(_ -> {});
+    }
+
+    void restore(ReplicatedMachine machine) throws IOException {
+        if (snapshot().isEmpty()) {
+            machine.reset();
+        }
+        useSnapshot(machine::restore);
+    }
+
+    /** Something could not be read, so the next recovery checks everything. */
+    void suspectDamage() {
+        suspect = true;
     }
 
     Path seed() {
@@ -133,7 +157,7 @@ final class ReplicaFiles {
         Files.deleteIfExists(erasingMark());
     }
 
-    /** Whether the recovered log still holds entries that were to be erased. */
+    /** Whether the log still holds entries that were to be erased. */
     boolean owesErasure() throws IOException {
         return Files.exists(erasingMark())
                 && log.segments().stream()
@@ -148,18 +172,42 @@ final class ReplicaFiles {
 
     /** Makes the files fit to start from, whatever has happened to them. Returns the last entry that they hold. */
     TermIndex recover() throws IOException {
+        suspectDamage();
+        return recoverQuickly();
+    }
+
+    /**
+     * As {@link #recover}, but unless damage is suspected, it leaves most of the reading until the replica runs. What then
+     * turns out to be damaged is no worse than a file that rots under a running replica.
+     */
+    TermIndex recoverQuickly() throws IOException {
+        boolean readsAll = suspect;
         Directories.create(directory);
         intact = Files.exists(intactMark());
         Directories.deleteTree(draft());
         Directories.deleteTree(incoming());
-        label = newestSoundSnapshot();
+        DamagedFileException damage = snapshotDamage;
+        snapshotDamage = null;
+        if (damage != null && Files.exists(snapshotAt(label))) {
+            setAside(snapshotAt(label), RpcException.describe(damage));
+        }
+        label = newestSoundSnapshot(readsAll);
+        snapshotChecked = readsAll;
         deleteOtherSnapshots();
-        return recoverLog();
+        TermIndex last = recoverLog();
+        suspect = false;
+        return last;
     }
 
-    /** The part of {@link #recover} that fits the log to the present snapshot. */
+    /** The part of a recovery that fits the log to the present snapshot, and finishes an erasure. */
     TermIndex recoverLog() throws IOException {
-        return log.recover(label, this::setAside);
+        boolean erasing = Files.exists(erasingMark());
+        TermIndex last = log.recover(label, suspect || erasing, this::setAside);
+        if (erasing) {
+            log.trimThrough(label.index());
+            unmarkErasing();
+        }
+        return last;
     }
 
     /** Puts a sealed directory in the place of the present snapshot, which must not be newer. */
@@ -168,7 +216,26 @@ final class ReplicaFiles {
         Directories.deleteTree(snapshotAt(adopted));
         Directories.move(sealed, snapshotAt(adopted));
         label = adopted;
+        snapshotChecked = true;
+        snapshotDamage = null;
         deleteOtherSnapshots();
+    }
+
+    private void useSnapshot(CheckedConsumer<Path, IOException> use) throws IOException {
+        Path snapshot = snapshot().orElse(null);
+        if (snapshot == null) {
+            return;
+        }
+        try {
+            if (!snapshotChecked) {
+                Manifest.verify(snapshot);
+                snapshotChecked = true;
+            }
+            use.accept(snapshot);
+        } catch (DamagedFileException e) {
+            snapshotDamage = e;
+            throw e;
+        }
     }
 
     /** Takes a damaged file out of use, after recording that this replica no longer vouches for its past. */
@@ -182,12 +249,14 @@ final class ReplicaFiles {
         return aside;
     }
 
-    private SnapshotLabel newestSoundSnapshot() throws IOException {
+    private SnapshotLabel newestSoundSnapshot(boolean readsAll) throws IOException {
         for (Path snapshot : snapshots().reversed()) {
             try {
-                Manifest.verify(snapshot);
+                if (readsAll) {
+                    Manifest.verify(snapshot);
+                }
                 return SnapshotLabel.readFrom(snapshot);
-            } catch (DamagedFileException e) {
+            } catch (DamagedFileException | NoSuchFileException e) {
                 setAside(snapshot, RpcException.describe(e));
             }
         }

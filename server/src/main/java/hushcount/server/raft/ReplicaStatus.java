@@ -24,6 +24,8 @@ public record ReplicaStatus(
         STOPPED,
         /** Not yet known to hold everything that it may once have acknowledged. */
         GATED,
+        /** Past the gate, so it stores and votes, but still reading its snapshot and log. */
+        LOADING,
         /** Past the gate, but {@linkplain ReplicatedMachine#storesOnly without state}. */
         STORING,
         FOLLOWER,

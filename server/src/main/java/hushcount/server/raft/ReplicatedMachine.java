@@ -6,8 +6,8 @@ import java.nio.file.Path;
 /**
  * A deterministic state machine, fed by one Raft group. Calls never overlap, and each sees the effects of the last.
  *
- * <p>Every start of the replica begins with {@link #reset} or {@link #restore}, and the log is replayed from there. A
- * replica starts again after any failure, an exception from these methods included, so the machine may go back in time.
+ * <p>Loading begins with {@link #reset} or {@link #restore}, and the log is replayed from there. The replica stores and
+ * votes meanwhile. It loads again after any failure, an exception from these methods included, so the machine may go back in time.
  */
 public interface ReplicatedMachine {
     /** Applies a committed entry and returns the proposer's answer. Indexes rise, with gaps. May keep the array. */
@@ -30,7 +30,7 @@ public interface ReplicatedMachine {
 
     /**
      * While this is true the replica only stores: it syncs entries, votes and copies the leader's snapshots, but applies
-     * nothing and takes no proposal. It starts again soon after the answer changes, with {@link #unload} if it is true.
+     * nothing and takes no proposal. Soon after the answer changes it calls {@link #unload}, or loads.
      */
     default boolean storesOnly() {
         return false;

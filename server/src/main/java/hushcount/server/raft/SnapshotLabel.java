@@ -15,18 +15,25 @@ import org.apache.ratis.server.protocol.TermIndex;
  * Where in the log a snapshot stands.
  *
  * @param membersEntry the last change of members up to there; the default instance before the first
+ * @param erasureIndex where the latest snapshot stood that was taken to erase what came before it; -1 if none was
  */
-record SnapshotLabel(TermIndex position, LogEntryProto membersEntry) {
+record SnapshotLabel(TermIndex position, LogEntryProto membersEntry, long erasureIndex) {
     static final SnapshotLabel NONE = new SnapshotLabel(ReplicaStanding.NOTHING, LogEntryProto.getDefaultInstance());
     static final SnapshotLabel SEED = new SnapshotLabel(TermIndex.valueOf(1, 0), LogEntryProto.getDefaultInstance());
 
     private static final String NAME = ".label";
     private static final FileFormat FORMAT = new FileFormat("HCSL", 1);
 
+    SnapshotLabel(TermIndex position, LogEntryProto membersEntry) {
+        this(position, membersEntry, -1);
+    }
+
     static SnapshotLabel readFrom(Path snapshot) throws IOException {
         try (var input = new ChecksummedInput(snapshot.resolve(NAME), FORMAT)) {
             return new SnapshotLabel(
-                    TermIndex.valueOf(input.readLong(), input.readLong()), LogEntryProto.parseFrom(input.readSized()));
+                    TermIndex.valueOf(input.readLong(), input.readLong()),
+                    LogEntryProto.parseFrom(input.readSized()),
+                    input.hasMore() ? input.readLong() : -1);
         }
     }
 
@@ -39,12 +46,26 @@ record SnapshotLabel(TermIndex position, LogEntryProto membersEntry) {
         }
     }
 
+    long index() {
+        return position.getIndex();
+    }
+
+    SnapshotLabel after(LogEntryProto next) {
+        return new SnapshotLabel(
+                TermIndex.valueOf(next), next.hasConfigurationEntry() ? next : membersEntry, erasureIndex);
+    }
+
+    SnapshotLabel withErasureAt(long index) {
+        return new SnapshotLabel(position, membersEntry, index);
+    }
+
     /** Makes a written directory into a synced, checkable snapshot. */
     void seal(Path snapshot) throws IOException {
         try (var output = new ChecksummedOutput(snapshot.resolve(NAME), FORMAT)) {
             output.writeLong(position.getTerm());
             output.writeLong(position.getIndex());
             output.writeSized(membersEntry.toByteArray());
+            output.writeLong(erasureIndex);
             output.commitUnsynced();
         }
         Manifest.seal(snapshot);

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Keeps one replica's log short. Only the supervising thread calls {@link #step}. */
 final class Snapshotter {
@@ -19,12 +20,14 @@ final class Snapshotter {
     private volatile boolean requested;
     private volatile boolean hurried;
     private volatile boolean segmentMustClose;
+    /** Until a snapshot says so in its label. */
+    private final AtomicBoolean erasureRequested = new AtomicBoolean();
     /** The last entry of the segment that was closed for an erasure, until a snapshot covers it. */
     private long erasureIndex = Long.MAX_VALUE;
 
     private volatile LogLimit limit = new LogLimit(0, 0, 1);
-    private long measuredNanos;
-    private long largestFileBytes;
+    private volatile long measuredNanos;
+    private volatile long largestFileBytes;
     private long notBeforeNanos = System.nanoTime();
     private boolean purgeOwed;
 
@@ -53,16 +56,20 @@ final class Snapshotter {
     /** Also gets rid of the entries in the open segment. */
     void requestErasure() {
         segmentMustClose = true;
+        erasureRequested.set(true);
         request();
     }
 
-    /** Before a run starts, takes up an erasure that a crash or a copied snapshot left unfinished. */
-    void resumeErasure() throws IOException {
-        if (files.owesErasure()) {
-            segmentMustClose = true;
-        } else {
-            files.unmarkErasing();
-        }
+    SnapshotFacts describe() {
+        SnapshotLabel label = files.snapshotLabel();
+        return new SnapshotFacts(label.index(), limit.snapshotBytes(), label.erasureIndex());
+    }
+
+    /** Whether so much log should give way to a snapshot of about that size. */
+    boolean isDue(long logWeight, long snapshotBytes) {
+        long allowed = new LogLimit(snapshotBytes, limit.leastBytes(), limit.jitter())
+                .after(Duration.ofNanos(System.nanoTime() - measuredNanos));
+        return logWeight > (hurried ? allowed / 4 : allowed) && mayFit();
     }
 
     /** Sets how far the log may grow. The limit varies, so that a group's replicas do not all pause at once. */
@@ -100,8 +107,8 @@ final class Snapshotter {
             }
         }
         MachineDriver driver = run.driver();
-        long allowed = limit.after(Duration.ofNanos(System.nanoTime() - measuredNanos));
-        if ((requested || (driver.logWeight() > (hurried ? allowed / 4 : allowed) && mayFit()))
+        long logWeight = run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex());
+        if ((requested || isDue(logWeight, limit.snapshotBytes()))
                 && driver.appliedIndex() >= 0
                 && nodeTurn.tryAcquire()) {
             // Applying waits for a snapshot that falls far behind it.
@@ -115,14 +122,11 @@ final class Snapshotter {
         }
     }
 
-    /**
-     * For a run that only stores: shortens its log with another replica's snapshot, which must not be beyond the entries
-     * that it has passed. Those may have asked for an erasure, which the next such snapshot or a loaded run finishes.
-     */
+    /** For a run that does not decide: shortens its log with another replica's snapshot of entries that it has passed. */
     void adopt(Path copied, RatisRun run) throws IOException {
-        files.markErasing();
         files.adopt(copied);
-        run.log().closeSegment();
+        hurried = false;
+        measureSnapshot();
         run.log().purgeToSnapshot();
     }
 
@@ -144,11 +148,14 @@ final class Snapshotter {
             purgeOwed = true;
             return;
         }
+        boolean erases = erasureRequested.getAndSet(false);
         try {
             Directories.deleteTree(files.draft());
             var capture = driver.capture(Files.createDirectory(files.draft()));
             capture.remainder().write();
-            capture.label().seal(files.draft());
+            SnapshotLabel label = capture.label();
+            label.withErasureAt(erases ? label.index() : files.snapshotLabel().erasureIndex())
+                    .seal(files.draft());
             if (isErasing()) {
                 files.markErasing();
             }
@@ -156,6 +163,7 @@ final class Snapshotter {
         } catch (IOException | RuntimeException e) {
             // The replica starts again, and on a nearly full disk should serve for a while before the next try.
             requested = true;
+            erasureRequested.compareAndSet(false, erases);
             notBeforeNanos =
                     System.nanoTime() + tuning.patience().multipliedBy(4).toNanos();
             throw e;

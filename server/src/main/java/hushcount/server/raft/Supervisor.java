@@ -2,8 +2,6 @@ package hushcount.server.raft;
 
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
-import hushcount.server.store.DamagedFileException;
-import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread that keeps one replica running. Every mishap has the same cure: stop Ratis, mend the files, restore the
- * machine and start again behind the gate. A copied snapshot or a seed is installed on the same path.
+ * The thread that keeps one replica running. Every mishap has the same cure: stop Ratis, mend the files, start again
+ * behind the gate, and load the machine. A snapshot from beyond the log is installed on the same path.
  */
 final class Supervisor {
     private static final Logger LOGGER = LoggerFactory.getLogger(Supervisor.class);
@@ -31,7 +29,7 @@ final class Supervisor {
     private final ReplicaParts parts;
     private final ReplicaFiles files;
     private final ReplicatedMachine machine;
-    private final SnapshotFetcher fetcher;
+    private final SnapshotIntake intake;
     private final RaftMetrics metrics;
     private final Thread thread;
     private final CountDownLatch closing = new CountDownLatch(1);
@@ -41,16 +39,12 @@ final class Supervisor {
     private volatile String problem = "starting";
 
     Supervisor(
-            ReplicaParts parts,
-            ReplicatedMachine machine,
-            GroupView view,
-            SnapshotFetcher fetcher,
-            RaftMetrics metrics) {
+            ReplicaParts parts, ReplicatedMachine machine, GroupView view, SnapshotIntake intake, RaftMetrics metrics) {
         this.parts = parts;
         this.files = parts.files();
         this.machine = machine;
         this.view = view;
-        this.fetcher = fetcher;
+        this.intake = intake;
         this.metrics = metrics;
         this.thread = Thread.ofPlatform()
                 .daemon()
@@ -104,7 +98,8 @@ final class Supervisor {
             while (!closing.await(pause.toNanos(), TimeUnit.NANOSECONDS)) {
                 try {
                     step();
-                    pause = tuning.electionTimeout().dividedBy(parts.gate().isOpen() ? 2 : 8);
+                    boolean passesOnLead = run().filter(RatisRun::passOnLead).isPresent();
+                    pause = tuning.electionTimeout().dividedBy(parts.gate().isOpen() && !passesOnLead ? 2 : 8);
                     backOff = Collections.max(List.of(tuning.heartbeat(), backOff.minus(pause)));
                 } catch (IOException | RuntimeException | Error e) {
                     failed(e);
@@ -141,58 +136,39 @@ final class Supervisor {
             return;
         }
         current.check();
-        boolean storesOnly = machine.storesOnly();
-        if (storesOnly) {
-            current.resignTo(current.members().current());
-        }
-        if (storesOnly != current.driver().storesOnly()) {
-            problem = storesOnly ? "unloading its state" : "loading its state";
-            stopRun();
-            current = startRun();
-        }
         if (!parts.gate().isOpen()) {
             current.pauseElections();
         }
         files.checkPresent();
-        if (Files.exists(files.seed())) {
-            installIfAhead(files.seed(), current.standing().last().getIndex());
-        } else if (fetcher.poll(coveredIndex(current))) {
-            takeCopiedSnapshot(current);
+        loadOrUnload(current);
+        Optional<Path> snapshot = intake.step(current);
+        if (snapshot.isPresent()) {
+            problem = "installing a snapshot";
+            stopRun();
+            // The entries that it skips may have asked for one.
+            files.markErasing();
+            install(snapshot.get());
+        } else if (current.loader().storesOnly() && files.owesErasure()) {
+            // It can write no second snapshot to finish the erasure with, but the next start trims the log.
+            problem = "erasing old entries";
+            stopRun();
         } else {
             if (parts.gate().advance(current::standing, current::lastSynced, view)) {
                 current.allowElections();
             }
-            if (current.driver().storesOnly()) {
-                askForLeadersSnapshot(current);
-            } else {
-                parts.snapshotter().step(current);
-            }
+            parts.snapshotter().step(current);
         }
     }
 
-    /** A copied snapshot is of use only beyond this. A run that only stores writes none of its own. */
-    private long coveredIndex(RatisRun current) {
-        return current.driver().storesOnly() ? files.snapshotLabel().position().getIndex() : current.commitIndex();
-    }
-
-    private void askForLeadersSnapshot(RatisRun current) {
-        current.leaderHint()
-                .filter(leader -> !leader.equals(parts.link().self()))
-                .ifPresent(leader -> {
-                    var _ = parts.link()
-                            .standing(leader, 0)
-                            .thenAccept(answer -> answer.ifPresent(its -> fetcher.offer(leader, its.snapshotIndex())));
-                });
-    }
-
-    private void takeCopiedSnapshot(RatisRun current) throws IOException, InterruptedException {
-        long index = SnapshotLabel.checkedIndex(files.incoming());
-        if (index > coveredIndex(current)
-                && index <= current.driver().getLastAppliedTermIndex().getIndex()) {
-            parts.snapshotter().adopt(files.incoming(), current);
-        } else {
-            installIfAhead(files.incoming(), coveredIndex(current));
+    private void loadOrUnload(RatisRun current) throws IOException, InterruptedException {
+        if (!machine.storesOnly()) {
+            current.loader().load();
+            return;
         }
+        if (current.isLeader()) {
+            current.resignTo(current.members().current());
+        }
+        current.loader().unload();
     }
 
     private RatisRun startRun() throws IOException {
@@ -200,11 +176,8 @@ final class Supervisor {
         boolean beginsAlone = view.mayStartEmpty()
                 && view.members().equals(List.of(parts.link().self()))
                 && !Files.exists(files.directory());
-        boolean storesOnly = machine.storesOnly();
-        if (storesOnly) {
-            machine.unload();
-        }
-        long lastIndex = files.recover().getIndex();
+        // Nobody waits for a sole member's vote, and nobody could mend what it had begun to build on.
+        long lastIndex = (view.members().size() == 1 ? files.recover() : files.recoverQuickly()).getIndex();
         // A split's child takes no events until it runs, so it saves the restart that a later seed needs.
         if (SnapshotLabel.checkedIndex(files.seed()) > lastIndex) {
             install(files.seed());
@@ -214,15 +187,11 @@ final class Supervisor {
         if (beginsAlone) {
             files.markIntact();
         }
-        if (!storesOnly) {
-            load();
-        }
         parts.snapshotter().measureSnapshot();
-        parts.snapshotter().resumeErasure();
         // Ratis has no thread factory, so its threads get their urgency from this one.
         Urgency.VERDICT.adopt();
         try {
-            var started = new RatisRun(parts, machine, storesOnly, view);
+            var started = new RatisRun(parts, machine, view);
             run = started;
             return started;
         } finally {
@@ -230,39 +199,13 @@ final class Supervisor {
         }
     }
 
-    private void load() throws IOException {
-        Path snapshot = files.snapshot().orElse(null);
-        if (snapshot == null) {
-            machine.reset();
-            return;
-        }
-        try {
-            machine.restore(snapshot);
-        } catch (DamagedFileException e) {
-            files.setAside(snapshot, RpcException.describe(e));
-            throw e;
-        }
-    }
-
     private void stopRun() throws InterruptedException {
-        fetcher.cancel();
+        intake.cancel();
         RatisRun stopping = run;
         if (stopping != null) {
             run = null;
             parts.gate().close(stopping.stop());
         }
-    }
-
-    private void installIfAhead(Path snapshot, long index) throws IOException, InterruptedException {
-        if (SnapshotLabel.checkedIndex(snapshot) <= index) {
-            Directories.deleteTree(snapshot);
-            return;
-        }
-        problem = "installing a snapshot";
-        stopRun();
-        // The entries that it skips may have asked for one.
-        files.markErasing();
-        install(snapshot);
     }
 
     private void install(Path snapshot) throws IOException {

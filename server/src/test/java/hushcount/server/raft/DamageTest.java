@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -33,6 +34,33 @@ class DamageTest {
             group.start("a");
             group.assertNothingLost();
             assertThat(group.disk("a").resolve(group.id + "/damaged")).doesNotExist();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageThatTheStartDidNotReadIsFoundWhileTheReplicaRuns(boolean storesOnly) throws IOException {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
+            // Three to a segment, and too few for a snapshot.
+            group.write(12, 10 << 10);
+            group.assertNothingLost();
+            group.stop("a");
+            String first = group.files("a", "summary_.*")
+                    .getFirst()
+                    .getFileName()
+                    .toString()
+                    .replace("summary", "log");
+            Path segment = group.files("a", first + "-.*").getFirst();
+            flipAByte(segment);
+            byte[] damaged = Files.readAllBytes(segment);
+            var machine = new NumberList();
+            machine.storesOnly = storesOnly;
+
+            group.start("a", machine);
+
+            group.await("the damage to go", () -> isReplaced(segment, damaged));
+            group.setStoresOnly("a", false);
+            group.assertNothingLost();
         }
     }
 
@@ -166,6 +194,14 @@ class DamageTest {
         group.write(4, SMALL);
         group.assertNothingLost();
         return group;
+    }
+
+    private static boolean isReplaced(Path file, byte[] old) throws IOException {
+        try {
+            return !Arrays.equals(Files.readAllBytes(file), old);
+        } catch (NoSuchFileException e) {
+            return true;
+        }
     }
 
     static void flipAByte(Path file) throws IOException {

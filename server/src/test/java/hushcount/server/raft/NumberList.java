@@ -21,6 +21,8 @@ final class NumberList implements ReplicatedMachine {
     volatile Remainder beforeWriting = Remainder.NONE;
     volatile CompletableFuture<?> mayApply = CompletableFuture.completedFuture(null);
 
+    volatile CompletableFuture<?> mayRestore = CompletableFuture.completedFuture(null);
+
     static byte[] entry(long number, int bytes) {
         return ByteBuffer.allocate(bytes).putLong(number).array();
     }
@@ -58,12 +60,17 @@ final class NumberList implements ReplicatedMachine {
     }
 
     @Override
-    public synchronized void restore(Path directory) throws IOException {
-        reset();
+    public void restore(Path directory) throws IOException {
+        mayRestore.join();
+        List<Long> restored = new ArrayList<>();
         try (var input = new ChecksummedInput(directory.resolve("numbers"), FORMAT)) {
             while (input.hasMore()) {
-                numbers.add(input.readLong());
+                restored.add(input.readLong());
             }
+        }
+        synchronized (this) {
+            reset();
+            numbers.addAll(restored);
         }
     }
 

@@ -33,6 +33,28 @@ class SegmentErasureTest {
         }
     }
 
+    @Test
+    void aReplicaThatOnlyStoresErasesWhatItsLeaderErased() {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
+            String storing = group.others(group.leader()).getFirst();
+            group.unload(storing);
+            byte[] entry = "12345678 a listener's hash".getBytes(StandardCharsets.US_ASCII);
+            group.node(group.leader()).replica().propose(entry).join();
+            group.await("the entry to be logged", () -> group.logHolds(storing, "listener"));
+
+            for (String node : group.others(storing)) {
+                group.node(node).replica().snapshotSoon();
+            }
+            // Later entries share its segment, so deleting whole segments would not do.
+            group.await(
+                    "the entry to be erased",
+                    () -> group.tryWrite(TestGroup.SMALL) && !group.logHolds(storing, "listener"));
+
+            group.setStoresOnly(storing, false);
+            group.assertNothingLost();
+        }
+    }
+
     /** Cuts off a leader whose log ends in an entry that it cannot commit, so that no snapshot covers its last segment. */
     private static String strandAnEntry(TestGroup group) {
         while (true) {

@@ -13,7 +13,7 @@ class StoringTest extends RaftContract {
         try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();
             String storing = group.leader();
-            unload(group, storing);
+            group.unload(storing);
             group.stop(group.others(group.leader()).stream()
                     .filter(node -> !node.equals(storing))
                     .findFirst()
@@ -23,7 +23,7 @@ class StoringTest extends RaftContract {
             assertThat(group.node(storing).replica().propose(NumberList.entry(-1, SMALL)))
                     .isCompletedExceptionally();
 
-            load(group, storing);
+            group.setStoresOnly(storing, false);
             group.assertNothingLost();
         }
     }
@@ -35,7 +35,7 @@ class StoringTest extends RaftContract {
             String leader = group.leader();
             String storing = group.others(leader).getFirst();
             String behind = group.others(leader).getLast();
-            unload(group, storing);
+            group.unload(storing);
             group.network.isolate(behind);
             // Enough that the one behind must copy a snapshot from the one that wrote none.
             group.write(60, LARGE);
@@ -44,7 +44,7 @@ class StoringTest extends RaftContract {
 
             assertThat(group.leader()).isEqualTo(behind);
             assertThat(group.node(storing).machine().numbers()).isEmpty();
-            load(group, storing);
+            group.setStoresOnly(storing, false);
             group.assertNothingLost();
         }
     }
@@ -55,7 +55,7 @@ class StoringTest extends RaftContract {
             group.assertNothingLost();
             String leader = group.leader();
             String storing = group.others(leader).getFirst();
-            unload(group, storing);
+            group.unload(storing);
             group.stop(group.others(leader).getLast());
             group.write(60, LARGE);
             group.await("a copied snapshot", () -> group.status(storing).snapshotIndex() > 20);
@@ -66,16 +66,5 @@ class StoringTest extends RaftContract {
             group.announce(storing);
             group.assertNothingLost();
         }
-    }
-
-    private static void unload(TestGroup group, String node) {
-        group.node(node).machine().storesOnly = true;
-        group.announce(group.members().toArray(String[]::new));
-        group.await(node + " to unload", () -> group.status(node).role() == ReplicaStatus.Role.STORING);
-    }
-
-    private static void load(TestGroup group, String node) {
-        group.node(node).machine().storesOnly = false;
-        group.announce(group.members().toArray(String[]::new));
     }
 }

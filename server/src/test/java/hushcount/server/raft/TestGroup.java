@@ -74,10 +74,13 @@ final class TestGroup implements AutoCloseable {
     }
 
     Node start(String name) {
+        return start(name, new NumberList());
+    }
+
+    Node start(String name, NumberList machine) {
         Peers peers = network.join(name);
         var copier = new FileCopier(env, peers);
         var host = rig.hosts().start(disk(name), peers, copier, TUNING);
-        var machine = new NumberList();
         var node = new Node(host, copier, host.open(id, members, mayStartEmpty, machine), machine);
         nodes.put(name, node);
         return node;
@@ -235,6 +238,20 @@ final class TestGroup implements AutoCloseable {
                 name + " to pass the gate",
                 () -> Set.of(ReplicaStatus.Role.STORING, ReplicaStatus.Role.FOLLOWER, ReplicaStatus.Role.LEADER)
                         .contains(status(name).role()));
+    }
+
+    void setStoresOnly(String name, boolean storesOnly) {
+        node(name).machine().storesOnly = storesOnly;
+        announce(members.toArray(String[]::new));
+    }
+
+    void unload(String name) {
+        setStoresOnly(name, true);
+        awaitRole(name, ReplicaStatus.Role.STORING);
+    }
+
+    void awaitRole(String name, ReplicaStatus.Role role) {
+        await(name + " to be " + role, () -> status(name).role() == role);
     }
 
     /** Every running member comes to hold the same list, with each acknowledged number in its place. */

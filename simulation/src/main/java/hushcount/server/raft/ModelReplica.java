@@ -3,7 +3,6 @@ package hushcount.server.raft;
 import hushcount.env.Signal;
 import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
-import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
 import hushcount.simulation.machine.Costs;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One replica of the model, and the thread that keeps it running and applies its entries. As in the product, every
- * mishap has the same cure: end the run, mend the files, restore the machine, and start again behind the gate.
+ * mishap has the same cure: end the run, mend the files, start again behind the gate, and load the machine.
  */
 final class ModelReplica implements Replica {
     private static final Logger LOG = LoggerFactory.getLogger(ModelReplica.class);
@@ -38,9 +38,11 @@ final class ModelReplica implements Replica {
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private GroupView view;
     private @Nullable ModelVoter run;
+    private @Nullable ModelLoader loader;
     private @Nullable CompletableFuture<Void> override;
     private String problem = "starting";
     private boolean closing;
+    private long nextQuestionNanos;
 
     ModelReplica(
             SimulatedProcess process,
@@ -107,6 +109,9 @@ final class ModelReplica implements Replica {
             case STANDING -> {
                 voter.observe(term);
                 return voter.sync().thenApply(_ -> standing(voter).encode());
+            }
+            case DESCRIBE_SNAPSHOT -> {
+                return CompletableFuture.completedFuture(snapshots.describe().encode());
             }
             case TAKE_OVER -> voter.takeOver(term);
             case OFFER_SNAPSHOT -> {
@@ -176,8 +181,9 @@ final class ModelReplica implements Replica {
     @Override
     public ReplicaStatus status() {
         long snapshot = files.snapshotLabel().position().getIndex();
-        ReplicaStatus.Role following =
-                run != null && run.storesOnly ? ReplicaStatus.Role.STORING : ReplicaStatus.Role.FOLLOWER;
+        ReplicaStatus.Role stateless =
+                loader != null && loader.storesOnly() ? ReplicaStatus.Role.STORING : ReplicaStatus.Role.LOADING;
+        ReplicaStatus.Role following = run != null && run.decides ? ReplicaStatus.Role.FOLLOWER : stateless;
         ReplicaStatus.Role working = isLeader() ? ReplicaStatus.Role.LEADER : following;
         return running()
                 .map(voter -> new ReplicaStatus(
@@ -198,7 +204,7 @@ final class ModelReplica implements Replica {
     }
 
     private Optional<ModelLeader> leading() {
-        return run == null || run.storesOnly ? Optional.empty() : run.asLeader();
+        return run == null || !run.decides ? Optional.empty() : run.asLeader();
     }
 
     private <T> CompletableFuture<T> notLeader() {
@@ -233,7 +239,7 @@ final class ModelReplica implements Replica {
                 try {
                     step();
                     wakeUp.await(
-                            gate.isOpen() && run != null && !run.storesOnly && !snapshots.isDue()
+                            gate.isOpen() && run != null && run.decides && !snapshots.isDue()
                                     ? tuning.patience()
                                     : tuning.electionTimeout().dividedBy(8));
                 } catch (IOException | RuntimeException e) {
@@ -255,16 +261,17 @@ final class ModelReplica implements Replica {
         }
         ModelVoter voter = run == null ? startRun() : run;
         voter.health.check();
-        boolean storesOnly = machine.storesOnly();
-        if (storesOnly) {
+        if (machine.storesOnly()) {
             resign();
-        }
-        if (storesOnly != voter.storesOnly) {
-            problem = storesOnly ? "unloading its state" : "loading its state";
-            stopRun();
-            voter = startRun();
+            loader().unload();
+        } else {
+            loader().load();
         }
         advance(voter);
+    }
+
+    private ModelLoader loader() {
+        return Objects.requireNonNull(loader);
     }
 
     private void advance(ModelVoter voter) throws IOException {
@@ -275,28 +282,40 @@ final class ModelReplica implements Replica {
         } else {
             gate.advance(() -> standing(voter), voter.log::synced, view);
             applyCommitted(voter);
-            if (voter.storesOnly) {
-                askForLeadersSnapshot(voter);
-            } else {
+            if (voter.decides) {
                 snapshots.writeIfDue(voter, machine);
+            } else {
+                loader().goOn();
+                resign();
+                askForLeadersSnapshot(voter);
             }
         }
     }
 
     private long coveredIndex(ModelVoter voter) {
-        return voter.storesOnly ? files.snapshotLabel().position().getIndex() : voter.commitIndex();
+        return voter.decides
+                ? voter.commitIndex()
+                : Math.max(files.snapshotLabel().index(), loader().loadedIndex());
     }
 
+    /** Unlike the product, it copies every snapshot that is ahead, so that short runs meet copying often. */
     private void askForLeadersSnapshot(ModelVoter voter) {
-        voter.leaderHint().filter(leader -> !leader.equals(link.self())).ifPresent(leader -> {
-            var _ = standingOf(leader, 0)
-                    .thenAccept(answer -> answer.filter(
-                                    its -> voter.health.isUp() && its.snapshotIndex() > coveredIndex(voter))
-                            .ifPresent(_ -> snapshots.fetchFrom(leader)));
-        });
+        String leader = voter.leaderHint().orElse(link.self());
+        if (!leader.equals(link.self()) && process.nanoTime() >= nextQuestionNanos) {
+            nextQuestionNanos = process.nanoTime() + link.tuning().purgeDelay().toNanos();
+            var _ = link.call(leader, GroupLink.Method.DESCRIBE_SNAPSHOT, link.request(0))
+                    .thenAccept(answer -> {
+                        if (voter.health.isUp() && SnapshotFacts.decode(answer).index() > coveredIndex(voter)) {
+                            snapshots.fetchFrom(leader);
+                        }
+                    });
+        }
     }
 
     private void takeCopiedSnapshot(ModelVoter voter) throws IOException {
+        if (!voter.decides) {
+            loader().pause();
+        }
         long index = SnapshotLabel.checkedIndex(files.incoming());
         if (index > coveredIndex(voter) && index <= voter.appliedIndex()) {
             snapshots.adoptFetched(voter);
@@ -309,7 +328,7 @@ final class ModelReplica implements Replica {
         while (voter.health.isUp() && !closing && voter.appliedIndex() < voter.commitIndex()) {
             long index = voter.appliedIndex() + 1;
             ModelEntry entry = voter.log.entry(index);
-            if (voter.storesOnly) {
+            if (!voter.decides) {
                 voter.applied(index, new byte[0]);
                 continue;
             }
@@ -320,31 +339,18 @@ final class ModelReplica implements Replica {
     }
 
     private ModelVoter startRun() throws IOException {
-        boolean storesOnly = machine.storesOnly();
         ModelLog log = recover();
         if (Files.exists(files.seed()) && SnapshotLabel.checkedIndex(files.seed()) > log.lastIndex()) {
             files.adopt(files.seed());
             log = recover();
         }
-        Optional<Path> snapshot = files.snapshot();
-        try {
-            if (storesOnly) {
-                machine.unload();
-            } else if (snapshot.isPresent()) {
-                machine.restore(snapshot.get());
-            } else {
-                machine.reset();
-            }
-        } catch (DamagedFileException e) {
-            files.setAside(snapshot.orElseThrow(), RpcException.describe(e));
-            throw e;
-        }
-        run = new ModelVoter(link, log, storesOnly, gate, () -> view, this::wake);
+        run = new ModelVoter(link, log, gate, () -> view, this::wake);
+        loader = new ModelLoader(process, files, machine, run, gate, this::wake);
         return run;
     }
 
     private ModelLog recover() throws IOException {
-        files.recover();
+        files.recoverQuickly();
         ModelLog log = new ModelLog(new RecordFile(process, files), files.snapshotLabel());
         log.sync().join();
         return log;
@@ -355,6 +361,7 @@ final class ModelReplica implements Replica {
         if (stopping != null) {
             run = null;
             stopping.stop();
+            loader().pause();
             gate.close(Optional.of(standing(stopping)));
             stopping.log.sync().exceptionally(_ -> null).join();
             snapshots.awaitIdle();

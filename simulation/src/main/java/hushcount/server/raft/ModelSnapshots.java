@@ -83,6 +83,10 @@ final class ModelSnapshots {
         }
     }
 
+    SnapshotFacts describe() {
+        return new SnapshotFacts(files.snapshotLabel().index(), 0, -1);
+    }
+
     FileCopier.Offer offer() throws IOException {
         Path snapshot = files.snapshot().orElseThrow(() -> new IOException("there is no snapshot"));
         if (!files.snapshotIsSound()) {
@@ -111,7 +115,7 @@ final class ModelSnapshots {
         }
     }
 
-    /** For a run that only stores, which has passed the copied snapshot's last entry. */
+    /** For a run that does not decide, and has passed the copied snapshot's last entry. */
     void adoptFetched(ModelVoter run) throws IOException {
         files.adopt(files.incoming());
         run.log.rewriteAfter(files.snapshotLabel().position().getIndex());

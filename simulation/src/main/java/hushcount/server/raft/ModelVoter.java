@@ -19,7 +19,6 @@ final class ModelVoter {
     final ModelLink link;
     final ModelLog log;
     final Health health = new Health();
-    final boolean storesOnly;
 
     private final Gate gate;
     private final Supplier<GroupView> view;
@@ -34,12 +33,13 @@ final class ModelVoter {
 
     private long commitIndex;
     private long appliedIndex;
+    /** Whether it applies its entries. Otherwise it passes over them. */
+    boolean decides;
 
     /** Runs {@code wake} when there is more to apply, or the run has failed. */
-    ModelVoter(ModelLink link, ModelLog log, boolean storesOnly, Gate gate, Supplier<GroupView> view, Runnable wake) {
+    ModelVoter(ModelLink link, ModelLog log, Gate gate, Supplier<GroupView> view, Runnable wake) {
         this.link = link;
         this.log = log;
-        this.storesOnly = storesOnly;
         this.gate = gate;
         this.view = view;
         this.wake = wake;
@@ -79,9 +79,9 @@ final class ModelVoter {
         return appliedIndex;
     }
 
-    /** As others are told it. A run that only stores passes its entries without applying them. */
+    /** As others are told it. */
     long reportedIndex() {
-        return storesOnly ? -1 : appliedIndex;
+        return decides ? appliedIndex : -1;
     }
 
     long unappliedBytes() {
@@ -182,7 +182,7 @@ final class ModelVoter {
                 .writeVarint(term)
                 .writeBoolean(fits)
                 .writeSignedVarint(log.lastIndex())
-                .writeSignedVarint(gate.isOpen() && !storesOnly ? appliedIndex : Integer.MIN_VALUE)
+                .writeSignedVarint(gate.isOpen() && decides ? appliedIndex : Integer.MIN_VALUE)
                 .toByteArray();
     }
 

@@ -28,6 +28,9 @@ class ModelContractTest {
     @Nested
     class Storing extends StoringTest {}
 
+    @Nested
+    class Loading extends LoadingTest {}
+
     /** Runs a test's body on a simulated thread, with a simulated disk. */
     static final class OnTheModel implements InvocationInterceptor {
         @Override

@@ -1,0 +1,148 @@
+package hushcount.server.raft;
+
+import hushcount.env.Signal;
+import hushcount.env.Urgency;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads and unloads a machine while its replica stores and votes. Loading restores the snapshot and replays the log, on a
+ * thread of its own. A replica that is not to load reads its files through instead, to find damage before they are needed.
+ * Only the supervising thread gives it orders.
+ */
+final class Loader {
+    /** A smaller snapshot, such as the controller's, does not wait for its turn. */
+    private static final long LARGE_SNAPSHOT_BYTES = 16 << 20;
+
+    private enum Goal {
+        NONE,
+        DECIDE,
+        STORE
+    }
+
+    private interface Work {
+        void run() throws IOException, InterruptedException;
+    }
+
+    private final ReplicaParts parts;
+    private final MachineDriver driver;
+    private final EntryLog log;
+    private final Health health;
+    private final Signal progress;
+
+    private @Nullable Thread thread;
+    private volatile Goal goal = Goal.NONE;
+    private volatile boolean filesChecked;
+
+    /** @param progress is raised when an entry is passed, or the gate opens */
+    Loader(ReplicaParts parts, MachineDriver driver, EntryLog log, Health health, Signal progress) {
+        this.parts = parts;
+        this.driver = driver;
+        this.log = log;
+        this.health = health;
+        this.progress = progress;
+    }
+
+    /** Whether it holds no state, and has found its files sound. */
+    boolean storesOnly() {
+        return goal == Goal.STORE && filesChecked;
+    }
+
+    void load() throws InterruptedException {
+        if (goal != Goal.DECIDE) {
+            pause();
+            goal = Goal.DECIDE;
+            if (!driver.decides()) {
+                start(this::restoreAndReplay);
+            }
+        }
+    }
+
+    void unload() throws IOException, InterruptedException {
+        if (goal != Goal.STORE) {
+            pause();
+            driver.unload();
+            goal = Goal.STORE;
+            if (!filesChecked) {
+                start(this::checkFiles);
+            }
+        }
+    }
+
+    /** Returns once the files are not being read. The next order begins anew. */
+    void pause() throws InterruptedException {
+        goal = Goal.NONE;
+        progress.raise();
+        if (thread != null) {
+            thread.join();
+            thread = null;
+        }
+    }
+
+    private void start(Work work) {
+        thread = Urgency.BULK
+                .daemons("raft-" + parts.link().groupId() + "-load")
+                .newThread(() -> {
+                    try {
+                        work.run();
+                    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+                        health.fail(e);
+                    }
+                });
+        thread.start();
+    }
+
+    private void restoreAndReplay() throws IOException, InterruptedException {
+        restoreInTurn();
+        while (goesOn()) {
+            if (!driver.replayNext()) {
+                if (isNearEnd() && driver.beginDeciding()) {
+                    filesChecked = true;
+                    return;
+                }
+                progress.await(heartbeat());
+            }
+        }
+    }
+
+    /** With one at a time for each processor, a snapshot is still in the page cache when it has been checked. */
+    private void restoreInTurn() throws IOException, InterruptedException {
+        Semaphore turns = parts.restoreTurns();
+        int needed = parts.snapshotter().describe().bytes() > LARGE_SNAPSHOT_BYTES ? 1 : 0;
+        while (goesOn()) {
+            if (turns.tryAcquire(needed, heartbeat().toNanos(), TimeUnit.NANOSECONDS)) {
+                try {
+                    driver.restore();
+                    return;
+                } finally {
+                    turns.release(needed);
+                }
+            }
+        }
+    }
+
+    /** A leader that decides cannot hand over before it has applied its whole log, so little of that may be left. */
+    private boolean isNearEnd() {
+        return parts.gate().isOpen() && log.getNextIndex() - 1 - driver.loadedIndex() <= RatisRun.HANDOVER_LAG_ENTRIES;
+    }
+
+    private void checkFiles() throws IOException {
+        long end = log.getNextIndex();
+        parts.files().checkSnapshot();
+        for (long index = log.getStartIndex(); index < end && goesOn(); index++) {
+            var _ = log.read(index);
+        }
+        filesChecked = goesOn();
+    }
+
+    private boolean goesOn() {
+        return goal != Goal.NONE && health.isUp();
+    }
+
+    private Duration heartbeat() {
+        return parts.link().tuning().heartbeat();
+    }
+}
