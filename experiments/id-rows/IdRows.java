@@ -63,7 +63,7 @@ public final class IdRows {
         @Override
         public void deliver() {
             Cursor start = Cursor.first(1, 1);
-            for (Chunk chunk : sums.cut(start, GENESIS, start.sealedMinute(), 0)) {
+            for (Chunk chunk : sums.cut(start, GENESIS.counterShards(), start.sealedMinute(), 0)) {
                 byte[] answer = send(chunk.body());
                 for (int shard = 0; shard < SHARDS; shard++) {
                     Slice slice = new Slice(shard, answer, chunk.header().start(shard), chunk.header().length(shard));
@@ -112,14 +112,14 @@ public final class IdRows {
         public void deliver() {
             int[] places = new int[SHARDS + 1];
             for (int row = 0; row < count; row++) {
-                places[GENESIS.counterShardOf(ids[2 * row + 1]) + 1] += ROW_BYTES;
+                places[Genesis.counterShardOf(ids[2 * row + 1], GENESIS.counterShards()) + 1] += ROW_BYTES;
             }
             for (int shard = 0; shard < SHARDS; shard++) {
                 places[shard + 1] += places[shard];
             }
             byte[] body = new byte[count * ROW_BYTES];
             for (int row = 0; row < count; row++) {
-                int at = (places[GENESIS.counterShardOf(ids[2 * row + 1])] += ROW_BYTES) - ROW_BYTES;
+                int at = (places[Genesis.counterShardOf(ids[2 * row + 1], GENESIS.counterShards())] += ROW_BYTES) - ROW_BYTES;
                 LittleEndian.putLong(body, at, ids[2 * row]);
                 LittleEndian.putInt(body, at + 8, (int) (ids[2 * row + 1] >>> 8));
                 body[at + 12] = (byte) ids[2 * row + 1];

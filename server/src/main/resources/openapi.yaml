@@ -312,10 +312,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [cluster, counter_shards, days]
+                required: [cluster, counter_shards, days, counter_shards_by_day]
                 properties:
                   cluster: {type: string}
-                  counter_shards: {type: integer}
+                  counter_shards: {description: Of the cluster's first day. No day has fewer., type: integer}
+                  counter_shards_by_day: {type: object, additionalProperties: {type: integer}}
                   days: {type: array, items: {type: string, format: date}}
                   controller: {description: "The file with the settings, tokens, audit log and spent budget; null while the cluster is halted.", type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}

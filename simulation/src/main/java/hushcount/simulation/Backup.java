@@ -31,7 +31,7 @@ final class Backup {
         backup.export(cluster, Objects.requireNonNull(catalogue.controller()));
         for (LocalDate day : catalogue.days()) {
             backup.export(cluster, day + ".plan");
-            for (int shard = 0; shard < catalogue.counterShards(); shard++) {
+            for (int shard = 0; shard < catalogue.counterShardsOf(day); shard++) {
                 backup.export(cluster, day + "." + shard);
             }
         }

@@ -62,7 +62,8 @@ final class Rows {
                 sample.merge(number, events, Long::sum);
             }
             byte[] key = key(number);
-            Slice.writeRow(slices.get(genesis.counterShardOf(hasher.hash(key))), key, 0, key.length, events);
+            Slice.writeRow(
+                    slices.get(Genesis.counterShardOf(hasher.hash(key), slices.size())), key, 0, key.length, events);
         }
         return IntStream.range(0, slices.size())
                 .mapToObj(shard -> new Slice(

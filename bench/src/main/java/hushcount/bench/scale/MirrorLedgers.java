@@ -93,7 +93,7 @@ final class MirrorLedgers implements AutoCloseable {
     }
 
     private void append(Source source, Cursor end, int sealedMinute) throws IOException {
-        for (Chunk chunk : rows.cut(end, genesis, Math.max(sealedMinute, end.sealedMinute()), 0)) {
+        for (Chunk chunk : rows.cut(end, genesis.counterShards(), Math.max(sealedMinute, end.sealedMinute()), 0)) {
             source.outbox().append(chunk);
         }
     }

@@ -31,7 +31,7 @@ record Backup(BackupFolder backups, Api api) {
         List<LocalDate> days = (chosen.isEmpty() ? catalogue.days() : chosen)
                 .stream().filter(day -> !Files.exists(backups.folder(day))).toList();
         for (LocalDate day : days) {
-            parts.attempt(day, () -> download(day, catalogue.counterShards()));
+            parts.attempt(day, () -> download(day, catalogue.counterShardsOf(day)));
         }
         parts.requireAll();
         if (days.isEmpty()) {

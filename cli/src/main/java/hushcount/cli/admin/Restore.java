@@ -32,7 +32,7 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
 
     /** With no day chosen, takes every day that is here. */
     void run(List<LocalDate> chosen) throws IOException {
-        int counterShards = backups.catalogue(api).counterShards();
+        DayBackups.Catalogue catalogue = backups.catalogue(api);
         List<LocalDate> days = chosen.isEmpty() ? backups.days() : chosen;
         List<Path> controllerFiles = backups.controllerFiles();
         if (days.isEmpty() && controllerFiles.isEmpty()) {
@@ -45,7 +45,7 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
             parts.attempt(String.valueOf(file.getFileName()), () -> merged.add(merge(file, true)));
         }
         for (LocalDate day : days) {
-            parts.attempt(day, () -> upload(day, counterShards));
+            parts.attempt(day, () -> upload(day, catalogue.counterShardsOf(day)));
         }
         finish(merged);
         parts.requireAll();
@@ -81,7 +81,17 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
         return new Merged(file, Json.MAPPER.treeToValue(answer, RestoredController.class));
     }
 
-    private void upload(LocalDate day, int counterShards) throws IOException {
+    private void upload(LocalDate day, int fewestShards) throws IOException {
+        upload(filesOf(day, fewestShards).getFirst(), Map.of());
+        // Only the cluster can read from the plan how many shards the day has.
+        List<Path> files = filesOf(day, backups.catalogue(api).counterShardsOf(day));
+        for (Path file : files.subList(1, files.size())) {
+            upload(file, Map.of());
+        }
+    }
+
+    /** Fails if one is missing. */
+    private List<Path> filesOf(LocalDate day, int counterShards) {
         List<Path> files = BackupFolder.files(day, counterShards).stream()
                 .map(backups.folder(day)::resolve)
                 .toList();
@@ -90,9 +100,7 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
                 throw new Failure(file + " is missing");
             }
         }
-        for (Path file : files) {
-            upload(file, Map.of());
-        }
+        return files;
     }
 
     private JsonNode upload(Path file, Map<String, String> options) throws IOException {

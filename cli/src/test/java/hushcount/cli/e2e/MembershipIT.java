@@ -34,9 +34,9 @@ class MembershipIT {
                             && status.nodes().stream()
                                             .mapToInt(node -> node.ledgerCopies() + node.counterCopies())
                                             .sum()
-                                    == 3 * (6 + 128)
+                                    == 3 * (6 + 48)
                             && status.nodes().stream()
-                                    .allMatch(node -> node.state().equals("up") && node.counterCopies() > 70));
+                                    .allMatch(node -> node.state().equals("up") && node.counterCopies() > 26));
             drill.node("n2").kill();
             drill.playMinute();
             drill.playMinute();

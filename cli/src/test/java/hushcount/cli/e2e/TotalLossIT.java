@@ -1,6 +1,7 @@
 package hushcount.cli.e2e;
 
 import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,12 +9,15 @@ import hushcount.cli.api.Api;
 import hushcount.cli.local.LocalNode;
 import hushcount.cli.setup.ClusterDirectory;
 import hushcount.cli.setup.PrivateFiles;
+import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
+import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -84,11 +88,59 @@ class TotalLossIT {
         }
     }
 
+    @Test
+    @Lengthy
+    void aDayWithMoreCounterShardsThanTheClusterBeganWithIsRestored() throws IOException {
+        Path backups = work.resolve("backups");
+        Instant midnight = Instant.parse("2026-03-07T00:00:00Z");
+        try (Drill drill = new Drill(work, 1, Drill.EXACT, START)) {
+            // With so few, the cluster outgrows its shards without starting nine nodes.
+            drill.restartAll(node -> {
+                makeUnused(node);
+                changeGenesis(node.directory().config(), "counterShards", 5);
+            });
+            changeGenesis(drill.cluster.directory().resolve("admin/node-template.json"), "counterShards", 5);
+            drill.awaitSettled();
+            drill.playMinute();
+            drill.addNodes(2);
+            drill.playUntilSettled(3);
+            drill.publishUntil(midnight.minus(ofMinutes(1)));
+            drill.playMinute();
+            drill.playMinute();
+            drill.node("n2").kill();
+            drill.playMinute();
+            drill.assertUnchanged();
+            drill.publishUntil(midnight.plus(ofDays(1)));
+            drill.run("admin", "backup", backups).ok();
+            assertThat(Directories.list(backups.resolve("2026-03-06"))).hasSize(1 + 5);
+            assertThat(Directories.list(backups.resolve("2026-03-07"))).hasSize(1 + 12);
+
+            drill.running().forEach(LocalNode::kill);
+            drill.restart(List.of(drill.node("n1")), TotalLossIT::makeUnusedAtRestart);
+            drill.awaitSettled();
+            Path lastShard = backups.resolve("2026-03-07/2026-03-07.11");
+            Files.move(lastShard, work.resolve("aside"));
+            drill.run("admin", "restore", backups).failsWith("2026-03-07.11 is missing");
+            Files.move(work.resolve("aside"), lastShard);
+            drill.run("admin", "restore", backups).ok();
+            drill.assertUnchanged();
+        }
+    }
+
     private static void makeUnusedAtRestart(LocalNode node) throws IOException {
+        makeUnused(node);
+        changeGenesis(node.directory().config(), "testClockMillis", RESTART.toEpochMilli());
+    }
+
+    private static void makeUnused(LocalNode node) throws IOException {
         node.wipe();
-        Files.delete(node.directory().witness());
-        JsonNode config = Json.MAPPER.readTree(node.directory().config());
-        ((ObjectNode) config.required("genesis")).put("testClockMillis", RESTART.toEpochMilli());
-        PrivateFiles.writeJson(node.directory().config(), config);
+        Files.deleteIfExists(node.directory().witness());
+        Files.deleteIfExists(node.directory().roster());
+    }
+
+    private static void changeGenesis(Path file, String field, long value) throws IOException {
+        JsonNode config = Json.MAPPER.readTree(file);
+        ((ObjectNode) config.required("genesis")).put(field, value);
+        PrivateFiles.writeJson(file, config);
     }
 }

@@ -213,7 +213,7 @@ class WithholdingIT {
         drill.restartAll(LocalNode::wipe);
         assertHalted(newest);
         drill.abandonToday();
-        assertThat(drill.playUntilSettled(3).nodes()).allMatch(node -> node.counterCopies() == 128);
+        assertThat(drill.playUntilSettled(3).nodes()).allMatch(node -> node.counterCopies() == 48);
     }
 
     @Test

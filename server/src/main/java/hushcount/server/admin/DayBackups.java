@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.annotation.JsonNaming;
@@ -26,6 +27,7 @@ public interface DayBackups {
     /**
      * What there is to back up.
      *
+     * @param counterShards of the first day; no day has fewer
      * @param days the closed ones that have a release, oldest first
      * @param controller the name of the controller's file; null while the cluster is halted. A cluster that is created
      *     again or abandons a day takes a new name, so a backup of it replaces no record of what it has lost.
@@ -35,7 +37,13 @@ public interface DayBackups {
             String cluster,
             int counterShards,
             List<LocalDate> days,
-            @Nullable String controller) {}
+            Map<LocalDate, Integer> counterShardsByDay,
+            @Nullable String controller) {
+        /** For a day that is not listed, the fewest that it can have. */
+        public int counterShardsOf(LocalDate day) {
+            return counterShardsByDay.getOrDefault(day, counterShards);
+        }
+    }
 
     /**
      * A file on its way back.

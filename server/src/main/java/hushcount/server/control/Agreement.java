@@ -23,7 +23,8 @@ final class Agreement {
         int first = state.progress().nextMinute();
         int minute = Math.min(Minutes.lastOf(Minutes.day(first)), first + CounterCopy.MOST_DIGESTS - 1);
         List<List<CounterCopy>> shards = new ArrayList<>();
-        for (int shard = 0; shard < topology.counters().size(); shard++) {
+        int counterShards = state.view().openCounterShards();
+        for (int shard = 0; shard < counterShards; shard++) {
             List<CounterCopy> copies = nodeReports.counterCopies(topology, shard);
             while (agreed(copies, quorum(topology, shard), minute).isEmpty()) {
                 if (--minute < first) {

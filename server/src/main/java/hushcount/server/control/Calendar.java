@@ -12,7 +12,6 @@ import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Progress;
-import hushcount.server.view.Publication;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.Topology;
@@ -73,10 +72,15 @@ final class Calendar {
 
     private static ControllerState add(ControllerState state, DayPlan plan) {
         Settings settings = state.policy().settings();
-        Day day = new Day(plan, settings.lateness(), settings.earliness(), false, null);
         Schedule old = state.schedule();
+        int nodes = state.topology().roster().nodes().size()
+                - state.policy().draining().size();
+        ControllerState grown =
+                old.days().isEmpty() ? state : CounterPlanner.grow(state, Genesis.counterShardsToBalance(nodes));
+        int counterShards = grown.topology().counters().size();
+        Day day = new Day(plan, settings.lateness(), settings.earliness(), counterShards, false, null);
         List<Day> days = Stream.concat(old.days().stream(), Stream.of(day)).toList();
-        return state.with(old.withDays(old.firstMinute(), days));
+        return grown.with(old.withDays(old.firstMinute(), days));
     }
 
     static Optional<ControllerState> publish(ControllerState state, NodeReports nodeReports) {
@@ -195,9 +199,8 @@ final class Calendar {
     }
 
     private static Day close(Day day, View view) {
-        Publication closing =
-                view.newestOf(day.number()).map(View.Published::proof).orElse(null);
-        return new Day(day.plan(), day.lateness(), day.earliness(), true, closing);
+        return day.closedWith(
+                view.newestOf(day.number()).map(View.Published::proof).orElse(null));
     }
 
     private static Origin origin(int minute, long notBeforeMillis, List<LedgerShard> ledgers) {

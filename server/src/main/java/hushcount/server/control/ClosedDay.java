@@ -46,7 +46,8 @@ record ClosedDay(Day day, int firstMinute) {
                 .sorted(Comparator.comparingInt(Day::number))
                 .toList();
         int first = days.getFirst().number() == day.number() ? firstMinute : old.firstMinute();
-        return state.with(old.withDays(first, days));
+        // A cluster that was created again has only the shards that it began with.
+        return CounterPlanner.grow(state, day.counterShards()).with(old.withDays(first, days));
     }
 
     /** Whether the cluster was rolled back into this day, which the backup has from before that. */

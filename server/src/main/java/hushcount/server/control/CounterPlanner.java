@@ -3,13 +3,33 @@ package hushcount.server.control;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.control.Mover.Cargo;
 import hushcount.server.control.Mover.Throttle;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Placement;
+import hushcount.server.view.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The counter shards' part of a {@link Planner}'s round. With no consensus, a move ends when its new copy reports done. */
 record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool pool) {
     private static final Throttle MOVES = new Throttle(8, 16);
+
+    /** Adds shards until there are so many. They count nothing until a day's plan has them, and move at no cost until then. */
+    static ControllerState grow(ControllerState state, int counterShards) {
+        Topology old = state.topology();
+        if (counterShards <= old.counters().size()) {
+            return state;
+        }
+        List<NodeAddress> staying = old.roster().nodes().stream()
+                .filter(node -> !state.policy().draining().contains(node.id()))
+                .toList();
+        List<Placement> added = Placements.spread(
+                old.roster(),
+                old.roster().withoutSpared(staying),
+                counterShards - old.counters().size());
+        return state.with(old.withCounters(
+                Stream.concat(old.counters().stream(), added.stream()).toList()));
+    }
 
     List<Placement> next() {
         Mover mover = pool.mover(MOVES);

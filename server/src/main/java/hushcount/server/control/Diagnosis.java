@@ -75,7 +75,8 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     "Restart their nodes one at a time, which rebuilds the minute from the ledgers. If they still disagree, run "
                             + ABANDON + ".");
         }
-        List<String> missing = counters(shard -> !agreed(shard, minute));
+        int counting = state.view().openCounterShards();
+        List<String> missing = counters(shard -> shard < counting && !agreed(shard, minute));
         if (!missing.isEmpty()) {
             return withheld(
                     "Too few copies of these counter shards have finished the minute.",

@@ -24,8 +24,10 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
@@ -65,13 +67,15 @@ public final class SealedBackups implements DayBackups {
     @Override
     public Catalogue catalogue() {
         View view = await(controller.freshView());
+        Map<LocalDate, Integer> shardsByDay = new TreeMap<>();
+        view.schedule().days().stream()
+                .filter(day -> day.closing() != null)
+                .forEach(day -> shardsByDay.put(LocalDate.ofEpochDay(day.number()), day.counterShards()));
         return new Catalogue(
                 genesis.clusterId(),
                 genesis.counterShards(),
-                view.schedule().days().stream()
-                        .filter(day -> day.closing() != null)
-                        .map(day -> LocalDate.ofEpochDay(day.number()))
-                        .toList(),
+                List.copyOf(shardsByDay.keySet()),
+                shardsByDay,
                 view.progress().halted()
                         ? null
                         : controllerFile(view.topology().origin().firstMinute()));
@@ -155,27 +159,28 @@ public final class SealedBackups implements DayBackups {
     }
 
     private static Day closedDay(Part part, View view) {
-        return view.schedule()
+        String name = Minutes.formatDay(part.day());
+        Day day = view.schedule()
                 .day(part.day())
-                .filter(day -> day.closing() != null)
-                .orElseThrow(() ->
-                        new Refusal(404, Minutes.formatDay(part.day()) + " is not a closed day of this cluster."));
+                .filter(known -> known.closing() != null)
+                .orElseThrow(() -> new Refusal(404, name + " is not a closed day of this cluster."));
+        if (part.shard() >= day.counterShards()) {
+            throw new Refusal(404, name + " has the counter shards 0 to " + (day.counterShards() - 1) + ".");
+        }
+        return day;
     }
 
-    private Part parse(String file) {
+    private static Part parse(String file) {
         Matcher name = FILE.matcher(file);
         try {
             if (name.matches()) {
                 int shard = name.group(2).equals("plan") ? PLAN : Integer.parseInt(name.group(2));
-                if (shard < genesis.counterShards()) {
-                    return new Part(
-                            Math.toIntExact(LocalDate.parse(name.group(1)).toEpochDay()), shard);
-                }
+                return new Part(Math.toIntExact(LocalDate.parse(name.group(1)).toEpochDay()), shard);
             }
         } catch (DateTimeParseException e) {
             // Reported below.
         }
-        throw new Refusal(404, "A backup's files are DAY.plan and DAY.0 to DAY." + (genesis.counterShards() - 1) + ".");
+        throw new Refusal(404, "A backup's files are DAY.plan, and DAY.SHARD for each counter shard.");
     }
 
     private static <T> T await(CompletableFuture<T> answer) {

@@ -56,6 +56,7 @@ record ViewPatch(
             Map<Integer, Placement> counters = new TreeMap<>();
             for (int shard = 0; shard < now.counters().size(); shard++) {
                 if (old == null
+                        || shard >= old.counters().size()
                         || !old.counters().get(shard).equals(now.counters().get(shard))) {
                     counters.put(shard, now.counters().get(shard));
                 }
@@ -74,10 +75,14 @@ record ViewPatch(
             Map<Integer, LedgerShard> ledgers = byId(old);
             removedLedgers.forEach(ledgers::remove);
             changedLedgers.forEach(shard -> ledgers.put(shard.id(), shard));
-            List<Placement> counters = old == null
-                    ? new ArrayList<>(new TreeMap<>(changedCounters).values())
-                    : new ArrayList<>(old.counters());
-            changedCounters.forEach(counters::set);
+            List<Placement> counters = new ArrayList<>(old == null ? List.of() : old.counters());
+            new TreeMap<>(changedCounters).forEach((shard, placement) -> {
+                if (shard < counters.size()) {
+                    counters.set(shard, placement);
+                } else {
+                    counters.add(placement);
+                }
+            });
             return new Topology(
                     version,
                     roster != null ? roster : Objects.requireNonNull(old).roster(),

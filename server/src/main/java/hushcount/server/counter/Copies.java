@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntPredicate;
 
 /** The copies that the topology gives this node, each in a directory named by its shard. */
 final class Copies implements AutoCloseable {
@@ -72,20 +73,18 @@ final class Copies implements AutoCloseable {
                         new ShardCopy(new ShardStore(shard, directory(shard), hasher, pages, openArchives, restoring)));
             }
         }
-        // A controller that was rolled back may have forgotten a move, and this copy may be the last.
+        // A controller that was rolled back may have forgotten a move or a whole shard, and this copy may be the last.
+        byShard.keySet().stream().filter(shard -> shard >= placements.size()).forEach(this::forget);
         if (closed || view.progress().halted()) {
             return;
         }
-        List<String> onDisk = Directories.list(root).stream()
-                .map(path -> path.getFileName().toString())
-                .toList();
-        for (int shard = 0; shard < placements.size(); shard++) {
-            if (!placements.get(shard).heldBy(self)) {
-                Optional.ofNullable(byShard.remove(shard))
-                        .ifPresent(copy -> copy.store().close());
-                if (onDisk.contains(Integer.toString(shard))) {
-                    Directories.deleteTree(directory(shard));
-                }
+        IntPredicate isElsewhere =
+                shard -> shard >= placements.size() || !placements.get(shard).heldBy(self);
+        byShard.keySet().stream().filter(isElsewhere::test).forEach(this::forget);
+        for (Path path : Directories.list(root)) {
+            String name = path.getFileName().toString();
+            if (name.matches("\\d{1,9}") && isElsewhere.test(Integer.parseInt(name))) {
+                Directories.deleteTree(path);
             }
         }
     }
@@ -96,6 +95,11 @@ final class Copies implements AutoCloseable {
         byShard.values().forEach(copy -> copy.store().close());
         byShard.clear();
         openArchives.close();
+    }
+
+    private void forget(int shard) {
+        Optional.ofNullable(byShard.remove(shard))
+                .ifPresent(copy -> copy.store().close());
     }
 
     private Path directory(int shard) {

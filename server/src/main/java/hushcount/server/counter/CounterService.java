@@ -47,7 +47,7 @@ public final class CounterService implements AutoCloseable {
         KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
         copies = new Copies(env, directory, peers.self(), hasher);
-        PeerFiles peerFiles = new PeerFiles(peers, copier, copies::get);
+        PeerFiles peerFiles = new PeerFiles(env, peers, copier, copies::get);
         driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
         checkpointer = new Checkpointer(env, copies, views, driver::wake);
         maintenance = new ArchiveMaintenance(env, copies, views, peerFiles, driver::wake);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenerKey hashes users; producers are given it
  * @param eventKey fingerprints event ids; producers are given it
  * @param countKey hashes keys; it never leaves the servers
+ * @param counterShards of the first day; later ones may have more
  * @param nodes the first members
  * @param settings the first settings
  * @param tokens the first tokens
@@ -29,7 +30,13 @@ public record Genesis(
         @Nullable Long testClockMillis) {
     public static final int LARGEST_CONTROLLER = 5;
 
-    private static final int FEWEST_COUNTER_SHARDS = 128;
+    /** Fewer shards cost less, but these must serve whichever nodes are added during the first day. */
+    private static final int FEWEST_COUNTER_SHARDS = 48;
+
+    private static final int COUNTER_SHARDS_PER_NODE = 4;
+
+    /** Reads of the largest keys ask every shard, so past this many a node has one. */
+    private static final int MANY_COUNTER_SHARDS = 128;
     /** From this size on, hearing and telling every node at each release is work enough for the controller's nodes. */
     private static final int NODES_TO_SPARE_THE_CONTROLLER = 256;
 
@@ -65,7 +72,13 @@ public record Genesis(
     }
 
     public static int counterShardsFor(int nodes) {
-        return Math.max(FEWEST_COUNTER_SHARDS, nodes - (sparesController(nodes) ? LARGEST_CONTROLLER : 0));
+        return Math.max(FEWEST_COUNTER_SHARDS, counterShardsToBalance(nodes));
+    }
+
+    /** The fewest counter shards that load so many nodes evenly. */
+    public static int counterShardsToBalance(int nodes) {
+        int holders = nodes - (sparesController(nodes) ? LARGEST_CONTROLLER : 0);
+        return Math.max(holders, Math.min(COUNTER_SHARDS_PER_NODE * holders, MANY_COUNTER_SHARDS));
     }
 
     /** Whether the controller's nodes hold no shards in a cluster of that size. */
@@ -77,8 +90,8 @@ public record Genesis(
         return testClockMillis != null;
     }
 
-    /** The counter shard of a key whose encoding has this 64-bit SipHash under {@link #countKey}. */
-    public int counterShardOf(long keyHash) {
+    /** The counter shard, among a day's, of a key whose encoding has this 64-bit SipHash under {@link #countKey}. */
+    public static int counterShardOf(long keyHash, int counterShards) {
         return (int) Math.unsignedMultiplyHigh(keyHash, counterShards);
     }
 }

@@ -91,7 +91,7 @@ final class Copy implements FeedServer.Source {
         Standing standing = machine.standing();
         conflict = planned.stream()
                 .filter(rules -> standing != null
-                        && !standing.rulesOf(rules.day()).orElse(rules).equals(rules))
+                        && !standing.rulesOf(rules.day()).orElse(rules).agreeWith(rules))
                 .map(rules -> "its plan for " + Minutes.formatDay(rules.day()) + " differs from the controller's")
                 .findFirst()
                 .orElse(null);

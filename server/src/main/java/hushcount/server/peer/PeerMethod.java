@@ -35,6 +35,9 @@ public final class PeerMethod {
     /** What a node holds of a counter shard's day. */
     public static final int COUNTER_FILES = 52;
 
+    /** Where the ledgers' streams stood at the end of a day, for a counter shard that begins there. */
+    public static final int COUNTER_POSITION = 53;
+
     /** To any controller replica: a view's version. Fails unless its whole log is applied and leads to that view. */
     public static final int VOUCH = 69;
     /** To the controller's leader: a node's heartbeat. */

@@ -1,5 +1,7 @@
 package hushcount.server.view;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.privacy.DayPlan;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A day's frozen plan and rules. It holds the day's secret, which ledgers must not log.
  *
+ * @param counterShards the day's keys are divided among the first so many of the topology's. Stored format 1 has 0, for
+ *     which a {@link View} puts in all of them.
  * @param closed whether the day has ended, whole or abandoned
  * @param closing the last publication of a closed day; null while it is open, or if it was abandoned before its first
  */
@@ -14,8 +18,26 @@ public record Day(
         DayPlan plan,
         Duration lateness,
         Duration earliness,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int counterShards,
         boolean closed,
         @Nullable Publication closing) {
+    public Day {
+        counterShards = closing == null ? counterShards : closing.digests().size();
+    }
+
+    /** One that uses every counter shard. */
+    public Day(DayPlan plan, Duration lateness, Duration earliness, boolean closed, @Nullable Publication closing) {
+        this(plan, lateness, earliness, 0, closed, closing);
+    }
+
+    public Day closedWith(@Nullable Publication last) {
+        return new Day(plan, lateness, earliness, counterShards, true, last);
+    }
+
+    Day orWith(int shards) {
+        return counterShards == 0 ? new Day(plan, lateness, earliness, shards, closed, closing) : this;
+    }
+
     public int number() {
         return plan.day();
     }

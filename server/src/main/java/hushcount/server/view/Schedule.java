@@ -45,6 +45,15 @@ public record Schedule(
         return new Schedule(version + 1, firstMinute, firstRetainedDay, days, spent, inOrder);
     }
 
+    /** The same version, with this number for the days that have none. */
+    Schedule withCounterShards(int shards) {
+        if (days.stream().allMatch(day -> day.counterShards() > 0)) {
+            return this;
+        }
+        List<Day> numbered = days.stream().map(day -> day.orWith(shards)).toList();
+        return new Schedule(version, firstMinute, firstRetainedDay, numbered, expired, unrecordedDays);
+    }
+
     /** What all days have spent or will spend, on record or not. */
     public SpentBudget spent() {
         return SpentBudget.of(expired).union(plansBefore(Integer.MAX_VALUE));

@@ -8,7 +8,7 @@ import java.util.Optional;
  * Who holds what, and who may ask.
  *
  * @param ledgers in the order of their ranges, which tile the hash space
- * @param counters by counter shard
+ * @param counters by counter shard. The list only grows, and {@link Day#counterShards} says how much of it a day uses.
  */
 public record Topology(
         long version,
@@ -21,13 +21,17 @@ public record Topology(
         return ledgers.stream().filter(shard -> shard.id() == id).findFirst();
     }
 
-    /** The next version, as are the two below. */
+    /** The next version, as are the three below. */
     public Topology with(Roster changed) {
         return new Topology(version + 1, changed, origin, ledgers, counters, tokens);
     }
 
     public Topology withLedgers(List<LedgerShard> changed) {
         return new Topology(version + 1, roster, origin, changed, counters, tokens);
+    }
+
+    public Topology withCounters(List<Placement> changed) {
+        return new Topology(version + 1, roster, origin, ledgers, changed, tokens);
     }
 
     public Topology withTokens(List<Token> changed) {

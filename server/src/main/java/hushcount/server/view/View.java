@@ -7,6 +7,10 @@ import java.util.stream.IntStream;
 
 /** One consistent picture of the cluster. It may be old, but all that it says was once true. */
 public record View(long version, Topology topology, Schedule schedule, Progress progress) {
+    public View {
+        schedule = schedule.withCounterShards(topology.counters().size());
+    }
+
     /** What can be said of a minute. */
     public sealed interface Standing {}
 
@@ -52,6 +56,21 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
                 onRecord,
                 IntStream.rangeClosed(Minutes.day(progress.nextMinute()) + (emptied ? 0 : 1), lastDay)
                         .filter(day -> !restored.contains(day)));
+    }
+
+    /** How many counter shards the next minute to be published has. */
+    public int openCounterShards() {
+        return schedule.day(Minutes.day(progress.nextMinute()))
+                .map(Day::counterShards)
+                .orElse(topology.counters().size());
+    }
+
+    /** The newest day of the ledgers' history that a counter shard has no part in. The shard begins when it ends. */
+    public Optional<Day> lastDayWithout(int counterShard) {
+        return schedule.days().reversed().stream()
+                .filter(day -> day.number() >= Minutes.day(topology.origin().firstMinute()))
+                .filter(day -> day.counterShards() <= counterShard)
+                .findFirst();
     }
 
     /** The newest publication of a retained day, if it has one. */

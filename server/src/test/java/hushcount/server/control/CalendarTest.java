@@ -33,7 +33,7 @@ class CalendarTest {
     @Test
     void publishesAsFarAsTwoCopiesOfEveryShardHaveCome() {
         cluster.report((node, shard) -> claims(
-                node.equals("n1") ? 9 : node.equals("n2") && shard == 77 ? 4 : node.equals("n2") ? 7 : 0, shard, 0));
+                node.equals("n1") ? 9 : node.equals("n2") && shard == 17 ? 4 : node.equals("n2") ? 7 : 0, shard, 0));
         assertThat(publish()).isTrue();
         Publication published = cluster.state.progress().published();
         assertThat(published.minute()).isEqualTo(FIRST_MINUTE + 3);
@@ -204,12 +204,49 @@ class CalendarTest {
     }
 
     @Test
+    void aGrownClusterHasMoreCounterShardsFromTheNextFrozenDayOn() {
+        grow(1000);
+        assertThat(cluster.state.schedule().days())
+                .extracting(Day::counterShards)
+                .containsExactly(48, 48, 995);
+        assertThat(cluster.state.topology().counters().subList(48, 995).stream()
+                        .flatMap(placement -> placement.members().stream())
+                        .distinct())
+                .hasSizeGreaterThanOrEqualTo(995);
+        cluster.report((_, shard) -> claims(shard < 48 && shard != 9 ? 1 : 0, shard, 0));
+        assertThat(withheld().shards()).containsExactly("counter 9");
+    }
+
+    @Test
+    void aRestoredDayBringsBackItsCounterShards() {
+        ControllerState created = cluster.state;
+        grow(15);
+        for (int minutes = 0; minutes < 60 + 2 * Minutes.PER_DAY; minutes += 60) {
+            publishMinutes(60);
+        }
+        List<Day> days = cluster.state.schedule().days();
+        assertThat(days).extracting(day -> day.closing().digests().size()).containsExactly(48, 48, 60);
+
+        Day last = days.getLast();
+        cluster.state = Calendar.abandon(
+                created, last.number(), created.topology().roster().nodes());
+        cluster.commit(new ClosedDay(last, Minutes.firstOf(last.number())).restoreInto(cluster.state));
+        assertThat(cluster.state.topology().counters()).hasSize(60);
+    }
+
+    @Test
     void aDeposedLeadersDecisionIsVoid() {
         ControllerState stale = cluster.state;
         publishMinutes(1);
         Change late = Change.between(
                 stale, Calendar.noticeRollback(stale, FIRST_MINUTE, 0).orElseThrow(), null);
         assertThat(late.applyTo(cluster.state)).isEmpty();
+    }
+
+    /** Adds nodes, and freezes the third day. */
+    private void grow(int nodes) {
+        IntStream.range(3, nodes).forEach(node -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(node, 0))));
+        cluster.freeze(PaperCluster.START.plus(Duration.ofDays(1)).toEpochMilli());
     }
 
     private Status.Withheld withheld() {

@@ -269,7 +269,8 @@ class PlannerTest {
         PaperCluster cluster = new PaperCluster(9, 0);
         cluster.settle();
         List<String> lost = cluster.state.topology().counters().getFirst().members();
-        List<Integer> shards = IntStream.range(0, 128)
+        List<Integer> shards = IntStream.range(
+                        0, cluster.state.topology().counters().size())
                 .filter(shard -> lost.containsAll(
                         cluster.state.topology().counters().get(shard).members()))
                 .boxed()

@@ -47,7 +47,8 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     private static final Genesis GENESIS =
             new Genesis("test", KEY, KEY, KEY, SHARDS, List.of(), Settings.DEFAULT, List.of(), 1L);
 
-    final ScriptedLedgers ledgers = new ScriptedLedgers(key -> GENESIS.counterShardOf(new KeyHasher(KEY).hash(key)));
+    final ScriptedLedgers ledgers =
+            new ScriptedLedgers((key, day) -> Genesis.counterShardOf(new KeyHasher(KEY).hash(key), shardsOf(day)));
     final MemoryNetwork network = new MemoryNetwork();
 
     private final Path root;
@@ -60,6 +61,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     private Publication published;
     private int nextMinute;
     private int firstRetainedDay;
+    private int shards = SHARDS;
 
     private record Running(CounterService service, FileCopier copier) {}
 
@@ -68,7 +70,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         random = new Random(seed);
         for (int day = DAY; day < DAY + 4; day++) {
             references.put(day, new Reference(day, parameters));
-            days.put(day, new Day(references.get(day).plan, Duration.ZERO, Duration.ZERO, false, null));
+            days.put(day, new Day(references.get(day).plan, Duration.ZERO, Duration.ZERO, SHARDS, false, null));
         }
         placement = Placement.on(List.of(nodes));
         beginAt(firstMinute, 1);
@@ -145,7 +147,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     void publishThrough(int minute) {
         while (nextMinute <= minute) {
             int target = Math.min(minute, Math.min(nextMinute + 100, Minutes.lastOf(Minutes.day(nextMinute))));
-            await("copies agree on " + target, () -> agreed(target).size() == SHARDS);
+            await("copies agree on " + target, () -> agreed(target).size() == shardsOf(Minutes.day(target)));
             published = new Publication(target, agreed(target));
             nextMinute = target + 1;
             if (Minutes.ofDay(nextMinute) == 0) {
@@ -161,10 +163,11 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
                 "copies are whole",
                 () -> running.keySet().stream().filter(placement::heldBy).allMatch(node -> {
                     List<CounterCopy> copies = service(node).report();
-                    return copies.size() == SHARDS
+                    return copies.size() == shards
                             && copies.stream()
-                                    .allMatch(c ->
-                                            c.complete() && c.trouble() == null && c.durableMinute() == nextMinute - 1);
+                                    .allMatch(c -> c.complete()
+                                            && c.trouble() == null
+                                            && c.durableMinute() == Math.max(nextMinute, firstMinuteOf(c.shard())) - 1);
                 }));
     }
 
@@ -183,6 +186,14 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         announce();
     }
 
+    /** Gives the days from one on another number of shards. */
+    void divide(int fromDay, int count) {
+        shards = count;
+        days.replaceAll((number, day) ->
+                number < fromDay ? day : new Day(day.plan(), Duration.ZERO, Duration.ZERO, count, false, null));
+        announce();
+    }
+
     void retainFrom(int day) {
         firstRetainedDay = day;
         days.keySet().removeIf(number -> number < day);
@@ -190,7 +201,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     }
 
     void replacePlan(Reference other) {
-        days.put(other.plan.day(), new Day(other.plan, Duration.ZERO, Duration.ZERO, false, null));
+        days.put(other.plan.day(), new Day(other.plan, Duration.ZERO, Duration.ZERO, shards, false, null));
         announce();
     }
 
@@ -208,8 +219,19 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         announce();
     }
 
+    private int shardsOf(int day) {
+        return days.get(day).counterShards();
+    }
+
+    private int firstMinuteOf(int shard) {
+        return current()
+                .lastDayWithout(shard)
+                .map(day -> Minutes.firstOf(day.number() + 1))
+                .orElse(0);
+    }
+
     private void closeDay(int day) {
-        days.put(day, new Day(days.get(day).plan(), Duration.ZERO, Duration.ZERO, true, published));
+        days.put(day, days.get(day).closedWith(published));
     }
 
     private List<Long> agreed(int minute) {
@@ -217,7 +239,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
                 .flatMap(node -> node.service().report().stream())
                 .toList();
         int quorum = Math.min(2, placement.members().size());
-        return IntStream.range(0, SHARDS)
+        return IntStream.range(0, shardsOf(Minutes.day(minute)))
                 .mapToObj(shard -> backed(copies, shard, minute, quorum))
                 .flatMap(Optional::stream)
                 .toList();
@@ -239,7 +261,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         Roster roster = new Roster(1, List.of(), placement);
         show(new View(
                 version,
-                new Topology(version, roster, origin, List.of(), Collections.nCopies(SHARDS, placement), List.of()),
+                new Topology(version, roster, origin, List.of(), Collections.nCopies(shards, placement), List.of()),
                 new Schedule(version, MIDNIGHT, firstRetainedDay, List.copyOf(days.values())),
                 new Progress(published, nextMinute, 0, 1, 0)));
     }

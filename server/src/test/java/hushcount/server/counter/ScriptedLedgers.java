@@ -1,5 +1,6 @@
 package hushcount.server.counter;
 
+import hushcount.formats.Minutes;
 import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Slice;
@@ -12,11 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToIntFunction;
+import java.util.function.ToIntBiFunction;
 
 /** Ledgers whose chunks a test writes. */
 final class ScriptedLedgers implements DeltaFeed {
-    private final ToIntFunction<byte[]> shardOf;
+    /** By key and day. */
+    private final ToIntBiFunction<byte[], Integer> shardOf;
+
     private final Map<Integer, Cursor> ends = new TreeMap<>();
     private final Map<Cursor, Chunk> chunks = new HashMap<>();
     private final List<Waiting> waiting = new ArrayList<>();
@@ -27,7 +30,7 @@ final class ScriptedLedgers implements DeltaFeed {
 
     private record Waiting(Cursor from, List<Integer> shards, CompletableFuture<Outcome> outcome) {}
 
-    ScriptedLedgers(ToIntFunction<byte[]> shardOf) {
+    ScriptedLedgers(ToIntBiFunction<byte[], Integer> shardOf) {
         this.shardOf = shardOf;
     }
 
@@ -43,7 +46,10 @@ final class ScriptedLedgers implements DeltaFeed {
     synchronized void write(int ledger, List<Map.Entry<byte[], Long>> rows) {
         Map<Integer, ByteWriter> slices = new HashMap<>();
         for (var row : rows) {
-            ByteWriter slice = slices.computeIfAbsent(shardOf.applyAsInt(row.getKey()), _ -> new ByteWriter());
+            ByteWriter slice = slices.computeIfAbsent(
+                    shardOf.applyAsInt(
+                            row.getKey(), Minutes.day(ends.get(ledger).openMinute())),
+                    _ -> new ByteWriter());
             Slice.writeRow(slice, row.getKey(), 0, row.getKey().length, row.getValue());
         }
         append(ledger, slices, ends.get(ledger).sealedMinute(), 0);

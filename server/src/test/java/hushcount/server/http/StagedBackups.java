@@ -13,7 +13,8 @@ import java.util.Map;
 final class StagedBackups implements DayBackups {
     @Override
     public Catalogue catalogue() {
-        return new Catalogue("staged", 1, List.of(LocalDate.of(2026, 3, 5)), "2026-03-05T0000.controller");
+        LocalDate day = LocalDate.of(2026, 3, 5);
+        return new Catalogue("staged", 1, List.of(day), Map.of(day, 1), "2026-03-05T0000.controller");
     }
 
     @Override

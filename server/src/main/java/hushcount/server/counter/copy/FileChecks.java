@@ -33,9 +33,8 @@ final class FileChecks {
             Commit commit = archive.contents().commit();
             int day = commit.identity().day();
             Optional<Publication> closing = view.schedule().day(day).map(Day::closing);
-            if (closing.isEmpty()
-                    || commit.identity().shard() >= closing.get().digests().size()
-                    || Match.of(commit, closing.get()) != Match.SAME) {
+            if (closing.isEmpty() || Match.of(commit, closing.get()) != Match.SAME) {
+
                 throw new DamageException("it is not what this cluster published on a closed day");
             }
             archive.contents().sections().forEach(Section::verify);

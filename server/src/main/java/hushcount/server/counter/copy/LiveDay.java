@@ -53,9 +53,11 @@ final class LiveDay implements AutoCloseable {
         }
     }
 
-    /** The view's newest publication of this day. */
+    /** The view's newest publication of this day, unless it was made without this shard. */
     Optional<Publication> proof(View view) {
-        return view.newestOf(identity().day()).map(View.Published::proof);
+        return view.newestOf(identity().day())
+                .map(View.Published::proof)
+                .filter(proof -> identity().shard() < proof.counterShards());
     }
 
     Match compare(int minute, long digest) {

@@ -24,6 +24,9 @@ enum Match {
     }
 
     static Match of(Commit file, Publication proof) {
-        return of(file, proof.minute(), proof.digests().get(file.identity().shard()));
+        int shard = file.identity().shard();
+        return shard < proof.counterShards()
+                ? of(file, proof.minute(), proof.digests().get(shard))
+                : DIFFERENT;
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.counter.copy;
 
+import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcException;
 import hushcount.server.counter.file.Commit;
@@ -9,16 +10,19 @@ import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.FileCopier.Offer;
+import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -42,14 +46,23 @@ public final class PeerFiles {
         void arrived(Path file) throws IOException;
     }
 
-    private record Reply(String node, @Nullable Throwable refusal) {}
+    private interface Attempt<T> {
+        T with(String node, byte[] answer) throws IOException;
+    }
 
-    public PeerFiles(Peers peers, FileCopier copier, IntFunction<Optional<ShardCopy>> copies) {
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Reply(
+            String node, byte @Nullable [] answer, @Nullable Throwable refusal) {}
+
+    public PeerFiles(Environment env, Peers peers, FileCopier copier, IntFunction<Optional<ShardCopy>> copies) {
         this.peers = peers;
         this.copier = copier;
         this.copies = copies;
         copier.serve(KIND, this::offer);
         peers.register(PeerMethod.COUNTER_FILES, this::answer);
+        peers.register(
+                PeerMethod.COUNTER_POSITION,
+                request -> CompletableFuture.supplyAsync(() -> position(request), env::spawn));
     }
 
     /** Takes a peer's newest file, if it reaches past a minute. */
@@ -67,6 +80,22 @@ public final class PeerFiles {
                 store.installArchive(file, commit.identity().day());
             }
         });
+    }
+
+    /** Where a new shard begins. Every shard of the day before has the same position, so they share the questions. */
+    byte[] fetchPosition(View view, int shard, Publication closing) throws IOException {
+        int older = shard % closing.counterShards();
+        byte[] request = new ByteWriter()
+                .writeByte(VERSION)
+                .writeInt(older)
+                .writeInt(Minutes.day(closing.minute()))
+                .writeLong(closing.digests().get(older))
+                .toByteArray();
+        return askAll(
+                view.topology().counters().get(older).holders(),
+                PeerMethod.COUNTER_POSITION,
+                request,
+                (_, position) -> position);
     }
 
     void repair(ShardStore store, View view, int day) throws IOException {
@@ -95,13 +124,20 @@ public final class PeerFiles {
                 .toList();
     }
 
-    /** Asks all the nodes, and copies from those that have the file as they answer. So a silent one costs no time. */
     private void fetch(List<String> nodes, String name, Path scratch, Use use) throws IOException {
         byte[] request = new ByteWriter().writeByte(VERSION).writeString(name).toByteArray();
+        askAll(nodes, PeerMethod.COUNTER_FILES, request, (node, _) -> {
+            copy(node, KIND, name, scratch, use);
+            return node;
+        });
+    }
+
+    /** Tries the answers as they come, until one serves. So a silent node costs no time. */
+    private <T> T askAll(List<String> nodes, int method, byte[] request, Attempt<T> attempt) throws IOException {
         BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
         for (String node : nodes) {
-            var _ = peers.call(Peers.Lane.FILES, node, PeerMethod.COUNTER_FILES, request, ASK_TIMEOUT)
-                    .whenComplete((_, refusal) -> replies.add(new Reply(node, refusal)));
+            var _ = peers.call(Peers.Lane.FILES, node, method, request, ASK_TIMEOUT)
+                    .whenComplete((answer, refusal) -> replies.add(new Reply(node, answer, refusal)));
         }
         List<String> failures = new ArrayList<>();
         while (failures.size() < nodes.size()) {
@@ -109,8 +145,7 @@ public final class PeerFiles {
             Throwable failure = reply.refusal();
             if (failure == null) {
                 try {
-                    copy(reply.node(), KIND, name, scratch, use);
-                    return;
+                    return attempt.with(reply.node(), Objects.requireNonNull(reply.answer()));
                 } catch (IOException | DamageException e) {
                     failure = e;
                 }
@@ -119,6 +154,23 @@ public final class PeerFiles {
         }
         Collections.sort(failures);
         throw new IOException("no node has a copy to give" + (failures.isEmpty() ? "" : " " + failures));
+    }
+
+    private byte[] position(byte[] request) {
+        ByteReader in = new ByteReader(request);
+        in.expectVersion(VERSION, "a question about the end of a day");
+        try {
+            return held(in.readInt())
+                    .store()
+                    .positionAfter(in.readInt(), in.readLong())
+                    .orElseThrow(() -> new IOException("it has not counted the day before to its end"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private ShardCopy held(int shard) throws IOException {
+        return copies.apply(shard).orElseThrow(() -> new IOException("it has no copy of the shard"));
     }
 
     private static Reply take(BlockingQueue<Reply> replies) throws InterruptedIOException {
@@ -149,8 +201,7 @@ public final class PeerFiles {
     /** Takes no lock, and touches no file. */
     private Offer offer(String name) throws IOException {
         String[] parts = name.split("/", 3);
-        ShardCopy copy = copies.apply(Integer.parseInt(parts[0]))
-                .orElseThrow(() -> new IOException("it has no copy of the shard"));
+        ShardCopy copy = held(Integer.parseInt(parts[0]));
         int number = Integer.parseInt(parts[2]);
         Path file = parts[1].equals(NEWEST) ? newest(copy, number) : archive(copy.store(), number);
         return new Offer(copy.store().directory.root(), List.of(file));

@@ -5,12 +5,15 @@ import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.tally.Position;
+import hushcount.server.view.Day;
 import hushcount.server.view.Origin;
+import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.NavigableSet;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Finds where a shard goes on, from the newest of its files that can be used. */
 final class Recovery {
@@ -19,10 +22,10 @@ final class Recovery {
     /**
      * Counting goes on with a day in memory if there is one for this minute, and else with an empty day.
      *
-     * @param position at the end of the minute before
+     * @param position at the end of the minute before; null for a new shard, until that minute is published
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Start(int minute, byte[] position) {}
+    record Start(int minute, byte @Nullable [] position) {}
 
     /** The copy's newest file cannot be continued under the controller's plans. */
     static final class UnknownPlanException extends IOException {
@@ -34,25 +37,44 @@ final class Recovery {
         }
     }
 
+    static Start start(ShardStore store, View view, PeerFiles peers) throws IOException {
+        Start start = reloadOrReplace(store, view, peers);
+        Optional<Publication> before = view.lastDayWithout(store.shard()).map(Day::closing);
+        if (start.position() != null || before.isEmpty()) {
+            return start;
+        }
+        try {
+            return new Start(start.minute(), peers.fetchPosition(view, store.shard(), before.get()));
+        } catch (IOException unknown) {
+            // The day before may be lost, and the shard's other copies past it.
+            return replace(store, view, peers, start.minute() - 1, unknown);
+        }
+    }
+
     /**
      * A copy that lags saves minutes that it cannot check yet, so its file may be under a wrong secret. It is replaced only
      * by one that matches a release: if the controller is the one that is wrong, no peer has such a file.
      */
-    static Start reloadOrReplace(ShardStore store, View view, PeerFiles peers) throws IOException {
+    private static Start reloadOrReplace(ShardStore store, View view, PeerFiles peers) throws IOException {
         try {
             return reload(store, view);
         } catch (UnknownPlanException unknown) {
             if (view.progress().halted()) {
                 throw unknown;
             }
-            try {
-                peers.fetchNewest(store, view, 0);
-            } catch (IOException none) {
-                unknown.addSuppressed(none);
-                throw unknown;
-            }
-            return reload(store, view);
+            return replace(store, view, peers, 0, unknown);
         }
+    }
+
+    private static Start replace(ShardStore store, View view, PeerFiles peers, int pastMinute, IOException reason)
+            throws IOException {
+        try {
+            peers.fetchNewest(store, view, pastMinute);
+        } catch (IOException none) {
+            reason.addSuppressed(none);
+            throw reason;
+        }
+        return reload(store, view);
     }
 
     /** Forgets whatever is not published. */
@@ -80,10 +102,12 @@ final class Recovery {
             }
         }
         Origin origin = view.topology().origin();
-        if (newest.isEmpty() || newest.get().identity().day() < Minutes.day(origin.firstMinute())) {
-            return new Start(origin.firstMinute(), Position.of(origin));
-        }
-        return after(newest.get(), view);
+        Start first = view.lastDayWithout(store.shard())
+                .map(day -> new Start(Minutes.firstOf(day.number() + 1), null))
+                .orElseGet(() -> new Start(origin.firstMinute(), Position.of(origin)));
+        return newest.isEmpty() || newest.get().identity().day() < Minutes.day(first.minute())
+                ? first
+                : after(newest.get(), view);
     }
 
     private static Start after(Commit commit, View view) throws IOException {

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>recovering: a {@link Remedy} is ordered, and nothing is counted until {@link #recover} has run;
- *   <li>between days: it knows where the next day starts, and waits for its plan;
+ *   <li>between days: it knows where the next day starts, and waits for its plan, or for the day itself if the shard is new;
  *   <li>counting a day, which it leaves once the day's last minute is published with this copy's digest.
  * </ul>
  *
@@ -119,7 +119,7 @@ public final class ShardCopy {
             if (fetching) {
                 peers.fetchNewest(store, view, pastMinute);
             }
-            resume(view, Recovery.reloadOrReplace(store, view, peers), fetching);
+            resume(view, Recovery.start(store, view, peers), fetching);
         } catch (IOException | RuntimeException | InternalError | OutOfMemoryError e) {
             failed(e, fetching);
         }
@@ -159,7 +159,8 @@ public final class ShardCopy {
         }
         return Optional.ofNullable(start)
                 .filter(next -> next.minute() == minute + 1)
-                .map(next -> Position.read(next.position()));
+                .map(Start::position)
+                .map(Position::read);
     }
 
     public synchronized int closedMinute() {
@@ -216,11 +217,18 @@ public final class ShardCopy {
 
     private void begin(View view, Start next) {
         int day = Minutes.day(next.minute());
-        if (day < view.schedule().firstRetainedDay() || store.archivedDays().contains(day)) {
+        byte[] position = next.position();
+        if (position == null) {
+            boolean waits = view.lastDayWithout(store.shard())
+                    .filter(before -> !before.closed())
+                    .isPresent();
+            ordered = waits ? null : Remedy.RELOAD;
+        } else if (day < view.schedule().firstRetainedDay()
+                || store.archivedDays().contains(day)) {
             ordered = faults.trimmed(next.minute());
         } else if (store.liveDays().size() < MOST_LIVE_DAYS) {
             view.schedule().day(day).ifPresent(planned -> {
-                counting = store.begin(Plan.of(planned.plan()), origin, next.minute(), next.position());
+                counting = store.begin(Plan.of(planned.plan()), origin, next.minute(), position);
                 start = null;
             });
         }

@@ -11,6 +11,7 @@ import hushcount.server.counter.file.Pages;
 import hushcount.server.counter.tally.DayTally;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.Plan;
+import hushcount.server.counter.tally.Position;
 import hushcount.server.store.Directories;
 import hushcount.server.view.Day;
 import hushcount.server.view.View;
@@ -86,6 +87,22 @@ public final class ShardStore implements AutoCloseable {
         return planOf(view, archive.commit().identity())
                 .filter(_ -> Match.of(archive.commit(), proofMinute, digest) == Match.SAME)
                 .map(plan -> reader.apply(History.ofArchive(plan, archive)));
+    }
+
+    /** The {@link Position} at the end of a day, if this copy's digest there is the published one. */
+    Optional<byte[]> positionAfter(int day, long digest) throws IOException {
+        int minute = Minutes.lastOf(day);
+        LiveDay inMemory = live.get(day);
+        if (inMemory != null) {
+            return inMemory.compare(minute, digest) == Match.SAME
+                    ? inMemory.get(tally -> tally.positionAt(minute))
+                    : Optional.empty();
+        }
+        return archived.contains(day)
+                ? Optional.of(archive(day).commit())
+                        .filter(commit -> Match.of(commit, minute, digest) == Match.SAME)
+                        .map(Commit::position)
+                : Optional.empty();
     }
 
     /** Has the day replaced by a sound copy. Until then its sound parts are still read. */
@@ -176,7 +193,7 @@ public final class ShardStore implements AutoCloseable {
     /** The closed days that have a release, of which this copy has nothing sound. Newest first. */
     public List<Integer> missingDays(View view) {
         return view.schedule().days().reversed().stream()
-                .filter(day -> day.closing() != null)
+                .filter(day -> day.closing() != null && shard < day.counterShards())
                 .map(Day::number)
                 .filter(day -> day >= view.schedule().firstRetainedDay())
                 .filter(_ -> !closed)

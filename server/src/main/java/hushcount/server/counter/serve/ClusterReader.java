@@ -46,7 +46,7 @@ public final class ClusterReader implements CounterReader {
     private static final Duration LONG_HEDGE = Duration.ofMillis(250);
 
     private final Environment env;
-    private final Genesis genesis;
+
     private final KeyHasher hasher;
     private final Peers peers;
     private final Preference preference;
@@ -55,7 +55,7 @@ public final class ClusterReader implements CounterReader {
 
     public ClusterReader(Environment env, Genesis genesis, Peers peers) {
         this.env = env;
-        this.genesis = genesis;
+
         this.hasher = new KeyHasher(genesis.countKey());
         this.peers = peers;
         this.preference = new Preference(env, peers.self());
@@ -81,7 +81,7 @@ public final class ClusterReader implements CounterReader {
     @Override
     public CompletableFuture<Page> listed(
             Topology topology, Published day, int minute, KeyFilter filter, byte[] after) {
-        int limit = Math.ceilDiv(PAGE_ROWS, genesis.counterShards());
+        int limit = Math.ceilDiv(PAGE_ROWS, day.proof().counterShards());
         Scan scan = new Scan(minuteOfDay(day, minute), Scan.NO_MINUTE, filter, false, new Row(after, 0, 0), limit);
         return page(topology, day.proof(), scan);
     }
@@ -100,7 +100,7 @@ public final class ClusterReader implements CounterReader {
     private CompletableFuture<List<KeyCounts>> ask(
             Topology topology, Publication proof, List<byte[]> keys, int[] minutes) {
         int[] shards = keys.stream()
-                .mapToInt(key -> genesis.counterShardOf(hasher.hash(key)))
+                .mapToInt(key -> Genesis.counterShardOf(hasher.hash(key), proof.counterShards()))
                 .toArray();
         Map<Integer, List<byte[]>> byShard = new HashMap<>();
         for (int i = 0; i < shards.length; i++) {
@@ -131,7 +131,7 @@ public final class ClusterReader implements CounterReader {
             throw new IllegalArgumentException("a top has 1 to " + MOST_TOP_ROWS + " rows");
         }
         // Keys are spread evenly, so one page of this many rows a shard nearly always holds the first n.
-        int limit = Math.min(n, 2 * n / genesis.counterShards() + 16);
+        int limit = Math.min(n, 2 * n / day.proof().counterShards() + 16);
         Scan first = new Scan(minuteOfDay(day, minute), since, filter, true, null, limit);
         return largest(topology, day.proof(), first, n, new ArrayList<>());
     }
@@ -148,7 +148,7 @@ public final class ClusterReader implements CounterReader {
 
     private CompletableFuture<Page> page(Topology topology, Publication proof, Scan scan) {
         byte[] question = scan.encode();
-        List<Part> parts = IntStream.range(0, genesis.counterShards())
+        List<Part> parts = IntStream.range(0, proof.counterShards())
                 .mapToObj(shard -> part(proof, shard, question))
                 .toList();
         boolean bulk = scan.limit() > MOST_SMALL_TOP_ROWS;

@@ -1,5 +1,7 @@
 package hushcount.server.ledger.state;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.formats.Json;
 import hushcount.privacy.Calibration;
 import hushcount.server.view.Day;
@@ -9,14 +11,34 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** What a ledger knows of a day: its plan without the secret. */
-public record DayRules(int day, Calibration calibration, long latenessMillis, long earlinessMillis) {
+/**
+ * What a ledger knows of a day: its plan without the secret.
+ *
+ * @param counterShards 0 for as many as the cluster was created with, as in stored format 1
+ */
+public record DayRules(
+        int day,
+        Calibration calibration,
+        long latenessMillis,
+        long earlinessMillis,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int counterShards) {
+    public DayRules(int day, Calibration calibration, long latenessMillis, long earlinessMillis) {
+        this(day, calibration, latenessMillis, earlinessMillis, 0);
+    }
+
     public static DayRules of(Day day) {
         return new DayRules(
                 day.number(),
                 day.plan().calibration(),
                 day.lateness().toMillis(),
-                day.earliness().toMillis());
+                day.earliness().toMillis(),
+                day.counterShards());
+    }
+
+    /** Whether these logged rules are the controller's. */
+    public boolean agreeWith(DayRules planned) {
+        int shards = counterShards == 0 ? planned.counterShards : counterShards;
+        return planned.equals(new DayRules(day, calibration, latenessMillis, earlinessMillis, shards));
     }
 
     static void writeAll(Collection<DayRules> days, ByteWriter out) {

@@ -159,6 +159,8 @@ public final class Ledger implements AutoCloseable {
         boolean forgotDay = days.forgetBefore(firstKept)
                 || (before.horizonMillis() > 0 && firstKept > Minutes.day(Minutes.of(before.horizonMillis())));
         days.follow(standing);
+        // A seal may end a day, whose rules the new standing lacks.
+        outflow.follow(before.rules());
         Split split = null;
         if (standing.openMinute() == before.openMinute()) {
             outflow.passTime(before.timeMillis(), standing.timeMillis());
@@ -170,6 +172,7 @@ public final class Ledger implements AutoCloseable {
             outflow.sealThrough(standing.openMinute() - 1, entry.splitChild());
             split = splitOff(entry.splitChild());
         }
+        outflow.follow(standing.rules());
         List<Verdicts> verdicts = new ArrayList<>(entry.batches().size());
         for (EventBatch batch : entry.batches()) {
             verdicts.add(fence.admit(batch.stamp()) ? judge.judge(standing, batch) : new Verdicts(batch.count()));

@@ -26,6 +26,7 @@ final class Outflow {
     private RowSums open = new RowSums();
     private Cursor end;
     private long futureBytes;
+    private List<DayRules> rules = List.of();
 
     Outflow(Genesis genesis, Cursor start) {
         this.genesis = genesis;
@@ -34,6 +35,11 @@ final class Outflow {
 
     Cursor end() {
         return end;
+    }
+
+    /** The rules must be those of every day that has rows here, whenever a chunk may be cut. */
+    void follow(List<DayRules> known) {
+        rules = known;
     }
 
     boolean hasRoomFor(int minute) {
@@ -101,7 +107,13 @@ final class Outflow {
     }
 
     private void cut(int sealedMinute, int child) {
-        cut.addAll(open.cut(end, genesis, sealedMinute, child));
+        int counterShards = rules.stream()
+                .filter(day -> day.day() == Minutes.day(end.openMinute()))
+                .mapToInt(DayRules::counterShards)
+                .filter(shards -> shards > 0)
+                .findFirst()
+                .orElse(genesis.counterShards());
+        cut.addAll(open.cut(end, counterShards, sealedMinute, child));
         end = cut.getLast().header().next();
     }
 }

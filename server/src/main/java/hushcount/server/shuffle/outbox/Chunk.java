@@ -65,8 +65,9 @@ public final class Chunk {
             return starts[counterShard];
         }
 
+        /** It is 0 for a shard that the rows' day does not have. */
         public int length(int counterShard) {
-            return starts[counterShard + 1] - starts[counterShard];
+            return counterShard < checksums.length ? starts[counterShard + 1] - starts[counterShard] : 0;
         }
 
         int bodyBytes() {
@@ -106,21 +107,20 @@ public final class Chunk {
 
     /** Sorts rows into slices by counting: measure each, allocate, then put each. */
     static final class Builder {
-        private final Genesis genesis;
+
         private final int counterShards;
         private final int[] starts;
         private int[] positions = {};
         private byte[] body = {};
         private long digest;
 
-        Builder(Genesis genesis) {
-            this.genesis = genesis;
-            this.counterShards = genesis.counterShards();
+        Builder(int counterShards) {
+            this.counterShards = counterShards;
             this.starts = new int[counterShards + 1];
         }
 
         void measure(long keyHash, int rowBytes) {
-            starts[genesis.counterShardOf(keyHash) + 1] += rowBytes;
+            starts[Genesis.counterShardOf(keyHash, counterShards) + 1] += rowBytes;
         }
 
         void allocate() {
@@ -132,7 +132,7 @@ public final class Chunk {
         }
 
         void put(long keyHash, byte[] row, int offset, int rowBytes, long delta) {
-            int shard = genesis.counterShardOf(keyHash);
+            int shard = Genesis.counterShardOf(keyHash, counterShards);
             System.arraycopy(row, offset, body, positions[shard], rowBytes);
             positions[shard] += rowBytes;
             digest += (keyHash | 1) * delta;

@@ -1,6 +1,5 @@
 package hushcount.server.shuffle.outbox;
 
-import hushcount.server.identity.Genesis;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.Varint;
@@ -87,15 +86,16 @@ public final class RowSums {
     /**
      * Empties the sums into chunks that follow a cursor.
      *
+     * @param counterShards of the rows' day
      * @param sealedMinute what the last chunk seals; the cursor's own if it is no seal
      * @param child the shard that the seal splits off, or 0
      */
-    public List<Chunk> cut(Cursor from, Genesis genesis, int sealedMinute, int child) {
+    public List<Chunk> cut(Cursor from, int counterShards, int sealedMinute, int child) {
         List<Chunk> chunks = new ArrayList<>();
         Cursor at = from;
         int row = 0;
         do {
-            Chunk.Builder builder = new Chunk.Builder(genesis);
+            Chunk.Builder builder = new Chunk.Builder(counterShards);
             int first = row;
             for (; row < count && starts[row] - starts[first] < CHUNK_BYTES; row++) {
                 builder.measure(hashes[row], starts[row + 1] - starts[row]);

@@ -129,7 +129,9 @@ class FeedServerTest implements Peers {
     /** Returns the cursor before the seal. */
     private static Cursor seal(Outbox outbox) throws IOException {
         Cursor from = Objects.requireNonNull(outbox.end());
-        outbox.append(new RowSums().cut(from, GENESIS, from.openMinute(), 0).getFirst());
+        outbox.append(new RowSums()
+                .cut(from, GENESIS.counterShards(), from.openMinute(), 0)
+                .getFirst());
         return from;
     }
 }

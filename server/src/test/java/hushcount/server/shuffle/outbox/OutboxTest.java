@@ -122,7 +122,7 @@ class OutboxTest {
         RowSums sums = new RowSums();
         sums.add(1, new byte[] {0, 1, 'a'}, 0, 3);
         sums.add(-1, new byte[] {0, 1, 'b'}, 0, 3);
-        outbox.append(sums.cut(Objects.requireNonNull(outbox.end()), GENESIS, sealedMinute, 0)
+        outbox.append(sums.cut(Objects.requireNonNull(outbox.end()), GENESIS.counterShards(), sealedMinute, 0)
                 .getFirst());
         return Objects.requireNonNull(outbox.end());
     }

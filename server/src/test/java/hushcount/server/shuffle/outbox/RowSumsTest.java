@@ -53,6 +53,6 @@ class RowSumsTest {
     }
 
     private static Chunk cut(RowSums sums) {
-        return sums.cut(Cursor.first(1, NOON), GENESIS, NOON, 0).getFirst();
+        return sums.cut(Cursor.first(1, NOON), GENESIS.counterShards(), NOON, 0).getFirst();
     }
 }
