@@ -3,6 +3,7 @@ package hushcount.cli.e2e;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.local.FreePorts;
@@ -96,7 +97,7 @@ class CommandsIT {
 
         assertThat(Json.MAPPER.readTree(totals)).isEqualTo(Json.MAPPER.readTree("""
                 {"read": 5006, "counted": 5002, "duplicate": 1, "late": 1, "early": 0, "capped": 1, "invalid": 1,
-                 "unanswered": 0}"""));
+                 "skipped": 0, "unanswered": 0}"""));
         List<JsonNode> refused = Files.readAllLines(work.resolve("refused.ndjson")).stream()
                 .map(Json.MAPPER::readTree)
                 .toList();
@@ -194,11 +195,17 @@ class CommandsIT {
                         .get("rows"))
                 .extracting(row -> row.get("change").asLong())
                 .containsExactly(5000L, 300L);
-        assertThat(analyst.run((Object[])
-                                "get --catalogue label.csv --field track=isrc --key track --since 1m --against 1m"
-                                        .split(" "))
-                        .ok())
-                .containsSubsequence(ODD_TRACK, "-5,000", "true", "a;b", "300", "true", "unplayed", "false");
+        JsonNode moves = analyst.run((Object[])
+                        "get --catalogue label.csv --field track=isrc --key track --since 1m --against 1m --format json"
+                                .split(" "))
+                .json()
+                .get("rows");
+        assertThat(moves)
+                .extracting(row -> row.get("track").asString() + " " + row.get("moved"))
+                .containsExactly(ODD_TRACK + " true", "a;b true", "unplayed false");
+        // Movements are estimates, and the day's secret decides whether the tallies sample the one capped play.
+        assertThat(moves.get(0).get("movement").asLong()).isCloseTo(-5000, withinPercentage(5));
+        assertThat(moves.get(1).get("movement").asLong()).isCloseTo(300, withinPercentage(5));
         assertThat(analyst.run("export", "--from", "2026-03-06", "--every", "2m", "--format", "csv", "--out", "ends")
                         .ok()
                         .lines())
