@@ -49,6 +49,11 @@ final class Intake implements Destination {
     }
 
     @Override
+    public void skip() {
+        totals.addSkipped();
+    }
+
+    @Override
     public CompletableFuture<?> flush() throws IOException {
         refusals.flush();
         return CompletableFuture.completedFuture(null);

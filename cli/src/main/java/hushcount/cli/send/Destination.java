@@ -8,6 +8,9 @@ public interface Destination {
     /** Waits while too much is unanswered. The row may be overwritten once this returns. */
     void add(Row row) throws IOException;
 
+    /** Hears of a record that {@code --where} left out. */
+    default void skip() {}
+
     /** Passes on what was added. The future completes once all of it, and all before it, is accounted for. */
     CompletableFuture<?> flush() throws IOException;
 }

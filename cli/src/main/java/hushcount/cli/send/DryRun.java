@@ -17,6 +17,7 @@ final class DryRun implements Destination {
     private final Refusals refusals;
     private long valid;
     private long invalid;
+    private long skipped;
 
     DryRun(List<String> fields, Refusals refusals) {
         this.fields = fields;
@@ -44,6 +45,11 @@ final class DryRun implements Destination {
     }
 
     @Override
+    public void skip() {
+        skipped++;
+    }
+
+    @Override
     public CompletableFuture<?> flush() throws IOException {
         out.flush();
         refusals.flush();
@@ -55,6 +61,7 @@ final class DryRun implements Destination {
     }
 
     String summary() {
-        return Totals.grouped(valid) + " valid and " + Totals.grouped(invalid) + " invalid. Nothing was sent.";
+        return Totals.grouped(valid) + " valid and " + Totals.grouped(invalid) + " invalid"
+                + (skipped == 0 ? "" : ", and " + Totals.grouped(skipped) + " skipped") + ". Nothing was sent.";
     }
 }

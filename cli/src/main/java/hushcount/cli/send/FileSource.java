@@ -45,7 +45,11 @@ public record FileSource(Path file) {
                 InputStream in = inflated(flushingWhenIdle(raw, destination))) {
             EventReader reader = EventReader.open(in, options.format, layout);
             for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
-                row.load(name, event.line(), event);
+                if (event.isSkipped()) {
+                    destination.skip();
+                    continue;
+                }
+                row.load(name, event.line(), event, event::raw);
                 if (readIds && options.idsFromContent) {
                     contentIds.assignTo(row);
                 } else if (readIds) {

@@ -24,8 +24,22 @@ public final class LayoutOptions {
             names = "--field",
             paramLabel = "FIELD=NAME",
             description = "The input's name for a field, such as user=listener_id. In JSON a dot reaches into an"
-                    + " object: region=context.country. May be repeated.")
+                    + " object or array: region=context.country, track=items.0.id. May be repeated.")
     List<String> fieldNames = new ArrayList<>();
+
+    @Option(
+            names = "--fallback",
+            paramLabel = "FIELD=NAME",
+            description = "Where to look next if a field is missing, null or empty, such as user=anonymousId. May be"
+                    + " repeated.")
+    List<String> fallbacks = new ArrayList<>();
+
+    @Option(
+            names = "--where",
+            paramLabel = "NAME=VALUE",
+            description = "Skip records without this value, or with it after NAME!=VALUE. Repeat it for more names, or"
+                    + " to allow more values.")
+    List<String> conditions = new ArrayList<>();
 
     @Option(
             names = "--ids-from-content",
@@ -53,7 +67,7 @@ public final class LayoutOptions {
     String pattern;
 
     EventLayout layout(List<String> keyFields, boolean readIds) {
-        Map<String, String> renamed = FieldNames.parse(fieldNames);
+        Map<String, List<String>> renamed = FieldNames.withFallbacks(fieldNames, fallbacks);
         if (idsFromContent && renamed.containsKey("event_id")) {
             throw new Failure("choose --ids-from-content or --field event_id");
         }
@@ -61,13 +75,17 @@ public final class LayoutOptions {
                 .toList();
         for (String field : renamed.keySet()) {
             if (!needed.contains(field)) {
-                throw new Failure(
-                        "--field " + field + "=...: no such field is needed, only " + String.join(", ", needed));
+                throw new Failure("--field or --fallback " + field + "=...: no such field is needed, only "
+                        + String.join(", ", needed));
             }
         }
         try {
             return new EventLayout(
-                    keyFields, renamed, TimeFormat.fromOptions(unit, zone, pattern), readIds && !idsFromContent);
+                    keyFields,
+                    renamed,
+                    Conditions.parse(conditions),
+                    TimeFormat.fromOptions(unit, zone, pattern),
+                    readIds && !idsFromContent);
         } catch (IllegalArgumentException e) {
             throw new Failure("--time-format", e);
         }

@@ -39,8 +39,8 @@ public final class Row {
     }
 
     /** Takes all but the id, which not every source reads from its records. */
-    public void load(String newSource, long newLine, ParsedEvent event) {
-        begin(newSource, newLine, event.timeMillis(), event::raw);
+    public void load(String newSource, long newLine, ParsedEvent event, Supplier<byte[]> newRaw) {
+        begin(newSource, newLine, event.timeMillis(), newRaw);
         String fault = event.problem();
         // A reader's problem starts with its line, which is reported apart.
         problem = fault != null ? fault.replaceFirst("^line \\d+: ", "") : EventRules.checkTime(timeMillis);

@@ -3,10 +3,13 @@ package hushcount.cli.send;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.cli.kafka.Kafka;
+import hushcount.cli.kafka.registry.RegistryRecords;
+import hushcount.cli.kafka.registry.SchemaRegistry;
 import hushcount.client.HushcountClient;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
 import hushcount.wire.Verdict;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,7 +67,7 @@ public final class SendCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print the totals as JSON.")
     boolean json;
 
-    @ArgGroup(exclusive = false, heading = "%nTo read events in JSON from Kafka, in place of files:%n")
+    @ArgGroup(exclusive = false, heading = "%nTo read events from Kafka, in place of files:%n")
     @Nullable
     TopicOptions topic;
 
@@ -100,7 +103,8 @@ public final class SendCommand implements Callable<Integer> {
 
     private int sendTopic(TopicOptions options) throws IOException, InterruptedException {
         if (deadline != null || layoutOptions.format != null) {
-            throw new Failure("--kafka takes no --give-up-after or --input-format: it reads JSON, and skips no event");
+            throw new Failure(
+                    "--kafka takes no --give-up-after or --input-format: each record tells its format, and none is given up");
         }
         if (options.refusedTopic != null && (refused.file != null || options.refusedTopic.equals(options.topic()))) {
             throw new Failure("--refused-topic must differ from --topic, and takes the place of --refused");
@@ -116,9 +120,23 @@ public final class SendCommand implements Callable<Integer> {
             List<String> fields = client.fields();
             String group = options.group != null ? options.group : kafka.property("group.id", defaultGroup());
             System.err.println("Reading " + options.topic() + " in the consumer group " + group + ".");
-            Source source = new TopicSource(kafka, group, options, layoutOptions, fields, refusals, dryRun);
-            return send(source, client, fields, refusals);
+            TopicRecords records = new TopicRecords(
+                    registry(options, kafka), options.idsFromOffsets, layoutOptions, fields, refusals.needsRecords());
+            TopicSource source = new TopicSource(kafka, group, options, records, refusals, dryRun);
+            try (Closeable _ = options.metrics == null ? null : TopicMetrics.serve(options.metrics, totals, source)) {
+                return send(source, client, fields, refusals);
+            }
         }
+    }
+
+    private static @Nullable RegistryRecords registry(TopicOptions options, Kafka kafka) throws IOException {
+        return options.registry == null
+                ? null
+                : new RegistryRecords(new SchemaRegistry(
+                        options.registry,
+                        kafka.property("basic.auth.user.info", ""),
+                        options.registryAuthority,
+                        Progress::note));
     }
 
     /** Two clusters in one group would each get a part of the topic. */

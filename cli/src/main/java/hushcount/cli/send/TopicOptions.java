@@ -1,6 +1,8 @@
 package hushcount.cli.send;
 
 import hushcount.cli.kafka.KafkaOptions;
+import java.net.URI;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -12,6 +14,24 @@ final class TopicOptions extends KafkaOptions {
             description = "The consumer group (default: group.id in --kafka-config, else hushcount-CLUSTER_ID).")
     @Nullable
     String group;
+
+    @Option(
+            names = "--schema-registry",
+            paramLabel = "URL",
+            description = "For records in Avro, Protobuf or JSON that name their schema in this registry.")
+    @Nullable
+    URI registry;
+
+    @Option(
+            names = "--schema-registry-ca",
+            paramLabel = "FILE",
+            description = "The certificates to trust for the registry (default: those that Java trusts).")
+    @Nullable
+    Path registryAuthority;
+
+    @Option(names = "--metrics", paramLabel = "HOST:PORT", description = "Serve /metrics for Prometheus there.")
+    @Nullable
+    String metrics;
 
     @Option(names = "--ids-from-offsets", description = "For records with no event_id: make it from their place.")
     boolean idsFromOffsets;

@@ -14,6 +14,7 @@ public final class Totals {
 
     private final long[] byVerdict = new long[VERDICTS.size()];
     private long read;
+    private long skipped;
 
     synchronized void addRead(int records) {
         read += records;
@@ -23,6 +24,11 @@ public final class Totals {
         for (int i = 0; i < verdicts.size(); i++) {
             byVerdict[verdicts.verdict(i).code()]++;
         }
+    }
+
+    public synchronized void addSkipped() {
+        read++;
+        skipped++;
     }
 
     /** For a record that is never sent. */
@@ -51,7 +57,7 @@ public final class Totals {
     }
 
     synchronized long unanswered() {
-        return read - acknowledged() - refused();
+        return read - skipped - acknowledged() - refused();
     }
 
     public synchronized Map<String, Long> byStatus() {
@@ -62,6 +68,7 @@ public final class Totals {
                 statuses.merge(verdict.status(), of(verdict), Long::sum);
             }
         }
+        statuses.put("skipped", skipped);
         statuses.put("unanswered", unanswered());
         return statuses;
     }
@@ -75,6 +82,9 @@ public final class Totals {
                         grouped(of(verdict)),
                         verdict.refused() ? String.valueOf(verdict.reason()) : "");
             }
+        }
+        if (skipped > 0) {
+            table.add("skipped", grouped(skipped), "left out by --where");
         }
         if (unanswered() > 0) {
             table.add("unanswered", grouped(unanswered()), "sending them again is safe");

@@ -49,6 +49,11 @@ public final class Uploader implements Destination {
     }
 
     @Override
+    public void skip() {
+        totals.addSkipped();
+    }
+
+    @Override
     public CompletableFuture<?> flush() {
         Batch full = batch;
         batch = null;

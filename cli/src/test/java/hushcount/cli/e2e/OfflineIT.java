@@ -55,7 +55,7 @@ class OfflineIT {
 
         assertThat(Json.MAPPER.readTree(totals)).isEqualTo(Json.MAPPER.readTree("""
                 {"read": 656, "counted": 652, "duplicate": 1, "late": 0, "early": 0, "capped": 1, "invalid": 1,
-                 "unanswered": 0, "other_days": 1}"""));
+                 "skipped": 0, "unanswered": 0, "other_days": 1}"""));
         assertThat(counts("2026-03-05T2159Z")).isEmpty();
         assertThat(counts("2026-03-05T2259Z")).containsExactly(302L);
         assertThat(counts("2026-03-05T2359Z")).containsExactly(200L, 302L);

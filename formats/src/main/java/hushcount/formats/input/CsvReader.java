@@ -127,7 +127,7 @@ final class CsvReader implements EventReader {
             }
             readRow(header, fault != null ? fault : shapeFault(header));
             // A header has no valid time, so a good event need not be asked.
-            if ((event.problem() == null && !layout.listsKeys()) || !isHeader(header)) {
+            if ((event.problem() == null && !event.isSkipped() && !layout.listsKeys()) || !isHeader(header)) {
                 return event;
             }
             readHeader();
@@ -146,7 +146,7 @@ final class CsvReader implements EventReader {
         return CsvHeader.isHeader(cells, layout)
                 && (layout.listsKeys()
                         || cells.stream()
-                                .skip(columns.columnOf(layout.timeSource))
+                                .skip(columns.columnOf(layout.timeSource()))
                                 .limit(1)
                                 .noneMatch(this::isTime));
     }
@@ -202,7 +202,7 @@ final class CsvReader implements EventReader {
                 .filter(cells -> cells.size() >= Math.max(2, columns.namedColumns()))
                 .filter(cells -> layout.listsKeys()
                         || cells.stream()
-                                .skip(columns.columnOf(layout.timeSource))
+                                .skip(columns.columnOf(layout.timeSource()))
                                 .anyMatch(this::isTime))
                 .count();
     }
@@ -236,15 +236,16 @@ final class CsvReader implements EventReader {
         if (!EventRules.isWellFormed(value.bytes, 0, value.length)) {
             return "is not valid UTF-8; save the file as CSV UTF-8";
         }
-        if (source == layout.timeSource || (layout.listsKeys() && columns.isOfCounts())) {
+        if (event.isTime(source) || (layout.listsKeys() && columns.isOfCounts())) {
             return null;
         }
         boolean quoted = row.isQuoted(columns.columnOf(source));
+        boolean isUser = layout.mayHold(source, EventLayout.USER_PART);
         String fault = CsvCells.checkAny(value, quoted);
-        if (fault == null && (source == layout.idSource || source == layout.userSource)) {
+        if (fault == null && (layout.mayHold(source, EventLayout.ID_PART) || isUser)) {
             fault = CsvCells.checkId(value, quoted);
         }
-        if (fault == null && source == layout.userSource) {
+        if (fault == null && isUser) {
             fault = CsvCells.checkUser(value);
         }
         return fault == null && layout.listsKeys() ? CsvCells.checkTypedKey(value, quoted) : fault;

@@ -1,6 +1,7 @@
 package hushcount.formats.input;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -10,62 +11,112 @@ public final class EventLayout {
     private static final String USER = "user";
     private static final String TIME = "time";
     static final int UNREAD = -1;
+    static final int ID_PART = 0;
+    static final int USER_PART = 1;
+    static final int FIRST_FIELD_PART = 2;
 
     private final List<String> sources = new ArrayList<>();
+    private final int sourcesOfParts;
     private final TimeFormat timeFormat;
-    final int idSource;
-    final int userSource;
-    final int timeSource;
-    final int[] fieldSources;
+    /** For each of an event's parts, the sources that may hold it, in the order that they are tried. */
+    final int[][] choices;
+
+    final List<Condition> conditions;
+    final int[] conditionSources;
 
     /**
      * The layout that a command's options describe. Its refusals name the options that settle them.
      *
      * @param fields the key fields that the cluster needs, in the order of {@link ParsedEvent#field}
-     * @param renamed for a field (or {@code event_id}, {@code user} or {@code time}), its name in the input. In JSON a
-     *     dot also reaches into an object: {@code context.country}.
+     * @param names for a field (or {@code event_id}, {@code user} or {@code time}), its names in the input: the first
+     *     that has a value is taken. In JSON a dot also reaches into an object or array: {@code context.country}.
      * @param readIds false if the caller makes the event ids itself
      */
-    public EventLayout(List<String> fields, Map<String, String> renamed, TimeFormat timeFormat, boolean readIds) {
-        this.timeFormat = timeFormat;
-        idSource = readIds ? source(EVENT_ID, renamed) : UNREAD;
-        userSource = source(USER, renamed);
-        fieldSources = fields.stream().mapToInt(field -> source(field, renamed)).toArray();
-        timeSource = source(TIME, renamed);
+    public EventLayout(
+            List<String> fields,
+            Map<String, List<String>> names,
+            List<Condition> conditions,
+            TimeFormat timeFormat,
+            boolean readIds) {
+        this(readIds ? List.of(EVENT_ID, USER, TIME) : List.of(USER, TIME), fields, names, conditions, timeFormat);
     }
 
-    private EventLayout(List<String> fields, Map<String, String> renamed) {
-        timeFormat = TimeFormat.RFC_3339;
-        idSource = userSource = timeSource = UNREAD;
-        fieldSources = fields.stream().mapToInt(field -> source(field, renamed)).toArray();
+    private EventLayout(
+            List<String> parts,
+            List<String> fields,
+            Map<String, List<String>> names,
+            List<Condition> conditions,
+            TimeFormat timeFormat) {
+        this.timeFormat = timeFormat;
+        this.conditions = conditions;
+        choices = new int[FIRST_FIELD_PART + fields.size() + 1][];
+        choices[ID_PART] = parts.contains(EVENT_ID) ? sources(EVENT_ID, names) : new int[0];
+        choices[USER_PART] = parts.contains(USER) ? sources(USER, names) : new int[0];
+        for (int field = 0; field < fields.size(); field++) {
+            choices[FIRST_FIELD_PART + field] = sources(fields.get(field), names);
+        }
+        choices[timePart()] = parts.contains(TIME) ? sources(TIME, names) : new int[0];
+        sourcesOfParts = sources.size();
+        conditionSources =
+                conditions.stream().map(Condition::name).mapToInt(this::source).toArray();
     }
 
     /** For records that are not events, such as a list of keys. Only {@link ParsedEvent#field} is read. */
     public static EventLayout ofFieldsOnly(List<String> fields, Map<String, String> renamed) {
-        return new EventLayout(fields, renamed);
+        Map<String, List<String>> names = new HashMap<>();
+        renamed.forEach((field, name) -> names.put(field, List.of(name)));
+        return new EventLayout(List.of(), fields, names, List.of(), TimeFormat.RFC_3339);
     }
 
     /** The layout that the HTTP interface takes: fields under their own names, and RFC 3339 times. */
     public static EventLayout standard(List<String> fields) {
-        return new EventLayout(fields, Map.of(), TimeFormat.RFC_3339, true);
+        return new EventLayout(fields, Map.of(), List.of(), TimeFormat.RFC_3339, true);
     }
 
-    private int source(String field, Map<String, String> renamed) {
-        String name = renamed.getOrDefault(field, field);
+    private int[] sources(String field, Map<String, List<String>> names) {
+        return names.getOrDefault(field, List.of(field)).stream()
+                .mapToInt(this::source)
+                .toArray();
+    }
+
+    private int source(String name) {
         if (!sources.contains(name)) {
             sources.add(name);
         }
         return sources.indexOf(name);
     }
 
-    /** The distinct names that a record must have. */
+    int timePart() {
+        return choices.length - 1;
+    }
+
+    /** Where a record should have its time, unless the layout {@link #listsKeys}. */
+    int timeSource() {
+        return choices[timePart()][0];
+    }
+
+    /** Whether only conditions read it. */
+    boolean onlySelects(int source) {
+        return source >= sourcesOfParts;
+    }
+
+    boolean mayHold(int source, int part) {
+        for (int choice : choices[part]) {
+            if (choice == source) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The distinct names that are read. */
     List<String> sources() {
         return sources;
     }
 
     /** Whether its records are keys to look up, and not events. */
     boolean listsKeys() {
-        return timeSource == UNREAD;
+        return choices[timePart()].length == 0;
     }
 
     /** The sentences, if any, that end a message about a source which the input lacks. */
@@ -74,7 +125,7 @@ public final class EventLayout {
             return "";
         }
         return ". Give the input's own name with --field"
-                + (source == idSource ? ", or --ids-from-content if its events have no ids" : "");
+                + (mayHold(source, ID_PART) ? ", or --ids-from-content if its events have no ids" : "");
     }
 
     TimeFormat timeFormat() {

@@ -33,12 +33,16 @@ public final class JsonEventParser {
     private static final int MOST_MESSAGE_CHARS = 160;
     private static final int REGISTRY_PREFIX_BYTES = 5;
 
-    /** The names wanted in one object. */
+    /** The names wanted in one object, or the indexes in one array. */
     private static final class Wanted {
         final Map<String, Wanted> inside = new HashMap<>();
         int source = EventLayout.UNREAD;
 
-        /** Each dot is either part of a name or a step into an object. */
+        Wanted named(String name) {
+            return inside.getOrDefault(name, NOTHING);
+        }
+
+        /** Each dot is either part of a name or a step into an object or array. */
         void add(String path, int source) {
             inside.computeIfAbsent(path, _ -> new Wanted()).source = source;
             for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
@@ -83,7 +87,7 @@ public final class JsonEventParser {
         event.setRaw(bytes, from, to);
         if (to - from > REGISTRY_PREFIX_BYTES && bytes[from] == 0) {
             event.refuse("the record starts with a zero byte, as a schema registry's five leading bytes do, and is not"
-                    + " plain JSON");
+                    + " plain JSON. For a topic, give --schema-registry");
             return event;
         }
         // Jackson lets overlong encodings through, and they would give one id two spellings.
@@ -97,8 +101,8 @@ public final class JsonEventParser {
                 event.setRaw(bytes, from, to);
                 readRecord(bytes, from, to);
             }
-            explainMissing(bytes, from, to);
             event.finish();
+            explainMissing(bytes, from, to);
         } catch (Malformed e) {
             startOver(String.valueOf(e.getMessage()));
         } catch (JacksonException e) {
@@ -110,7 +114,7 @@ public final class JsonEventParser {
 
     /** For a person at a command line, shows what the record has in place of a source. */
     private void explainMissing(byte[] bytes, int from, int to) {
-        int source = layout.timeFormat().hasOptions() ? event.firstMissing() : EventLayout.UNREAD;
+        int source = layout.timeFormat().hasOptions() ? event.missingSource() : EventLayout.UNREAD;
         if (source == EventLayout.UNREAD) {
             return;
         }
@@ -127,8 +131,7 @@ public final class JsonEventParser {
                 members.skipChildren();
             }
         }
-        event.refuse(
-                source, "is missing" + (names.isEmpty() ? "" : "; the record has " + Excerpts.ofNames(names)) + advice);
+        event.explain((names.isEmpty() ? "" : "; the record has " + Excerpts.ofNames(names)) + advice);
     }
 
     ParsedEvent tooLong(long line) {
@@ -157,16 +160,14 @@ public final class JsonEventParser {
 
     private void readObject(Wanted wanted, int depth) throws Malformed {
         while (next() != JsonToken.END_OBJECT) {
-            Wanted member = wanted.inside.getOrDefault(parser.currentName(), NOTHING);
-            JsonToken token = next();
-            if (member.source != EventLayout.UNREAD) {
-                take(member.source, token);
-            }
-            descend(member, token, depth);
+            read(wanted.named(parser.currentName()), next(), depth);
         }
     }
 
-    private void descend(Wanted wanted, JsonToken token, int depth) throws Malformed {
+    private void read(Wanted wanted, JsonToken token, int depth) throws Malformed {
+        if (wanted.source != EventLayout.UNREAD) {
+            take(wanted.source, token);
+        }
         if (!token.isStructStart()) {
             return;
         }
@@ -176,8 +177,9 @@ public final class JsonEventParser {
         if (token == JsonToken.START_OBJECT) {
             readObject(wanted, depth + 1);
         } else {
+            int index = 0;
             for (JsonToken item = next(); item != JsonToken.END_ARRAY; item = next()) {
-                descend(NOTHING, item, depth + 1);
+                read(wanted == NOTHING ? NOTHING : wanted.named(Integer.toString(index++)), item, depth + 1);
             }
         }
     }
@@ -193,8 +195,11 @@ public final class JsonEventParser {
     private void take(int source, JsonToken token) {
         Value value = event.open(source);
         boolean fractionalTime = token == JsonToken.VALUE_NUMBER_FLOAT && event.isTime(source);
-        if (token != JsonToken.VALUE_STRING && token != JsonToken.VALUE_NUMBER_INT && !fractionalTime) {
-            event.refuse(source, token == JsonToken.VALUE_NULL ? "is null" : "must be text or an integer");
+        boolean flag = token.isBoolean() && layout.onlySelects(source);
+        if (token == JsonToken.VALUE_NULL) {
+            event.setNull(source);
+        } else if (token != JsonToken.VALUE_STRING && token != JsonToken.VALUE_NUMBER_INT && !fractionalTime && !flag) {
+            event.refuse(source, "must be text or an integer");
         } else if (!encode(parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength(), value)) {
             event.refuse(source, "is not valid Unicode: it has half of a surrogate pair");
         }

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 public final class ParsedEvent {
     public static final int MOST_VALUE_BYTES = EventRules.MAX_TEXT_BYTES;
     private static final int MISSING = -1;
+    private static final int NULL = -2;
 
     /** One value, as well-formed UTF-8 at the start of an array. */
     public static final class Value {
         // Room for one more character, so that writers check the limit once for each.
         final byte[] bytes = new byte[MOST_VALUE_BYTES + 4];
         int length;
+        private @Nullable String fault;
 
         public byte[] bytes() {
             return bytes;
@@ -34,6 +36,11 @@ public final class ParsedEvent {
 
     private final EventLayout layout;
     private final Value[] values;
+    /** For each of the layout's parts, the source that holds it. */
+    private final int[] chosen;
+
+    private boolean skipped;
+    private int missingSource;
     private long line;
     private long timeMillis;
     private @Nullable String problem;
@@ -45,6 +52,12 @@ public final class ParsedEvent {
         this.layout = layout;
         values = new Value[layout.sources().size()];
         Arrays.setAll(values, _ -> new Value());
+        chosen = new int[layout.choices.length];
+    }
+
+    /** Whether the record fails one of the layout's conditions. It then has no values and no problem. */
+    public boolean isSkipped() {
+        return skipped;
     }
 
     /** Why the record is invalid, starting with its line; null if it is an event. */
@@ -59,15 +72,15 @@ public final class ParsedEvent {
 
     /** Only for a layout that reads ids. */
     public Value eventId() {
-        return values[layout.idSource];
+        return values[chosen[EventLayout.ID_PART]];
     }
 
     public Value user() {
-        return values[layout.userSource];
+        return values[chosen[EventLayout.USER_PART]];
     }
 
     public Value field(int index) {
-        return values[layout.fieldSources[index]];
+        return values[chosen[EventLayout.FIRST_FIELD_PART + index]];
     }
 
     public long timeMillis() {
@@ -82,9 +95,12 @@ public final class ParsedEvent {
     void begin(long line) {
         this.line = line;
         problem = null;
+        skipped = false;
+        missingSource = EventLayout.UNREAD;
         rawFrom = rawTo = 0;
         for (Value value : values) {
             value.length = MISSING;
+            value.fault = null;
         }
     }
 
@@ -95,7 +111,7 @@ public final class ParsedEvent {
     }
 
     boolean isTime(int source) {
-        return source == layout.timeSource;
+        return layout.mayHold(source, layout.timePart());
     }
 
     /** The empty value of a source, to be filled. */
@@ -115,9 +131,10 @@ public final class ParsedEvent {
         }
     }
 
+    /** It makes the record invalid only if the event needs this source. */
     void refuse(int source, String reason) {
-        if (problem == null) {
-            overrule('"' + layout.sources().get(source) + "\" " + reason);
+        if (values[source].fault == null) {
+            values[source].fault = reason;
         }
     }
 
@@ -126,34 +143,75 @@ public final class ParsedEvent {
         problem = line == 0 ? reason : "line " + line + ": " + reason;
     }
 
-    /** The first source that the record lacks, or {@link EventLayout#UNREAD}. */
-    int firstMissing() {
-        for (int source = 0; source < values.length; source++) {
-            if (values[source].length == MISSING) {
-                return source;
-            }
-        }
-        return EventLayout.UNREAD;
+    /** Notes that a source is JSON's null, which another source may stand in for. */
+    void setNull(int source) {
+        values[source].length = NULL;
+    }
+
+    /** The source whose absence made the record invalid, or {@link EventLayout#UNREAD}. */
+    int missingSource() {
+        return missingSource;
     }
 
     void finish() {
-        for (int source = 0; source < values.length; source++) {
-            int length = values[source].length;
-            if (length == MISSING) {
-                refuse(source, "is missing");
-            } else if (length == 0) {
-                refuse(source, "is empty");
-            } else if (length > MOST_VALUE_BYTES) {
-                refuse(source, "is longer than 1,024 bytes");
+        for (int i = 0; i < layout.conditionSources.length; i++) {
+            int source = layout.conditionSources[i];
+            String fault = values[source].fault;
+            if (fault != null) {
+                fail(source, fault);
+            }
+            skipped |= fault == null && !layout.conditions.get(i).holdsFor(values[source]);
+        }
+        if (skipped) {
+            problem = null;
+            return;
+        }
+        for (int part = 0; part < chosen.length; part++) {
+            if (layout.choices[part].length > 0) {
+                chosen[part] = choose(layout.choices[part]);
             }
         }
-        if (problem == null && layout.timeSource != EventLayout.UNREAD) {
-            Value time = values[layout.timeSource];
+        if (problem == null && !layout.listsKeys()) {
+            int source = chosen[layout.timePart()];
+            Value time = values[source];
             try {
                 timeMillis = EventRules.nearestTime(layout.timeFormat().parseMillis(time.bytes, time.length));
             } catch (DateTimeException e) {
-                refuse(layout.timeSource, String.valueOf(e.getMessage()));
+                fail(source, String.valueOf(e.getMessage()));
             }
         }
+    }
+
+    /** Only an absent value gives way to the next. A faulty one must not turn its listener into another. */
+    private int choose(int[] sources) {
+        for (int source : sources) {
+            Value value = values[source];
+            if (value.fault != null) {
+                fail(source, value.fault);
+                return source;
+            }
+            if (value.length > 0) {
+                if (value.length > MOST_VALUE_BYTES) {
+                    fail(source, "is longer than 1,024 bytes");
+                }
+                return source;
+            }
+        }
+        int first = sources[0];
+        int length = values[first].length;
+        missingSource = problem == null && length == MISSING ? first : missingSource;
+        fail(first, length == MISSING ? "is missing" : length == NULL ? "is null" : "is empty");
+        return first;
+    }
+
+    private void fail(int source, String reason) {
+        if (problem == null) {
+            overrule('"' + layout.sources().get(source) + "\" " + reason);
+        }
+    }
+
+    /** Says more about the problem. */
+    void explain(String more) {
+        problem += more;
     }
 }

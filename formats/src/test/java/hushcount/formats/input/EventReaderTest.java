@@ -191,7 +191,16 @@ class EventReaderTest {
     void namesMayBeMappedAndNested() throws IOException {
         EventLayout layout = new EventLayout(
                 List.of("track"),
-                Map.of("event_id", "id", "user", "who.id", "track", "what.song.id", "time", "ts"),
+                Map.of(
+                        "event_id",
+                        List.of("id"),
+                        "user",
+                        List.of("who.id"),
+                        "track",
+                        List.of("what.song.id"),
+                        "time",
+                        List.of("ts")),
+                List.of(),
                 TimeFormat.fromOptions(TimeFormat.Unit.S, null, null),
                 true);
         String line = "{\"id\":\"e\",\"who.id\":\"u\",\"what\":{\"id\":1,\"song\":{\"id\":\"t\"}},\"ts\":1772773207.0}";

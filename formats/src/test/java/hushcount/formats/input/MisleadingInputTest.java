@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Files that look readable and mean something else. Each is read rightly, or its cause is named. */
 class MisleadingInputTest {
     private static final EventLayout FROM_OPTIONS =
-            new EventLayout(List.of("track"), Map.of(), TimeFormat.fromOptions(null, null, null), true);
+            new EventLayout(List.of("track"), Map.of(), List.of(), TimeFormat.fromOptions(null, null, null), true);
 
     /** An @ stands for a time. */
     private static List<String> read(String text) throws IOException {

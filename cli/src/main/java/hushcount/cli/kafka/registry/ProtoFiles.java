@@ -1,0 +1,106 @@
+package hushcount.cli.kafka.registry;
+
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.squareup.wire.Syntax;
+import com.squareup.wire.schema.Field;
+import com.squareup.wire.schema.Location;
+import com.squareup.wire.schema.ProtoType;
+import com.squareup.wire.schema.internal.parser.EnumElement;
+import com.squareup.wire.schema.internal.parser.FieldElement;
+import com.squareup.wire.schema.internal.parser.MessageElement;
+import com.squareup.wire.schema.internal.parser.OneOfElement;
+import com.squareup.wire.schema.internal.parser.ProtoFileElement;
+import com.squareup.wire.schema.internal.parser.ProtoParser;
+import com.squareup.wire.schema.internal.parser.TypeElement;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+
+/**
+ * Makes descriptors from the text of .proto files, which is the one form that every registry serves. Wire's own linker
+ * wants each file's path to match its package, and a registry's files have no paths.
+ */
+final class ProtoFiles {
+    private ProtoFiles() {}
+
+    /** A type that none of the imports has is read as a message without fields. */
+    static FileDescriptor parse(String name, String text, List<FileDescriptor> imports)
+            throws DescriptorValidationException {
+        ProtoFileElement parsed = ProtoParser.Companion.parse(Location.get(name), text);
+        FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder()
+                .setName(name)
+                .setPackage(Objects.toString(parsed.getPackageName(), ""))
+                .setSyntax(parsed.getSyntax() == Syntax.PROTO_3 ? "proto3" : "proto2");
+        imports.forEach(each -> file.addDependency(each.getName()));
+        for (TypeElement type : parsed.getTypes()) {
+            if (type instanceof MessageElement message) {
+                describe(message, file.addMessageTypeBuilder());
+            } else {
+                describe((EnumElement) type, file.addEnumTypeBuilder());
+            }
+        }
+        return FileDescriptor.buildFrom(file.build(), imports.toArray(FileDescriptor[]::new), true);
+    }
+
+    private static void describe(EnumElement parsed, EnumDescriptorProto.Builder type) {
+        type.setName(parsed.getName());
+        parsed.getConstants()
+                .forEach(each -> type.addValueBuilder().setName(each.getName()).setNumber(each.getTag()));
+    }
+
+    private static void describe(MessageElement parsed, DescriptorProto.Builder type) {
+        type.setName(parsed.getName());
+        for (TypeElement nested : parsed.getNestedTypes()) {
+            if (nested instanceof MessageElement message) {
+                describe(message, type.addNestedTypeBuilder());
+            } else {
+                describe((EnumElement) nested, type.addEnumTypeBuilder());
+            }
+        }
+        for (FieldElement field : parsed.getFields()) {
+            if (field.getLabel() == Field.Label.OPTIONAL) {
+                // As in protoc, a choice of one is what tells an absent value from a zero.
+                addChoice("_" + field.getName(), List.of(field), type);
+            } else {
+                addField(field, type);
+            }
+        }
+        for (OneOfElement choice : parsed.getOneOfs()) {
+            addChoice(choice.getName(), choice.getFields(), type);
+        }
+    }
+
+    private static void addChoice(String name, List<FieldElement> fields, DescriptorProto.Builder owner) {
+        fields.forEach(field -> addField(field, owner).setOneofIndex(owner.getOneofDeclCount()));
+        owner.addOneofDeclBuilder().setName(name);
+    }
+
+    private static FieldDescriptorProto.Builder addField(FieldElement parsed, DescriptorProto.Builder owner) {
+        ProtoType type = ProtoType.get(parsed.getType());
+        boolean repeated = type.isMap() || parsed.getLabel() == Field.Label.REPEATED;
+        if (type.isMap()) {
+            DescriptorProto.Builder entry = owner.addNestedTypeBuilder().setName(parsed.getName() + "Entry");
+            entry.getOptionsBuilder().setMapEntry(true);
+            addField("key", 1, Objects.requireNonNull(type.getKeyType()), entry);
+            addField("value", 2, Objects.requireNonNull(type.getValueType()), entry);
+            type = ProtoType.get(entry.getName());
+        }
+        FieldDescriptorProto.Builder field = addField(parsed.getName(), parsed.getTag(), type, owner);
+        return repeated ? field.setLabel(FieldDescriptorProto.Label.LABEL_REPEATED) : field;
+    }
+
+    private static FieldDescriptorProto.Builder addField(
+            String name, int number, ProtoType type, DescriptorProto.Builder owner) {
+        FieldDescriptorProto.Builder field =
+                owner.addFieldBuilder().setName(name).setNumber(number);
+        return type.isScalar()
+                ? field.setType(FieldDescriptorProto.Type.valueOf(
+                        "TYPE_" + type.toString().toUpperCase(Locale.ROOT)))
+                : field.setTypeName(type.toString());
+    }
+}

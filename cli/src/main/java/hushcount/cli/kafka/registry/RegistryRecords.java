@@ -1,0 +1,52 @@
+package hushcount.cli.kafka.registry;
+
+import hushcount.cli.api.Failure;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Turns records that start with a zero byte and their schema's id into JSON. For any thread. */
+public final class RegistryRecords {
+    private static final int PREFIX_BYTES = 1 + Integer.BYTES;
+
+    private final SchemaRegistry registry;
+    private final Map<Integer, Transcoder> transcoders = new ConcurrentHashMap<>();
+
+    /** The record may be sound, and the registry the wrong one. */
+    public static final class UnknownSchema extends IOException {
+        private static final long serialVersionUID = 1;
+
+        UnknownSchema(int id) {
+            super("the registry has no schema " + id);
+        }
+    }
+
+    public RegistryRecords(SchemaRegistry registry) {
+        this.registry = registry;
+    }
+
+    /** A record without the prefix comes back as it is, since a topic may still hold plain JSON from before. */
+    public byte[] toJson(byte[] record) throws IOException {
+        if (record.length < PREFIX_BYTES || record[0] != 0) {
+            return record;
+        }
+        int id = ByteBuffer.wrap(record).getInt(1);
+        Transcoder transcoder =
+                transcoders.computeIfAbsent(id, _ -> registry.transcoder(id).orElse(null));
+        if (transcoder == null) {
+            throw new UnknownSchema(id);
+        }
+        try {
+            return transcoder.toJson(record, PREFIX_BYTES);
+        } catch (EOFException e) {
+            throw new IOException("the record does not fit schema " + id + ": it ends too soon", e);
+        } catch (IndexOutOfBoundsException e) {
+            throw new IOException("the record does not fit schema " + id + ": it names a choice that is not there", e);
+        } catch (IOException | RuntimeException e) {
+            // The libraries meet bad bytes with many kinds of exception.
+            throw new IOException("the record does not fit schema " + id + ": " + Failure.describe(e), e);
+        }
+    }
+}

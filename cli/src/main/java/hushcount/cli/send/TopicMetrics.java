@@ -1,0 +1,59 @@
+package hushcount.cli.send;
+
+import hushcount.cli.api.Failure;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.exporter.httpserver.HTTPServer;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.util.Map;
+import org.apache.kafka.common.utils.Utils;
+
+/** Serves what an operator alerts on: the connector's verdicts, and how far behind it is. */
+final class TopicMetrics {
+    private TopicMetrics() {}
+
+    static HTTPServer serve(String address, Totals totals, TopicSource source) {
+        PrometheusRegistry registry = new PrometheusRegistry();
+        CounterWithCallback.builder()
+                .name("hushcount_send_records")
+                .help("Records that were read, by what became of them")
+                .labelNames("status")
+                .callback(sample -> {
+                    Map<String, Long> statuses = totals.byStatus();
+                    statuses.remove("read");
+                    statuses.remove("unanswered");
+                    statuses.forEach((status, records) -> sample.call((double) records, status));
+                })
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("hushcount_send_unanswered_records")
+                .help("Records that wait for their verdicts")
+                .callback(sample -> sample.call((double) totals.unanswered()))
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("hushcount_send_lag_records")
+                .help("Records of this process's partitions that it had not read at its last poll")
+                .callback(sample -> sample.call((double) source.lag()))
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("hushcount_send_last_poll_timestamp_seconds")
+                .help("When it last asked Kafka for records, which it stops doing while the cluster takes none")
+                .callback(sample -> sample.call(source.lastPollMillis() / 1e3))
+                .register(registry);
+        String host = Utils.getHost(address);
+        Integer port = Utils.getPort(address);
+        if (host == null || host.isEmpty() || port == null) {
+            throw new Failure("--metrics takes HOST:PORT, such as 127.0.0.1:9464");
+        }
+        try {
+            return HTTPServer.builder()
+                    .hostname(host)
+                    .port(port)
+                    .registry(registry)
+                    .buildAndStart();
+        } catch (IOException | IllegalArgumentException e) {
+            throw new Failure("--metrics " + address, e);
+        }
+    }
+}
