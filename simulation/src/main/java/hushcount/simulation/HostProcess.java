@@ -6,12 +6,12 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 
 /** Fits the real process to holding many nodes. */
-final class HostProcess {
+public final class HostProcess {
     private static final int PR_SET_THP_DISABLE = 41;
 
     private HostProcess() {}
 
-    static void prepare() {
+    public static void prepare() {
         // Prometheus samples exemplars with a real thread, whose lock a simulated one could have to wait for.
         System.setProperty("io.prometheus.metrics.exemplars_enabled", "false");
         refuseHugePages();

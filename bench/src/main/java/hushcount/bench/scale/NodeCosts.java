@@ -16,7 +16,7 @@ record NodeCosts(Gauges gauges) {
     private static final Map<String, List<Integer>> METHODS_BY_KIND = new TreeMap<>(Map.of(
             "raft_appends", List.of(PeerMethod.RAFT_APPEND),
             "raft_heartbeats", List.of(PeerMethod.RAFT_HEARTBEAT),
-            "polls_for_rows", List.of(PeerMethod.POLL_ROWS),
+            "credits_for_rows", List.of(PeerMethod.ROWS, PeerMethod.RELAYED_ROWS),
             "clocks_and_room", List.of(PeerMethod.ROOM, PeerMethod.CLOCK),
             "reports", List.of(PeerMethod.REPORT),
             "views", List.of(PeerMethod.WATCH_VIEW, PeerMethod.FRESH_VIEW)));

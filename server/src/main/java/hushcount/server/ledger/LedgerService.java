@@ -86,7 +86,7 @@ public final class LedgerService implements AutoCloseable {
         this.clock = clock;
         capacity = new Capacity(env, disk, () -> copyBytes().getSum());
         feedServer = new FeedServer(env, peers, copies);
-        feed = new PeerFeed(env, peers, cluster);
+        feed = new PeerFeed(env, peers, cluster, feedServer);
         barrier = new TimeBarrier(env, peers, cluster, copies, leader::wake);
         metrics = new LedgerMetrics(registry, copies.values());
         room = new PeerCapacity(env, peers, capacity::hasDisk, this::fullShards);

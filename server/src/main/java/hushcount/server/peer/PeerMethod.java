@@ -21,14 +21,19 @@ public final class PeerMethod {
     public static final int READ_FILE = 21;
     public static final int RELEASE_FILES = 22;
 
-    /** The counters' poll for a node's ledgers' rows. */
-    public static final int POLL_ROWS = 30;
     /** Which of a node's ledgers have reached a time. */
     public static final int LEDGER_TIME = 31;
     /** Whether a node is fit to lead a ledger shard. */
     public static final int LEDGER_STAMINA = 32;
     /** Whether a node has the disk and memory for more events. */
     public static final int ROOM = 33;
+
+    /** Credit for rows from a node's outboxes, answered once it has some. */
+    public static final int ROWS = 40;
+    /** The same, for rows that the node is to get from others. */
+    public static final int RELAYED_ROWS = 41;
+    /** Where a cursor lies in a node's copy of a ledger. */
+    public static final int LOCATE_CURSOR = 42;
 
     public static final int READ_COUNTS = 50;
     public static final int RESTORE_COUNTS = 51;

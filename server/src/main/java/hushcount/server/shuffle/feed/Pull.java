@@ -1,92 +1,84 @@
 package hushcount.server.shuffle.feed;
 
+import hushcount.server.shuffle.feed.DeltaFeed.DeadEnd;
+import hushcount.server.shuffle.outbox.Cursor;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One open {@link DeltaFeed#pull}, and which replicas it has tried. Times are milliseconds of a steady clock. */
+/**
+ * One open {@link DeltaFeed#pull}, and which of the ledger's copies it asks.
+ *
+ * <ul>
+ *   <li>At first it asks the best one, and after a refusal the next.
+ *   <li>Once all have refused, or its seal is late, it is <em>patient</em>: it asks them all, once, and waits.
+ *   <li>Once a copy says that nothing can follow, it asks the rest in turn, and gives up if they refuse.
+ * </ul>
+ */
 final class Pull {
-    /** A seal that is this late is asked of one more replica, in case the first is paused or cut off. */
-    private static final int HEDGE_MILLIS = 250;
-
-    private static final int PAUSE_MILLIS = 50;
-    /** Every node asks a stuck shard, whose three nodes need their time to recover. */
-    private static final int LONGEST_PAUSE_MILLIS_PER_NODE = 10;
-
-    final Poll.Ask ask;
+    final Cursor from;
+    final int[] counterShards;
     final CompletableFuture<DeltaFeed.Outcome> outcome = new CompletableFuture<>();
-    /** The nodes with a poll open or drafted, oldest first. */
-    final List<String> asking = new ArrayList<>();
+    /** Where it is being asked, in the order in which that began. */
+    final List<Way> ways = new ArrayList<>(1);
 
-    private final Set<String> unhelpful = new HashSet<>();
-    private DeltaFeed.@Nullable DeadEnd deadEnd;
+    private final List<String> refusing = new ArrayList<>(0);
+    private boolean late;
+    private @Nullable DeadEnd deadEnd;
 
-    private long pausedUntil = Long.MIN_VALUE;
-    private long hedgeFrom;
-    private boolean overdue;
-    private long overdueSince;
+    record Way(Link link, Link.Stream stream) {}
 
-    Pull(Poll.Ask ask) {
-        this.ask = ask;
+    Pull(Cursor from, int[] counterShards) {
+        this.from = from;
+        this.counterShards = counterShards;
     }
 
-    /** Notes that the minute being pulled is over. */
-    void fallOverdue(long now) {
-        if (!overdue) {
-            overdue = true;
-            overdueSince = now;
-            hedgeFrom = now;
-        }
+    boolean isPatient() {
+        return late && deadEnd == null;
     }
 
-    /** From when it may join a poll. It is more patient by the time that the other pulls may take. */
-    long readyAt(int crowdMillis) {
-        if (asking.isEmpty()) {
-            return pausedUntil;
+    void fallLate() {
+        late = true;
+        forgetRefusals();
+    }
+
+    /** Returns whether there were any. */
+    boolean forgetRefusals() {
+        boolean any = deadEnd == null && !refusing.isEmpty();
+        if (any) {
+            refusing.clear();
         }
-        return overdue ? Math.max(pausedUntil, hedgeFrom + HEDGE_MILLIS + crowdMillis) : Long.MAX_VALUE;
+        return any;
+    }
+
+    void hear(String source, Reply.NoRows reply) {
+        if (reply != Reply.NoRows.REFUSED) {
+            forgetRefusals();
+            deadEnd = reply == Reply.NoRows.TRIMMED ? DeadEnd.TRIMMED : DeadEnd.DIVERGED;
+        }
+        refusing.add(source);
     }
 
     /**
-     * The first of the replicas that is worth asking now. Once none has helped, it gives up if one of them said that none
-     * can, and otherwise starts again after a pause.
+     * The copies to ask now. It ends the pull if none is left.
+     *
+     * @param copies the best first
      */
-    @Nullable
-    String choose(List<String> replicas, long now, int crowdMillis, int nodes) {
-        for (String node : replicas) {
-            if (!asking.contains(node) && !unhelpful.contains(node)) {
-                return node;
+    List<String> choose(List<String> copies, Predicate<String> reachable) {
+        if (!late || deadEnd != null) {
+            for (String copy : copies) {
+                if (!refusing.contains(copy) && reachable.test(copy)) {
+                    return List.of(copy);
+                }
             }
+            if (deadEnd != null) {
+                outcome.complete(deadEnd);
+                return List.of();
+            }
+            fallLate();
         }
-        if (deadEnd == null) {
-            unhelpful.clear();
-        } else if (asking.isEmpty()) {
-            outcome.complete(deadEnd);
-        }
-        long stuckMillis =
-                overdue ? Math.min((now - overdueSince) / 4, (long) nodes * LONGEST_PAUSE_MILLIS_PER_NODE) : 0;
-        pausedUntil = now + PAUSE_MILLIS + crowdMillis + stuckMillis;
-        return null;
-    }
-
-    void sentTo(String node, long now) {
-        asking.add(node);
-        hedgeFrom = now;
-    }
-
-    void heardFrom(String node) {
-        asking.remove(node);
-    }
-
-    void avoid(String node) {
-        unhelpful.add(node);
-    }
-
-    void avoid(String node, DeltaFeed.DeadEnd reason) {
-        avoid(node);
-        deadEnd = reason;
+        return copies.stream().filter(copy -> !refusing.contains(copy)).toList();
     }
 }

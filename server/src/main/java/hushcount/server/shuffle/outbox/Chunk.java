@@ -74,6 +74,11 @@ public final class Chunk {
             return starts[checksums.length];
         }
 
+        /** Of a slice that is not empty. See {@link SliceSums}. */
+        long sumOf(int counterShard) {
+            return SliceSums.ofSlice(counterShard, length(counterShard), checksums[counterShard]);
+        }
+
         boolean vouchesFor(int counterShard, byte[] bytes, int offset) {
             return Crc.of(bytes, offset, length(counterShard)) == checksums[counterShard];
         }

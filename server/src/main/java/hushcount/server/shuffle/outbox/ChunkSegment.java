@@ -144,13 +144,14 @@ final class ChunkSegment implements AutoCloseable {
     }
 
     /** Appends one slice's bytes. */
-    void copySlice(Stored chunk, int counterShard, ByteWriter out) throws IOException {
+    SliceBytes copySlice(Stored chunk, int counterShard, ByteWriter out) throws IOException {
         int length = chunk.header().length(counterShard);
         int at = out.reserve(length);
         read(chunk.bodyPosition() + chunk.header().start(counterShard), out.array(), at, length);
         if (!chunk.header().vouchesFor(counterShard, out.array(), at)) {
             throw new DamagedFileException(file, "a slice fails its checksum");
         }
+        return new SliceBytes(out.array(), at, length);
     }
 
     /** Ends the filling, and writes the file in the background. */

@@ -36,6 +36,11 @@ public record Cursor(int shard, long seq, long head, int sealedMinute) {
         return sealedMinute + 1;
     }
 
+    /** Whether a chain that ends here may yet grow to the other cursor. */
+    public boolean mayLeadTo(Cursor other) {
+        return other.seq > seq && other.sealedMinute >= sealedMinute;
+    }
+
     Cursor after(long rowsDigest, int nowSealed, int childShard) {
         return new Cursor(shard, seq + 1, link(head ^ rowsDigest, childShard, nowSealed), nowSealed);
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -43,8 +44,9 @@ public final class Outbox implements AutoCloseable {
      * @param relation of the cursor that it started from
      * @param next the cursor after what it read
      * @param child the shard that its seal split off, or 0
+     * @param shares one for each counter shard that was wanted; none unless chunks followed the cursor
      */
-    public record Reading(Relation relation, Cursor next, int child) {}
+    public record Reading(Relation relation, Cursor next, int child, List<Share> shares) {}
 
     private final Environment env;
     private final Path directory;
@@ -64,8 +66,7 @@ public final class Outbox implements AutoCloseable {
                 return end == null ? Relation.AHEAD : Relation.AT_END;
             }
             if (cursor.seq() >= end.seq()) {
-                boolean mayGetThere = cursor.seq() > end.seq() && cursor.sealedMinute() >= end.sealedMinute();
-                return mayGetThere ? Relation.AHEAD : Relation.DIVERGED;
+                return end.mayLeadTo(cursor) ? Relation.AHEAD : Relation.DIVERGED;
             }
             Map.Entry<Long, ChunkSegment> holder = segments.floorEntry(cursor.seq());
             if (holder == null) {
@@ -76,21 +77,37 @@ public final class Outbox implements AutoCloseable {
                     : Relation.DIVERGED;
         }
 
-        Reading copy(Cursor from, int[] counterShards, int enoughBytes, ByteWriter out) throws IOException {
-            int limit = out.size() + enoughBytes;
-            for (long seq = from.seq(); ; seq++) {
-                ChunkSegment segment = segments.floorEntry(seq).getValue();
-                ChunkSegment.Stored chunk = segment.read(seq);
-                Chunk.Header header = chunk.header();
+        Reading copy(Cursor from, int[] counterShards, int enoughBytes) throws IOException {
+            List<ChunkSegment.Stored> chunks = new ArrayList<>();
+            int bytes = 0;
+            Chunk.Header last;
+            do {
+                long seq = from.seq() + chunks.size();
+                chunks.add(segmentOf(seq).read(seq));
+                last = chunks.getLast().header();
                 for (int shard : counterShards) {
-                    if (header.length(shard) > 0) {
-                        segment.copySlice(chunk, shard, out.writeVarint(shard).writeVarint(header.length(shard)));
+                    bytes += last.length(shard);
+                }
+            } while (!last.isSeal() && !last.next().equals(end) && bytes < enoughBytes);
+
+            ByteWriter out = new ByteWriter(bytes);
+            List<Share> shares = new ArrayList<>(counterShards.length);
+            for (int shard : counterShards) {
+                long sum = SliceSums.ofWay(shard, from, last.next(), last.child());
+                List<SliceBytes> slices = new ArrayList<>();
+                for (ChunkSegment.Stored chunk : chunks) {
+                    if (chunk.header().length(shard) > 0) {
+                        slices.add(segmentOf(chunk.header().from().seq()).copySlice(chunk, shard, out));
+                        sum += chunk.header().sumOf(shard);
                     }
                 }
-                if (header.isSeal() || header.next().equals(end) || out.size() >= limit) {
-                    return new Reading(Relation.BEHIND, header.next(), header.child());
-                }
+                shares.add(new Share(sum, slices));
             }
+            return new Reading(Relation.BEHIND, last.next(), last.child(), shares);
+        }
+
+        private ChunkSegment segmentOf(long seq) {
+            return segments.floorEntry(seq).getValue();
         }
     }
 
@@ -178,17 +195,14 @@ public final class Outbox implements AutoCloseable {
                 && !holder.getValue().isInMemory();
     }
 
-    /**
-     * Appends the wanted slices of the chunks after a cursor, each as its counter shard, its length and its bytes. Stops
-     * after a seal, at the end, or once it has written {@code enoughBytes}.
-     */
-    public Reading read(Cursor from, int[] counterShards, int enoughBytes, ByteWriter out) throws IOException {
+    /** Copies the wanted slices of the chunks after a cursor. Stops after a seal, at the end, or at {@code enoughBytes}. */
+    public Reading read(Cursor from, int[] counterShards, int enoughBytes) throws IOException {
         Chain known = chain;
         try {
             Relation relation = known.relationOf(from);
             return relation == Relation.BEHIND
-                    ? known.copy(from, counterShards, enoughBytes, out)
-                    : new Reading(relation, from, 0);
+                    ? known.copy(from, counterShards, enoughBytes)
+                    : new Reading(relation, from, 0, List.of());
         } catch (DamagedFileException e) {
             damage = e;
             throw e;

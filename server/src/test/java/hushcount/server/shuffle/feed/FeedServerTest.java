@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
 import hushcount.rpc.RpcHandler;
-import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Outbox;
@@ -33,7 +32,6 @@ class FeedServerTest implements Peers {
 
     private Outbox slow;
     private Outbox other;
-    private RpcHandler handler;
     private FeedServer server;
 
     private record Source(Outbox outbox, Optional<String> leader) implements FeedServer.Source {}
@@ -60,8 +58,8 @@ class FeedServerTest implements Peers {
         // A snapshot, a trim and an append each hold this lock for as long as the disk takes.
         Outbox waiting = slow;
         synchronized (waiting) {
-            assertThat(sealOf(poll(Cursor.first(1, NOON)))).isEqualTo(NOON);
-            assertThat(sealOf(poll(Cursor.first(2, NOON)))).isEqualTo(NOON);
+            assertThat(sealOf(ask(Cursor.first(1, NOON)))).isEqualTo(NOON);
+            assertThat(sealOf(ask(Cursor.first(2, NOON)))).isEqualTo(NOON);
         }
     }
 
@@ -80,15 +78,16 @@ class FeedServerTest implements Peers {
         Files.delete(oldest);
         assertThat(new ProcessBuilder("mkfifo", oldest.toString()).start().waitFor())
                 .isZero();
-        CompletableFuture<byte[]> lagging = poll(Cursor.first(1, NOON));
+        CompletableFuture<Delivery> lagging = ask(Cursor.first(1, NOON));
         try {
-            assertThat(sealOf(poll(newest))).isEqualTo(NOON + 2);
-            assertThat(sealOf(poll(Cursor.first(2, NOON)))).isEqualTo(NOON);
+            assertThat(sealOf(ask(newest))).isEqualTo(NOON + 2);
+            assertThat(sealOf(ask(Cursor.first(2, NOON)))).isEqualTo(NOON);
             assertThat(lagging).isNotDone();
         } finally {
             Files.newOutputStream(oldest).close();
         }
-        assertThat(sealOf(lagging)).isEqualTo(NOON - 1);
+        assertThat(lagging.get(20, TimeUnit.SECONDS).items())
+                .containsExactly(new Delivery.Item(0, Reply.NoRows.REFUSED));
     }
 
     @Override
@@ -98,23 +97,20 @@ class FeedServerTest implements Peers {
 
     @Override
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
-        return handler.handle(request);
+        throw new UnsupportedOperationException();
     }
 
     @Override
-    public void register(int method, RpcHandler registered) {
-        handler = registered;
+    public void register(int method, RpcHandler handler) {}
+
+    /** Each cursor has a receiver of its own. */
+    private CompletableFuture<Delivery> ask(Cursor from) {
+        return server.grant(
+                new Credit(from.toString(), 60_000, 0, List.of(new Ask(self(), from, new int[] {0}, false))));
     }
 
-    private CompletableFuture<byte[]> poll(Cursor from) {
-        byte[] request = new Poll(0, List.of(new Poll.Ask(from, new int[] {0}))).encode();
-        return call(Lane.DELTAS, self(), PeerMethod.POLL_ROWS, request, Duration.ZERO);
-    }
-
-    private static int sealOf(CompletableFuture<byte[]> answer) throws Exception {
-        return Reply.decodeAll(answer.get(20, TimeUnit.SECONDS))
-                .getFirst()
-                .deltas()
+    private static int sealOf(CompletableFuture<Delivery> delivery) throws Exception {
+        return ((Rows) delivery.get(20, TimeUnit.SECONDS).items().getFirst().reply())
                 .next()
                 .sealedMinute();
     }

@@ -47,9 +47,7 @@ class OutboxTest {
         Cursor end = append(NOON);
         assertThat(read(START).next()).isEqualTo(sealed);
         assertThat(read(sealed).next()).isEqualTo(end);
-        assertThat(outbox.read(START, Fixtures.allCounterShards(), 1, new ByteWriter())
-                        .next())
-                .isEqualTo(first);
+        assertThat(outbox.read(START, Fixtures.allCounterShards(), 1).next()).isEqualTo(first);
     }
 
     @Test
@@ -107,15 +105,22 @@ class OutboxTest {
         for (int segment = 0; segment < 4; segment++) {
             Cursor from = Objects.requireNonNull(outbox.end());
             append(NOON - 1);
-            outbox.read(from, Fixtures.allCounterShards(), 1 << 20, fromMemory);
+            copy(read(from), fromMemory);
             snapshot = Files.createDirectory(root.resolve("snapshot-" + segment));
             outbox.linkInto(snapshot);
         }
         ByteWriter again = new ByteWriter();
-        outbox.read(START, Fixtures.allCounterShards(), 1 << 20, again);
+        copy(read(START), again);
         assertThat(again.toByteArray()).isNotEmpty().isEqualTo(fromMemory.toByteArray());
         Manifest.seal(snapshot);
         Manifest.verify(snapshot);
+    }
+
+    private static void copy(Outbox.Reading reading, ByteWriter out) {
+        reading.shares()
+                .getFirst()
+                .slices()
+                .forEach(slice -> out.writeRaw(slice.array(), slice.offset(), slice.length()));
     }
 
     private Cursor append(int sealedMinute) throws IOException {
@@ -128,6 +133,6 @@ class OutboxTest {
     }
 
     private Outbox.Reading read(Cursor from) throws IOException {
-        return outbox.read(from, Fixtures.allCounterShards(), 1 << 20, new ByteWriter());
+        return outbox.read(from, Fixtures.allCounterShards(), 1 << 20);
     }
 }

@@ -1,0 +1,132 @@
+package hushcount.server.shuffle.feed;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sender's credits, one for each link, and when to spend them: as soon as all of a link's streams have news, or a
+ * while after the first has. Ledgers cut their chunks at the same moments, so a round usually takes one delivery.
+ */
+final class HeldCredits {
+    /** Rows wait for a part of what is left of the minute, so that few are left for its end. */
+    private static final int ROWS_WAIT_DIVISOR = 4;
+
+    private static final int LONGEST_ROWS_WAIT_MILLIS = 1_000;
+    /** A node's ledgers seal within a few milliseconds of each other, and those of many nodes further apart. */
+    private static final int SEAL_WAIT_MILLIS = 20;
+
+    private static final int SEAL_WAIT_MILLIS_PER_STREAM = 2;
+
+    /** What a stream has for its receiver. */
+    enum News {
+        ROWS,
+        SEAL,
+        /** A backlog, or a reason to ask elsewhere. */
+        URGENT
+    }
+
+    private final FeedThread thread;
+    private final Map<String, Held> byReceiver = new LinkedHashMap<>();
+
+    HeldCredits(FeedThread thread) {
+        this.thread = thread;
+    }
+
+    Held hold(Credit credit, CompletableFuture<Delivery> delivery) {
+        Held held = new Held(credit, delivery);
+        Held ended = byReceiver.put(credit.receiver(), held);
+        if (ended != null) {
+            ended.delivery.complete(Delivery.EMPTY);
+        }
+        return held;
+    }
+
+    Collection<Held> all() {
+        return byReceiver.values();
+    }
+
+    /** Hands over those that are due, and returns when the next is. */
+    long spend(Consumer<Held> sender) {
+        long now = thread.now();
+        long next = FeedThread.NEVER;
+        for (Iterator<Held> all = all().iterator(); all.hasNext(); ) {
+            Held held = all.next();
+            if (held.dueAt <= now) {
+                all.remove();
+                sender.accept(held);
+            } else {
+                next = Math.min(next, held.dueAt);
+            }
+        }
+        return next;
+    }
+
+    final class Held {
+        final List<Ask> asks;
+        private final CompletableFuture<Delivery> delivery;
+        private final boolean[] hasNews;
+        private int silent;
+        private long dueAt;
+
+        private Held(Credit credit, CompletableFuture<Delivery> delivery) {
+            this.delivery = delivery;
+            asks = credit.asks();
+            hasNews = new boolean[asks.size()];
+            silent = asks.size();
+            dueAt = thread.now() + credit.quietMillis();
+        }
+
+        void note(int ask, News news) {
+            silent -= hasNews[ask] ? 0 : 1;
+            hasNews[ask] = true;
+            dueAt = Math.min(dueAt, thread.now() + (silent == 0 ? 0 : waitMillis(news)));
+        }
+
+        boolean hasNews(int ask) {
+            return hasNews[ask];
+        }
+
+        boolean isSpent() {
+            return delivery.isDone();
+        }
+
+        /** Delivers the replies to the asks that have news, as many as fit. */
+        void deliver(Replies replies) {
+            try {
+                List<Delivery.Item> items = new ArrayList<>();
+                for (int ask = 0, bytes = 0; ask < asks.size() && bytes < Delivery.BYTES; ask++) {
+                    Reply reply = hasNews[ask] ? replies.to(ask) : null;
+                    if (reply != null) {
+                        items.add(new Delivery.Item(ask, reply));
+                        bytes += reply instanceof Rows rows ? rows.bytes() : 0;
+                    }
+                }
+                delivery.complete(new Delivery(items));
+            } catch (RuntimeException e) {
+                delivery.completeExceptionally(e);
+                throw e;
+            }
+        }
+
+        private long waitMillis(News news) {
+            return switch (news) {
+                case ROWS -> Math.min(thread.untilMinuteEnds() / ROWS_WAIT_DIVISOR, LONGEST_ROWS_WAIT_MILLIS);
+                case SEAL -> SEAL_WAIT_MILLIS + (long) SEAL_WAIT_MILLIS_PER_STREAM * asks.size();
+                case URGENT -> 0;
+            };
+        }
+    }
+
+    interface Replies {
+        /** Null if the news is gone. */
+        @Nullable
+        Reply to(int ask);
+    }
+}

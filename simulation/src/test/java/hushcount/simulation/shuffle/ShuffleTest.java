@@ -1,0 +1,158 @@
+package hushcount.simulation.shuffle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.rpc.RpcHandler;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
+import hushcount.simulation.shuffle.ShuffleCluster.Shape;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All times are simulated. Asking for a lag also checks every node's count of that minute. */
+class ShuffleTest {
+    private static final int NODES = 18;
+    private static final int CELL = 6;
+    private static final int RATE = 40;
+
+    private interface Steps {
+        void run(ShuffleCluster cluster) throws IOException, InterruptedException;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"18, 17", "6, 7"})
+    void aRoundOfChunksTakesOneDeliveryOnEachLink(int cellSize, int peers) {
+        run(cellSize, cluster -> {
+            cluster.runUntil(70);
+            double before = cluster.messages();
+            cluster.runUntil(130);
+            assertThat(cluster.lagSeconds(0)).isLessThan(0.15);
+            assertThat(cluster.lagSeconds(1)).isLessThan(0.15);
+            assertThat(cluster.mostPeers()).isEqualTo(peers);
+            // A minute has 33 rounds, of which the seals take several deliveries. A credit and a delivery go each way.
+            assertThat(cluster.messages() - before).isLessThan(peers * 4 * 42);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {NODES, CELL})
+    void aTripleWithoutLeadersIsLeftAloneAndThenHeardAtOnce(int cellSize) {
+        run(cellSize, cluster -> {
+            List<StandInLedger> stuck = cluster.ledgers.stream()
+                    .filter(ledger -> ledger.end().shard() <= 6)
+                    .toList();
+            cluster.runUntil(30);
+            long usual = cluster.nodes.get("n0").endpoint.messages();
+            stuck.forEach(ledger -> ledger.leader = Optional.empty());
+            cluster.runUntil(90);
+            long before = cluster.nodes.get("n0").endpoint.messages();
+            cluster.runUntil(120);
+            assertThat(cluster.nodes.get("n0").endpoint.messages() - before).isLessThan(usual / 5);
+
+            stuck.forEach(ledger -> ledger.leader = Optional.of(ledger.nodes.getLast()));
+            cluster.runUntil(190);
+            assertThat(cluster.lagSeconds(0)).isBetween(60.0, 60.2);
+            assertThat(cluster.lagSeconds(2)).isLessThan(0.15);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"18, true", "18, false", "6, true", "6, false"})
+    void aNodeThatDiesAtAMinutesEndIsRoutedAround(int cellSize, boolean machineIsUp) {
+        run(cellSize, cluster -> {
+            cluster.runUntil(59.9);
+            cluster.fail("n7", machineIsUp);
+            cluster.runUntil(125);
+            assertThat(cluster.lagSeconds(0)).isLessThan(1);
+            assertThat(cluster.lagSeconds(1)).isLessThan(0.15);
+        });
+    }
+
+    @Test
+    void aLedgersLastCopyIsReachedAlthoughItsRelayDiesTooAndEachCostsFewPeers() {
+        run(CELL, cluster -> {
+            cluster.runUntil(59.9);
+            cluster.fail("n0", false);
+            cluster.fail("n7", false);
+            cluster.runUntil(125);
+            assertThat(cluster.lagSeconds(0)).isLessThan(2);
+            assertThat(cluster.lagSeconds(1)).isLessThan(0.15);
+            assertThat(cluster.mostPeers()).isLessThanOrEqualTo(7 + 2);
+        });
+    }
+
+    @Test
+    void aSlowRelayDelaysNoOtherNodeForLong() {
+        run(CELL, cluster -> {
+            cluster.runUntil(50);
+            cluster.network.delay("n7", Duration.ofSeconds(3));
+            cluster.runUntil(125);
+            cluster.fail("n7", true);
+            assertThat(cluster.lagSeconds(0)).isLessThan(1);
+            assertThat(cluster.lagSeconds(1)).isLessThan(1);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {NODES, CELL})
+    void aNodeThatIsMinutesBehindCatchesUpAndDelaysNobody(int cellSize) {
+        run(cellSize, cluster -> {
+            cluster.runUntil(179);
+            cluster.fail("n7", true);
+            cluster.start("n7", UnaryOperator.identity());
+            cluster.runUntil(185);
+            assertThat(cluster.lagSeconds(0)).isLessThan(120);
+            assertThat(cluster.lagSeconds(2)).isLessThan(0.5);
+        });
+    }
+
+    @Test
+    void rowsThatARelayChangesAreFetchedAnotherWay() {
+        run(CELL, cluster -> {
+            cluster.fail("n7", true);
+            cluster.start("n7", SpoilingRelay::new);
+            cluster.runUntil(65);
+            assertThat(cluster.lagSeconds(0)).isLessThan(0.5);
+            assertThat(cluster.logged).isNotEmpty().allMatch(line -> line.contains("on their way through n7"));
+        });
+    }
+
+    private static void run(int cellSize, Steps steps) {
+        ShuffleCluster.run(new Shape(NODES, cellSize, RATE), cluster -> {
+            steps.run(cluster);
+            return true;
+        });
+    }
+
+    /** Raises the count of the last row that it passes on. */
+    private record SpoilingRelay(Peers peers) implements Peers {
+        @Override
+        public String self() {
+            return peers.self();
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
+            return peers.call(lane, node, method, request, timeout);
+        }
+
+        @Override
+        public void register(int method, RpcHandler handler) {
+            RpcHandler spoiling = request -> handler.handle(request).thenApply(delivery -> {
+                if (delivery[delivery.length - 1] == 1) {
+                    delivery[delivery.length - 1] = 2;
+                }
+                return delivery;
+            });
+            peers.register(method, method == PeerMethod.RELAYED_ROWS ? spoiling : handler);
+        }
+    }
+}
