@@ -70,23 +70,20 @@ from 03:00, four draws of the noise, and a key with a thousandth of the events, 
 Light audiences pay with a wide upper end: up to about 2,000 listeners under self-set caps, and 8,000 or more under fixed ones.
 At first the movers' test took the allowance as each period's own bias, and missed four of ten albums that had grown fiftyfold. It now leaves it out.
 
-Pacing spends points early, so a key that is played only in the evening has a far higher ratio than the day. Once under half of the events
-is counted, the upper end of a running total reaches that of the later half's ratio. For a key played from 18:00 on, at midnight of a first day with ten million listeners:
+## Keys with hours of their own
 
-| Events a listener | 92 | 150 | 200 | 300 | 600 | 1,500 | 3,240 |
-|---|---|---|---|---|---|---|---|
-| Refused | 18% | 35% | 46% | 61% | 80% | 92% | 96% |
-| Upper end over raw count, before | 0.87 | 0.72 | 0.62 | 0.51 | 0.42 | 0.41 | 0.43 |
-| After | 0.87 | 0.72 | 0.62 | 1.05 | 1.16 | 1.24 | 1.31 |
+The caps refuse more as a day goes on, so a key that is played only in the evening has a higher ratio than the day. With 92 to 3,240 events a listener,
+the upper end of a key played from 18:00 on was 0.87 to 0.41 times its raw count, and unflagged.
 
-A running total does not say when its key was played, so every key of such a day gets the wide upper end. Ordinary days are left alone, since
-their intervals hold 95 to 99% already. Telling the keys apart needs each one's value at a third minute in every kind of read, which was not built.
-`bench/run estimates --shapes albums,realistic,casual --events 3e7` gave the same coverage and right share before and after.
+| Option | Outcome |
+|---|---|
+| Give every key the later half's upper end once half of the events is refused | It made every interval of a heavy day up to four times as wide, and still missed below that share (0.62 to 0.87). |
+| Scale each key's two halves by their own ratios | 0.97 to 0.99 times the events within 10% on the albums day: it adds more noise than it removes bias. |
+| The same, shrunk towards the region's halves with a deviation of 0.1 or 0.2 | 20.34% and 20.31% on the playlists day, against 20.40%. Large steady keys also swung more than their counts. |
+| **The same, only for a key that is three deviations from its region** | 20.39%. Chosen. A key of the later half is estimated within 8%. |
 
-## What did not help
-
-Scaling the day's two halves by their own ratios, to follow keys with a rhythm of their own, gave 0.97 to 0.99 times the events within 10%
-on the albums day. It adds more noise than it removes bias. So a key that is played only late is still estimated too low.
+It costs each row one more published value, halfway through the day so far. Within a half the hours are still unknown, so a key of the last
+two hours is estimated 12 to 30% too low, and one of the first three up to three times too high. The interval reaches to both.
 
 ## Movers
 

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A running total gets two corrections. The value at the last anchor minute has far less noise, so that value is
  * carried forward at the pace of its group. The result is scaled up by the group's ratio of all events to counted ones.
- * A change is scaled up by the ratio of its own minutes. Each correction fades where its tallies are mostly noise.
+ * A key that was played later or earlier than its group gets a higher or lower ratio, by its {@link Rhythm}. A change is scaled up by the ratio of its own minutes. Each correction fades where its tallies are mostly noise.
  *
- * <p>All of them assume that the key's listeners are capped as often as the group's. The interval allows for the usual
+ * <p>All of them assume that the key's listeners are capped as often as the group's at the same hours. The interval allows for the usual
  * differences between keys, and its upper end for a ratio that an audience is too small to measure. Where nearly all events are refused, the few that count may be any few, and the estimate is
  * marked as saturated.
  */
@@ -41,8 +41,8 @@ public final class Estimator {
     /** Were every share of counted events as likely, a 95% interval would end at this ratio: one in 40 counted. */
     private static final double MOST_UNMEASURED_RATIO = 39;
 
-    /** Below this share of counted events, pacing has spent so much early that it matters when a key was played. */
-    private static final double FRONT_LOADED_SHARE = 0.5;
+    /** How far a share of the counted events that fell in the earlier half is expected to be from the clock's, or everyone's. */
+    private static final double EARLY_SHARE_SPREAD = 0.15;
 
     /** The least standard deviation, between a group's keys, of the logarithm of their ratios. */
     private static final double TASTE_SPREAD = 0.15;
@@ -77,6 +77,24 @@ public final class Estimator {
             return new Scaling(ratio, down, up, Math.max(ceiling, higher), run, saturated);
         }
 
+        /** For a key that was played at other hours than its group. An early one may have lost nothing. */
+        Scaling timed(double excess, Rhythm.Timing timing, double latestRatio) {
+            double own = Math.max(0, ratio + excess);
+            double late = ratio + timing.late() * (latestRatio - ratio);
+            return new Scaling(
+                            own,
+                            Math.min(own, Math.hypot(down, timing.early() * own)),
+                            up,
+                            Math.max(own, ceiling),
+                            run,
+                            saturated)
+                    .reaching(late);
+        }
+
+        private Scaling reaching(double higher) {
+            return new Scaling(ratio, down, Math.max(up, higher - ratio), ceiling, run, saturated);
+        }
+
         Estimate of(double counted, double variance) {
             long value = Math.round(counted * (1 + ratio));
             double chance = run * ratio * Math.abs((double) value);
@@ -96,6 +114,7 @@ public final class Estimator {
     /**
      * All that the estimates of a minute's running totals need.
      *
+     * @param latestRatio the highest ratio of a key that was played only in the last hours
      * @param unmeasuredRatio the highest ratio that is not ruled out; 0 if the one used is confirmed
      */
     private record Day(
@@ -103,6 +122,8 @@ public final class Estimator {
             Belief kept,
             Belief keptLately,
             Scaling scaling,
+            Rhythm rhythm,
+            double latestRatio,
             double anchorVariance,
             boolean fallsShort,
             double unmeasuredRatio) {}
@@ -158,32 +179,42 @@ public final class Estimator {
         return anchor < 2 * SPAN ? anchor : anchor - SPAN;
     }
 
-    private static int halfway(int minute) {
+    static int halfway(int minute) {
         return anchor(anchor(minute) / 2);
+    }
+
+    /** The start of about the last eighth of the day so far. */
+    private static int lastEighth(int minute) {
+        return anchor(anchor(minute) * 7 / 8);
     }
 
     /** The minutes at which an estimate that ends at this one reads the tallies. A change also reads its start. */
     public static IntStream tallyMinutes(int minute) {
-        return IntStream.of(halfway(minute), earlierAnchor(minute), anchor(minute), minute);
+        return IntStream.of(halfway(minute), lastEighth(minute), earlierAnchor(minute), anchor(minute), minute);
     }
 
     /**
      * A key's running total. The larger the key and the less sure the pace, the more its present value counts. Like a
      * count, an estimate may be negative, so that sums over many small keys stay unbiased.
-     *
-     * @param atAnchor null if the key's value at the anchor minute is not published
      */
-    public Estimate total(int minute, @Nullable Long atAnchor, long now) {
+    public Estimate total(int minute, Waypoints before, long now) {
         Day day = day(minute);
+        Long atAnchor = before.anchor();
         if (atAnchor == null) {
-            return day.scaling.of((double) now, square(calibration.stddev(keyIndex, minute)));
+            return scaled(day, before, (double) now, square(calibration.stddev(keyIndex, minute)));
         }
         Belief growth = day.trend.growth();
         Belief carried = new Belief(atAnchor * (1 + growth.mean()), square((double) atAnchor) * growth.variance());
         double noise = square(calibration.scale(keyIndex)) * day.trend.varianceOfChange();
         Belief counted = carried.given(new Belief((double) now, noise), KEY_SURPRISE);
         double ownPace = Math.min(noise, square(Trend.SPREAD * atAnchor * growth.mean()));
-        return day.scaling.of(counted.mean(), day.anchorVariance + Math.max(counted.variance(), ownPace));
+        return scaled(day, before, counted.mean(), day.anchorVariance + Math.max(counted.variance(), ownPace));
+    }
+
+    private Estimate scaled(Day day, Waypoints before, double counted, double variance) {
+        Rhythm.Timing timing = day.rhythm.of(before.halfway(), counted);
+        double excess = calibration.versions().estimator() == 1 ? 0 : timing.excess();
+        return day.scaling.timed(excess, timing, day.latestRatio).of(counted, variance);
     }
 
     /** A key's events after one minute and up to another, from its published values at both. */
@@ -205,6 +236,8 @@ public final class Estimator {
     }
 
     private Day day(int minute) {
+        // The halves' ratios are read at the anchor, so that their noise does not move large keys every minute.
+        Day atAnchor = anchor(minute) == minute ? null : day(anchor(minute));
         return days.computeIfAbsent(minute, _ -> {
             Day everyones = ofAll == null ? null : ofAll.day(minute);
             Trend trend = Trend.of(calibration, tallies, minute, everyones == null ? null : everyones.trend);
@@ -219,9 +252,22 @@ public final class Estimator {
                     * (1 + trend.growth().mean()));
             double unmeasured = everyones != null ? everyones.unmeasuredRatio : unmeasuredRatio(trend.ratio(), minute);
             Scaling scaling = scaling(trend.ratio(), kept, tallies.overflow(minute, 1 / kept.mean() - 1), frozen)
-                    .allowing(unmeasured)
-                    .allowing(lateKeysRatio(kept, lately));
-            return new Day(trend, kept, lately, scaling, anchorVariance, fallsShort, unmeasured);
+                    .allowing(unmeasured);
+            Belief latest = keptShare(lastEighth(minute), minute, loosened(lately));
+            Scaling ofLatest = scaling(1 / latest.mean() - 1, latest, 0, false);
+            return new Day(
+                    trend,
+                    kept,
+                    lately,
+                    scaling,
+                    rhythm(
+                            minute,
+                            trend,
+                            atAnchor == null ? 1 / lately.mean() - 1 - trend.ratio() : atAnchor.rhythm.laterExcess()),
+                    Math.max(scaling.ratio, ofLatest.ratio + ofLatest.up),
+                    anchorVariance,
+                    fallsShort,
+                    unmeasured);
         });
     }
 
@@ -244,13 +290,20 @@ public final class Estimator {
                 : 0;
     }
 
-    /** A running total does not say when its key was played, so it may have had the ratio of the later half alone. */
-    private double lateKeysRatio(Belief kept, Belief lately) {
-        if (kept.mean() >= FRONT_LOADED_SHARE) {
-            return 0;
-        }
-        Scaling late = scaling(1 / lately.mean() - 1, lately, 0, false);
-        return late.ratio + late.up;
+    private Rhythm rhythm(int minute, Trend trend, double laterExcess) {
+        Belief early = earlyShare(anchor(minute));
+        double since = 1 + trend.growth().mean();
+        return new Rhythm(
+                new Belief(early.mean() / since, early.variance() / square(since)),
+                square(calibration.stddev(keyIndex, halfway(minute))),
+                laterExcess);
+    }
+
+    private Belief earlyShare(int anchor) {
+        int halfway = halfway(anchor);
+        Belief usual = ofAll == null ? new Belief((halfway + 1.0) / (anchor + 1), 0) : ofAll.earlyShare(anchor);
+        return new Belief(usual.mean(), usual.variance() + square(EARLY_SHARE_SPREAD))
+                .given(tallies.shareThrough(halfway, anchor), Trend.TALLY_SURPRISE);
     }
 
     private Scaling scalingBetween(int since, int minute) {

@@ -98,6 +98,18 @@ final class TallyReader {
         return value(COUNTED_TIER, minute);
     }
 
+    /** The share of the events counted by one minute that were counted by an earlier one. */
+    Belief shareThrough(int earlier, int minute) {
+        double noise = square(calibration.stddev(tallyIndex, minute));
+        double surelyAll = (double) counted(minute) - CAUTION * Math.sqrt(noise);
+        if (surelyAll <= 0) {
+            return Belief.UNKNOWN;
+        }
+        double share = Math.clamp((double) counted(earlier) / counted(minute), 0, 1);
+        double variance = square(calibration.stddev(tallyIndex, earlier)) + square(share) * noise + surelyAll / 4;
+        return new Belief(share, variance / square(surelyAll));
+    }
+
     Sample through(int minute) {
         return sample(tiersAt(minute));
     }

@@ -63,7 +63,7 @@ class EstimateStabilityTest {
                     .ofGroup(tallies(publisher, List.of("US"), counted, capped, 0.2));
             long[] estimates = IntStream.range(0, MINUTES)
                     .mapToLong(minute -> estimator
-                            .total(minute, counts[Estimator.anchor(minute)], counts[minute])
+                            .total(minute, Waypoints.of(minute, at -> counts[at]), counts[minute])
                             .value())
                     .toArray();
             ofCount.add(counts, exact, raw);

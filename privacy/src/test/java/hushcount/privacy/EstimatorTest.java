@@ -27,8 +27,13 @@ class EstimatorTest {
                 tier > 1 ? 0 : Math.round(events[tier][minute < MINUTE ? 0 : 1] / (double) RULE.stride(tier));
     }
 
+    /** These tallies stand still until the present minute, and so does such a key. */
+    private static Waypoints steady(long atAnchor) {
+        return new Waypoints(atAnchor, atAnchor);
+    }
+
     private static double refused(Estimator estimator) {
-        return estimator.total(MINUTE, 1000L, 1000).refusedShare();
+        return estimator.total(MINUTE, steady(1000L), 1000).refusedShare();
     }
 
     @Test
@@ -41,12 +46,12 @@ class EstimatorTest {
 
     @Test
     void aSteadyKeyIsCarriedFromItsAnchorAndScaledUp() {
-        assertThat(ofAll.total(MINUTE, 1000L, 1150).value()).isCloseTo((long) (1000 * 1.02 * 1.25), within(1L));
+        assertThat(ofAll.total(MINUTE, steady(1000L), 1150).value()).isCloseTo((long) (1000 * 1.02 * 1.25), within(1L));
     }
 
     @Test
     void aSpikeIsFollowed() {
-        assertThat(ofAll.total(MINUTE, 1000L, 20_000).value()).isCloseTo(25_000L, within(30L));
+        assertThat(ofAll.total(MINUTE, steady(1000L), 20_000).value()).isCloseTo(25_000L, within(30L));
     }
 
     @Test
@@ -67,27 +72,28 @@ class EstimatorTest {
         Estimator exact =
                 new Estimator(Calibration.of(PARAMETERS.withEpsilon(1e7)), 0, tallies(30, 90, 0, 0), (_, _) -> 0);
         assertThat(LongStream.of(0, 7, 8, 1L << 40)
-                        .map(count -> exact.total(MINUTE, count / 2, count).value()))
+                        .map(count ->
+                                exact.total(MINUTE, steady(count / 2), count).value()))
                 .containsExactly(0L, 7L, 8L, 1L << 40);
         assertThat(exact.change(MINUTE - 1, MINUTE, 100, 700).value()).isEqualTo(600);
     }
 
     @Test
     void aLargeKeysIntervalAllowsForBiasWhereEventsAreRefused() {
-        Estimate estimate = ofAll.total(MINUTE, 1_000_000L, 1_020_000);
+        Estimate estimate = ofAll.total(MINUTE, steady(1_000_000L), 1_020_000);
         assertThat((double) estimate.high() / estimate.value()).isBetween(1.04, 1.2);
         Estimate uncapped = new Estimator(CALIBRATION, 0, tallies(1e9, 1.02e9, 0, 0), (_, _) -> 0)
-                .total(MINUTE, 1_000_000L, 1_020_000);
+                .total(MINUTE, steady(1_000_000L), 1_020_000);
         assertThat((double) uncapped.high() / uncapped.value()).isBetween(1.0, 1.003);
     }
 
     @Test
     void inASumBiasAddsUpAndNoiseAveragesOut() {
-        Estimate large = ofAll.total(MINUTE, 1_000_000L, 1_020_000);
+        Estimate large = ofAll.total(MINUTE, steady(1_000_000L), 1_020_000);
         assertThat(large.plus(large).high()).isCloseTo(2 * large.high(), withinPercentage(0.1));
-        Estimate up = ofAll.total(MINUTE, 100L, 100);
+        Estimate up = ofAll.total(MINUTE, steady(100L), 100);
         Estimate nothing = IntStream.range(0, 5000)
-                .mapToObj(_ -> up.plus(ofAll.total(MINUTE, -100L, -100)))
+                .mapToObj(_ -> up.plus(ofAll.total(MINUTE, steady(-100L), -100)))
                 .reduce(Estimate.ZERO, Estimate::plus);
         assertThat(nothing.high()).isCloseTo(100 * (up.high() - up.value()), withinPercentage(5));
     }
@@ -142,13 +148,35 @@ class EstimatorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1500, 200, 1e7", "600, 1e7, 2", "3240, 1e7, 2"})
-    void theUpperEndHoldsAnEveningsKeyWherePacingRefusesMostEvents(int events, double listeners, double epsilon) {
+    @CsvSource({
+        "92, 1e7, 2",
+        "150, 1e7, 2",
+        "200, 1e7, 2",
+        "200, 200, 1e7",
+        "1500, 200, 1e7",
+        "600, 1e7, 2",
+        "3240, 1e7, 2"
+    })
+    void theIntervalHoldsAKeyThatIsPlayedOnlyInSomeHours(int events, double listeners, double epsilon) {
         SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT.withEpsilon(epsilon)), events, listeners);
-        for (int minute : new int[] {1200, MINUTES - 1}) {
-            assertThat(day.eveningTotal(minute).saturated()).isFalse();
-            assertThat(day.eveningTotal(minute).high()).isBetween(day.eveningRaw(minute), 2 * day.eveningRaw(minute));
+        int[][] hoursAndMinute = {{18, 24, 1200}, {18, 24, 1439}, {22, 24, 1439}, {0, 3, 1439}, {0, 12, 1439}};
+        for (int[] when : hoursAndMinute) {
+            SimulatedDay.Reading key = day.playedOnly(when[0], when[1], 0.01, when[2]);
+            Estimate estimate = key.estimate();
+            assertThat(estimate.saturated()).isFalse();
+            assertThat(key.raw())
+                    .as("from %d to %d", when[0], when[1])
+                    .isBetween(estimate.low(Interval.ofRow(0, 0)), estimate.high());
+            assertThat(estimate.high()).isLessThan((when[0] > 0 ? 3 : 20) * key.raw());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {92, 200, 3240})
+    void aKeyOfTheLaterHalfIsScaledUpByThatHalfsRatio(int events) {
+        SimulatedDay.Reading key =
+                new SimulatedDay(Calibration.of(Parameters.DEFAULT), events, 1e7).playedOnly(12, 24, 0.01, MINUTES - 1);
+        assertThat(key.estimate().value()).isCloseTo(key.raw(), withinPercentage(8));
     }
 
     @Test

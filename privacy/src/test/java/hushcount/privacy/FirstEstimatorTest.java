@@ -25,10 +25,11 @@ class FirstEstimatorTest {
             Estimator ofAll = new Estimator(FIRST, 0, (tier, minute) -> everyones[tier][minute], (_, _) -> 0);
             Estimator ofGroup = ofAll.ofGroup((tier, minute) -> groups[tier][minute]);
             for (int minute = 0; minute < MINUTES; minute++) {
-                long atAnchor = key[Estimator.anchor(minute)];
-                hash = 31 * hash + ofAll.total(minute, atAnchor, key[minute]).value();
-                hash = 31 * hash + ofGroup.total(minute, atAnchor, key[minute]).value();
-                hash = 31 * hash + ofGroup.total(minute, null, key[minute]).value();
+                Waypoints before = Waypoints.of(minute, at -> key[at]);
+                hash = 31 * hash + ofAll.total(minute, before, key[minute]).value();
+                hash = 31 * hash + ofGroup.total(minute, before, key[minute]).value();
+                hash = 31 * hash
+                        + ofGroup.total(minute, Waypoints.NONE, key[minute]).value();
             }
         }
         assertThat(hash).isEqualTo(RELEASED_HASH);

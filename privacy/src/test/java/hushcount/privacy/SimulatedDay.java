@@ -5,21 +5,22 @@ import static hushcount.privacy.Tree.MINUTES;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Uneven listeners who play steadily all day, through the real caps, tallies and noise. A sample of them stands for the
- * audience. One key has a fixed share of everyone's events, and another has a share of those from 18:00 on.
+ * audience. A key has a fixed share of everyone's events, all day or in some hours.
  */
 final class SimulatedDay {
     private static final int SAMPLE = 4000;
     private static final double KEY_SHARE = 0.001;
     private static final double ACTIVITY_SPREAD = 0.7;
 
-    private static final int EVENING = 18 * 60;
-    private static final double EVENING_KEY_SHARE = 0.01;
-
-    private final long[] eveningRaw;
-    private final long[] eveningCounts;
+    private final long[] all = new long[MINUTES];
+    private final long[] counted = new long[MINUTES];
+    private final double scale;
+    private final Publisher publisher;
     private final long[] raw;
     private final long[] counts;
     private final Estimator estimator;
@@ -33,8 +34,6 @@ final class SimulatedDay {
         Additions additions = new Additions();
         long[][] tallies = Arrays.copyOf(additions.tallies, tallyKeys.size());
         long[][] activity = additions.activity;
-        long[] all = new long[MINUTES];
-        long[] counted = new long[MINUTES];
         SplittableRandom random = new SplittableRandom(1);
         Admission admission = new Admission(calibration);
         for (int listener = 0; listener < sample; listener++) {
@@ -49,14 +48,10 @@ final class SimulatedDay {
                 counted[minute] += additions.offer(admission, minute, random.nextLong(), hash);
             }
         }
-        Publisher publisher = new Publisher(new DayPlan(Fixtures.DAY, calibration, Fixtures.SECRET));
-        double scale = listeners / sample;
+        publisher = new Publisher(new DayPlan(Fixtures.DAY, calibration, Fixtures.SECRET));
+        scale = listeners / sample;
         raw = running(all, scale * KEY_SHARE);
         counts = Fixtures.published(publisher, Fixtures.key(1), running(counted, scale * KEY_SHARE));
-        Arrays.fill(all, 0, EVENING, 0);
-        Arrays.fill(counted, 0, EVENING, 0);
-        eveningRaw = running(all, scale * EVENING_KEY_SHARE);
-        eveningCounts = Fixtures.published(publisher, Fixtures.key(2), running(counted, scale * EVENING_KEY_SHARE));
         Arrays.setAll(
                 tallies, tier -> Fixtures.published(publisher, tallyKeys.get(tier), running(tallies[tier], scale)));
         Arrays.setAll(
@@ -83,15 +78,22 @@ final class SimulatedDay {
     }
 
     Estimate total(int minute) {
-        return estimator.total(minute, counts[Estimator.anchor(minute)], counts[minute]);
+        return estimator.total(minute, Waypoints.of(minute, at -> counts[at]), counts[minute]);
     }
 
-    long eveningRaw(int minute) {
-        return eveningRaw[minute];
-    }
+    record Reading(long raw, Estimate estimate) {}
 
-    Estimate eveningTotal(int minute) {
-        return estimator.total(minute, eveningCounts[Estimator.anchor(minute)], eveningCounts[minute]);
+    /** A key that has this share of the events from one hour up to another, and no others. */
+    Reading playedOnly(int fromHour, int toHour, double share, int minute) {
+        Function<long[], long[]> ofKey = events -> running(
+                IntStream.range(0, MINUTES)
+                        .mapToLong(at -> at / 60 >= fromHour && at / 60 < toHour ? events[at] : 0)
+                        .toArray(),
+                scale * share);
+        long[] values = Fixtures.published(publisher, Fixtures.key(2), ofKey.apply(counted));
+        return new Reading(
+                ofKey.apply(all)[minute],
+                estimator.total(minute, Waypoints.of(minute, at -> values[at]), values[minute]));
     }
 
     Estimate change(int since, int minute) {

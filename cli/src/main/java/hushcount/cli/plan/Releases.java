@@ -11,6 +11,7 @@ import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.Waypoints;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,8 +127,8 @@ public final class Releases {
     }
 
     private Estimate total(Estimator estimator, int minute) {
-        int anchor = Estimator.anchor(minute);
-        return estimator.total(minute, anchor < readableFrom ? null : counts[anchor], counts[minute]);
+        return estimator.total(
+                minute, Waypoints.of(minute, at -> at < readableFrom ? null : counts[at]), counts[minute]);
     }
 
     private Estimator estimatorOf(KeyDay key) {

@@ -5,6 +5,7 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Estimator;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.Waypoints;
 import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.view.Publication;
@@ -70,7 +71,7 @@ public final class CapFit {
                         (tier, at) -> Objects.requireNonNullElse(tallies.count(tier, midnight + at), 0L),
                         // Activity decides only whether an estimate is saturated.
                         (_, _) -> 0)
-                .total(minute, null, 0)
+                .total(minute, Waypoints.NONE, 0)
                 .refusedShare();
         return refused <= MOST_REFUSED_SHARE ? Optional.empty() : Optional.of(describe(release, refused));
     }

@@ -7,12 +7,14 @@ import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.Waypoints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,17 +81,26 @@ final class DayFigures {
         return Objects.requireNonNullElse(tallies.count(position, midnight + minuteOfDay), 0L);
     }
 
-    /** The minute whose count {@link #total} takes beside this one's. */
-    int anchor(int minute) {
-        return estimators.isEmpty() ? minute : midnight + Estimator.anchor(minute - midnight);
+    /** The minutes whose counts {@link #total} takes beside this one's. */
+    IntStream waypointMinutes(int minute) {
+        return estimators.isEmpty()
+                ? IntStream.empty()
+                : Waypoints.minutes(minute - midnight).map(ofDay -> midnight + ofDay);
     }
 
-    Figure total(int key, int minute, @Nullable Long atAnchor, long count) {
+    /** @param published by minute */
+    Waypoints waypoints(int minute, IntFunction<@Nullable Long> published) {
+        return estimators.isEmpty()
+                ? Waypoints.NONE
+                : Waypoints.of(minute - midnight, ofDay -> published.apply(midnight + ofDay));
+    }
+
+    Figure total(int key, int minute, Waypoints waypoints, long count) {
         int ofDay = minute - midnight;
-        Long anchored = anchor(minute) >= release.firstOfDay() ? atAnchor : null;
+        Waypoints before = waypoints.from(release.firstOfDay() - midnight, ofDay);
         return new Figure(
                 Interval.ofRow(count, stddev(key, minute, minute)),
-                estimators.isEmpty() ? null : estimators.get(key).total(ofDay, anchored, count));
+                estimators.isEmpty() ? null : estimators.get(key).total(ofDay, before, count));
     }
 
     Figure change(int key, int since, int minute, long before, long count) {

@@ -13,7 +13,10 @@ final class DayLookUp {
     DayLookUp(SteadyLookUp lookUp, Release release, List<byte[]> keys, int[] minutes) {
         figures = new DayFigures(lookUp, release, keys, minutes);
         counts = lookUp.ask(
-                release, keys, Arrays.stream(minutes).flatMap(minute -> IntStream.of(figures.anchor(minute), minute)));
+                release,
+                keys,
+                Arrays.stream(minutes)
+                        .flatMap(minute -> IntStream.concat(figures.waypointMinutes(minute), IntStream.of(minute))));
     }
 
     boolean listed(int key, int minute) {
@@ -23,7 +26,9 @@ final class DayLookUp {
     @Nullable
     Figure total(int key, int minute) {
         Long count = counts.count(key, minute);
-        return count == null ? null : figures.total(key, minute, counts.count(key, figures.anchor(minute)), count);
+        return count == null
+                ? null
+                : figures.total(key, minute, figures.waypoints(minute, at -> counts.count(key, at)), count);
     }
 
     @Nullable

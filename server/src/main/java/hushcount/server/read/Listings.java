@@ -119,7 +119,7 @@ public final class Listings {
         return IntStream.range(0, rows.size())
                 .mapToObj(i -> {
                     Row row = rows.get(i);
-                    Figure total = figures.total(i, release.minute(), row.atAnchor(), row.count());
+                    Figure total = figures.total(i, release.minute(), row.waypoints(), row.count());
                     Figure change = since == null
                             ? total
                             : figures.change(i, since, release.minute(), row.earlier(), row.count());

@@ -3,9 +3,9 @@ package hushcount.server.counter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.Estimator;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
+import hushcount.privacy.Waypoints;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
@@ -92,16 +92,15 @@ final class Expect {
                         key,
                         reference.published(key, minute),
                         rising ? reference.published(key, since) : 0,
-                        atAnchor(key, minute)))
+                        Waypoints.of(Minutes.ofDay(minute), at -> shownAt(key, at))))
                 .toList();
     }
 
-    private Long atAnchor(byte[] key, int minute) {
-        int anchor = Estimator.anchor(Minutes.ofDay(minute));
+    private Long shownAt(byte[] key, int minuteOfDay) {
         boolean estimates =
                 reference.plan.calibration().parameters().estimation().enabled();
-        return estimates && (anyKey || reference.firstListed(key) <= anchor)
-                ? reference.series(key)[anchor]
+        return estimates && (anyKey || reference.firstListed(key) <= minuteOfDay)
+                ? reference.series(key)[minuteOfDay]
                 : null;
     }
 
@@ -115,6 +114,6 @@ final class Expect {
     }
 
     private static String text(Row row) {
-        return KeyCodec.decode(row.key()) + " " + row.earlier() + " to " + row.count() + " by " + row.atAnchor();
+        return KeyCodec.decode(row.key()) + " " + row.earlier() + " to " + row.count() + " by " + row.waypoints();
     }
 }

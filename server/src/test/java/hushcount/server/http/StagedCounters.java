@@ -1,11 +1,11 @@
 package hushcount.server.http;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.Estimator;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Publisher;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.Waypoints;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
@@ -76,14 +76,14 @@ final class StagedCounters implements CounterReader {
 
     private Stream<Row> rows(Published day, Integer since, int minute, KeyFilter filter, byte[] after) {
         Publisher publisher = new Publisher(day.day().plan());
-        int anchor = minute - Minutes.ofDay(minute) + Estimator.anchor(Minutes.ofDay(minute));
+        int midnight = minute - Minutes.ofDay(minute);
         return playsAMinute.tailMap(after, false).keySet().stream()
                 .filter(key -> filter.matches(key, 0, key.length))
                 .map(key -> new Row(
                         key,
                         count(publisher, key, minute),
                         since == null ? 0 : count(publisher, key, since),
-                        count(publisher, key, anchor)));
+                        Waypoints.of(minute - midnight, at -> count(publisher, key, midnight + at))));
     }
 
     @Override

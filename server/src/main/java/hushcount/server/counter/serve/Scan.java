@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import hushcount.privacy.Waypoints;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Row;
 import hushcount.wire.ByteReader;
@@ -79,11 +80,19 @@ record Scan(
 
     private static void writeRow(ByteWriter out, Row row) {
         out.writeBytes(row.key()).writeSignedVarint(row.count()).writeSignedVarint(row.earlier());
-        Long atAnchor = row.atAnchor();
-        out.writeBoolean(atAnchor != null);
-        if (atAnchor != null) {
-            out.writeSignedVarint(atAnchor);
+        writeOptional(out, row.waypoints().halfway());
+        writeOptional(out, row.waypoints().anchor());
+    }
+
+    private static void writeOptional(ByteWriter out, @Nullable Long count) {
+        out.writeBoolean(count != null);
+        if (count != null) {
+            out.writeSignedVarint(count);
         }
+    }
+
+    private static @Nullable Long readOptional(ByteReader in) {
+        return in.readBoolean() ? in.readSignedVarint() : null;
     }
 
     private static Row readRow(ByteReader in) {
@@ -91,6 +100,6 @@ record Scan(
                 in.readBytes(),
                 in.readSignedVarint(),
                 in.readSignedVarint(),
-                in.readBoolean() ? in.readSignedVarint() : null);
+                new Waypoints(readOptional(in), readOptional(in)));
     }
 }

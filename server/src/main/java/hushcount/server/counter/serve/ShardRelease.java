@@ -1,10 +1,10 @@
 package hushcount.server.counter.serve;
 
-import hushcount.privacy.Estimator;
 import hushcount.privacy.ExactCounts;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
+import hushcount.privacy.Waypoints;
 import hushcount.server.counter.query.Row;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.ListedKeys;
@@ -13,8 +13,9 @@ import hushcount.server.counter.tally.SpanTotals;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 
 /** One shard's listed keys of one key index at one minute, in order, with their published counts. It never changes. */
@@ -30,11 +31,11 @@ final class ShardRelease {
     /** Empty unless this is for risers. */
     private final long[] earlier;
 
-    /** Not published yet, since few rows are sent and noise is most of the cost. */
-    private final ExactCounts atAnchor;
+    /** By minute; none on a day without estimates. Not published yet, since few rows are sent and noise is most of the cost. */
+    private final Map<Integer, ExactCounts> atWaypoints = new HashMap<>();
 
-    /** The rows whose count at the anchor may be shown. None on a day without estimates. */
-    private final BitSet anchored = new BitSet();
+    /** By row: the first minute whose count may be shown. */
+    private final int[] shownFrom;
 
     ShardRelease(int shard, History history, Scan scan, SpanTotals totals) {
         plan = history.plan();
@@ -50,17 +51,17 @@ final class ShardRelease {
         keys = bytes.toByteArray();
         counts = published(listed, scan.minute());
         earlier = scan.since() == Scan.NO_MINUTE ? new long[0] : published(listed, scan.since());
-        int anchor = Estimator.anchor(scan.minute());
-        atAnchor = parameters.estimation().enabled() ? listed.countsAt(anchor) : new ExactCounts(new long[0]);
-        for (int row = 0; row < atAnchor.size(); row++) {
-            anchored.set(row, anyKey || listed.listedAt(row) <= anchor);
+        if (parameters.estimation().enabled()) {
+            Waypoints.minutes(scan.minute()).forEach(minute -> atWaypoints.computeIfAbsent(minute, listed::countsAt));
         }
+        shownFrom = new int[listed.size()];
+        Arrays.setAll(shownFrom, row -> anyKey ? 0 : listed.listedAt(row));
     }
 
     long heapBytes() {
         return keys.length
-                + (long) Integer.BYTES * starts.length
-                + (long) Long.BYTES * (counts.length + earlier.length + atAnchor.size());
+                + (long) Integer.BYTES * (starts.length + shownFrom.length)
+                + (long) Long.BYTES * (counts.length * (1 + atWaypoints.size()) + earlier.length);
     }
 
     Scan.Answer scan(Scan scan) {
@@ -72,22 +73,21 @@ final class ShardRelease {
         return new Scan.Answer(
                 rows.stream()
                         .limit(size)
-                        .map(row -> withAnchor(row, Estimator.anchor(scan.minute())))
+                        .map(row -> withWaypoints(row, scan.minute()))
                         .toList(),
                 size < rows.size());
     }
 
     /** It spares the asker a second round of questions, for the estimates. */
-    private Row withAnchor(Row row, int anchor) {
+    private Row withWaypoints(Row row, int minute) {
         byte[] key = row.key();
         int index = firstAfter(key) - 1;
-        return anchored.get(index)
-                ? new Row(
-                        key,
-                        row.count(),
-                        row.earlier(),
-                        atAnchor.publish(index, plan.publisher(), key, 0, key.length, anchor))
-                : row;
+        return new Row(key, row.count(), row.earlier(), Waypoints.of(minute, at -> {
+            ExactCounts exact = atWaypoints.get(at);
+            return exact == null || at < shownFrom[index]
+                    ? null
+                    : exact.publish(index, plan.publisher(), key, 0, key.length, at);
+        }));
     }
 
     /** One more than the limit, if there are so many. */
