@@ -15,7 +15,7 @@ import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 
 /** Flips a bit of every day's secret in the views that a node receives, as bad memory might. Its counters then disagree. */
-record WrongSecret(Peers peers) implements Peers {
+record WrongSecret(Peers peers, boolean hasCells) implements Peers {
     private static final Pattern SECRET = Pattern.compile("(\"secret\":\\{\"hex\":\")(.)");
 
     @Override
@@ -25,7 +25,8 @@ record WrongSecret(Peers peers) implements Peers {
 
     @Override
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
-        boolean bringsView = method == PeerMethod.WATCH_VIEW || method == PeerMethod.FRESH_VIEW;
+        // What a head fetches for others stays packed, and under its checksum.
+        boolean bringsView = hasCells ? method == PeerMethod.CELL_WATCH_VIEW || method == PeerMethod.CELL_FRESH_VIEW : method == PeerMethod.WATCH_VIEW || method == PeerMethod.FRESH_VIEW;
         return peers.call(lane, node, method, request, timeout)
                 .thenApply(answer -> bringsView && answer.length > 0 ? spoil(answer) : answer);
     }

@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.view.Cells;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -201,7 +202,7 @@ final class ControllerLeader {
     /** Producers wait for this, but each change goes to every node, and a flurry of them would hold up the release. */
     private void listChildren(long releaseAwaitedMillis)
             throws ExecutionException, InterruptedException, TimeoutException {
-        long gap = TELLING_MILLIS_PER_NODE * state.topology().roster().nodes().size();
+        long gap = TELLING_MILLIS_PER_NODE * Cells.controllerCallers(state.topology().roster());
         if (Math.min(releaseAwaitedMillis, steadyMillis() - listedMillis) >= gap
                 && commit(Planner.listChildren(state, nodeReports))) {
             listedMillis = steadyMillis();

@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -30,33 +31,34 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** A node's side of the controller: it follows the view, sends heartbeats, and bears witness to each release. */
+/** A node's side of the controller: it wires up the parts that follow the view, report, and bear witness, and sends orders. */
 public final class ControllerLink implements ClusterView, ControllerClient, AutoCloseable {
-    private static final Duration QUICK = Duration.ofSeconds(1);
-    private static final Duration SLOW = Duration.ofSeconds(5);
-    private static final Duration PATIENCE = Duration.ofMillis(2500);
-    private static final Duration BETWEEN_REPORTS = Duration.ofMillis(10);
+    private static final Duration FOR_STATUS = Duration.ofSeconds(6);
 
     private final Environment env;
     private final RosterKeeper rosters;
     private final LeaderCaller leader;
-    private final FreshViews fresh;
+    private final HeadCaller heads;
+    private final ViewFollower views;
+    private final CellHead head;
     private final Witness witness;
-    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-    private final List<Worker> workers = new CopyOnWriteArrayList<>();
+    private final Worker keeper;
     private final ExecutorService witnessWriter;
 
-    private volatile @Nullable View view;
-    private volatile @Nullable Worker reporter;
+    private volatile @Nullable Reporter reporter;
 
     public ControllerLink(Environment env, Peers peers, RosterKeeper rosters, NodeDirectory directory)
             throws IOException {
         this.env = env;
-        witnessWriter = env.pool("witness", Urgency.RELEASE, 1);
         this.rosters = rosters;
-        this.leader = new LeaderCaller(env, peers, rosters);
-        this.fresh = new FreshViews(peers, () -> view, this::askLeader);
-        this.witness = new Witness(directory);
+        leader = new LeaderCaller(env, peers, rosters);
+        heads = new HeadCaller(env, peers, rosters);
+        // A new leader can publish nothing until it has heard from the nodes.
+        views = new ViewFollower(env, peers, rosters, heads, leader, this::reportSoon);
+        head = new CellHead(env, peers, rosters, heads, leader, views);
+        keeper = new Worker(env, "roster", this::keepFiles);
+        witness = new Witness(directory);
+        witnessWriter = env.pool("witness", Urgency.RELEASE, 1);
         peers.register(
                 PeerMethod.WITNESS,
                 request -> CompletableFuture.supplyAsync(
@@ -64,41 +66,40 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     }
 
     public void start(Supplier<NodeReport> reports) {
-        Worker reporting = new Worker(env, "reporter", Urgency.RELEASE, () -> report(reports));
+        Reporter reporting = new Reporter(env, rosters, heads, leader, new Reporter.Sources(reports, views::current, witness));
         reporter = reporting;
-        workers.addAll(List.of(
-                reporting,
-                new Worker(env, "view-watcher", Urgency.RELEASE, this::watch),
-                new Worker(env, "roster", this::keepRoster)));
-        workers.forEach(Worker::start);
+        head.start();
+        reporting.start();
+        views.start();
+        keeper.start();
     }
 
     @Override
     public @Nullable View current() {
-        return view;
+        return views.current();
     }
 
     @Override
     public void onChange(Runnable listener) {
-        listeners.add(listener);
+        views.onChange(listener);
     }
 
     @Override
     public void reportSoon() {
-        Worker reporting = reporter;
+        Reporter reporting = reporter;
         if (reporting != null) {
-            reporting.wake();
+            reporting.reportSoon();
         }
     }
 
     @Override
     public CompletableFuture<View> freshView() {
-        return fresh.read();
+        return views.read();
     }
 
     @Override
     public CompletableFuture<Status> status() {
-        return leader.call(PeerMethod.STATUS, Protocol.NOTHING, PATIENCE, PATIENCE)
+        return (heads.inUse() ? heads.call(PeerMethod.CELL_STATUS, Protocol.NOTHING, FOR_STATUS, FOR_STATUS.dividedBy(3)) : leader.status())
                 .thenApply(answer -> Json.read(answer, Status.class));
     }
 
@@ -121,7 +122,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     }
 
     private CompletableFuture<JsonNode> order(int method, Object order) {
-        return leader.call(method, Json.write(order), PATIENCE, SLOW).thenApply(answer -> {
+        return leader.order(method, order).thenApply(answer -> {
             Outcome outcome = Json.read(answer, Outcome.class);
             if (outcome.status() != 200) {
                 throw new Refusal(outcome.status(), outcome.body().asString());
@@ -132,88 +133,27 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
 
     @Override
     public void close() {
-        workers.forEach(Worker::close);
+        Optional.ofNullable(reporter).ifPresent(Reporter::close);
+        views.close();
+        head.close();
+        keeper.close();
         witnessWriter.shutdown();
     }
 
-    private CompletableFuture<View> askLeader() {
-        return fetch(PeerMethod.FRESH_VIEW, QUICK, PATIENCE).thenApply(_ -> Objects.requireNonNull(view));
-    }
-
-    private CompletableFuture<Void> fetch(int method, Duration attempt, Duration patience) {
-        View base = view;
-        return leader.call(method, Json.write(base == null ? 0 : base.version()), attempt, patience)
-                .thenAccept(answer -> {
-                    if (answer.length > 0) {
-                        adopt(ViewPatch.unpack(answer).applyTo(base));
-                    }
-                });
-    }
-
-    private void adopt(View newer) {
-        rosters.adoptFromController(newer.topology().roster());
-        synchronized (this) {
-            if (view != null && view.version() >= newer.version()) {
-                return;
-            }
-            view = newer;
-        }
-        listeners.forEach(Runnable::run);
-    }
-
-    private Duration watch() throws InterruptedException {
-        // The first view must be fresh: a node deletes the copies that its view does not give it.
-        CompletableFuture<Void> next = view == null
-                ? fetch(PeerMethod.FRESH_VIEW, SLOW, QUICK)
-                : fetch(PeerMethod.WATCH_VIEW, heartbeat().plus(QUICK), QUICK);
-        if (succeeds(next)) {
-            return Duration.ZERO;
-        }
-        // A new leader can publish nothing until it has heard from the nodes.
-        reportSoon();
-        return leader.pause();
-    }
-
-    private Duration report(Supplier<NodeReport> reports) throws InterruptedException {
-        // Read first, so that the report is made under this view or a newer one.
-        View seen = view;
-        byte[] heartbeat =
-                Json.write(new Heartbeat(reports.get(), witness.minute(), seen == null ? 0 : seen.version()));
-        Duration attempt = QUICK.plus(heartbeat()).dividedBy(2);
-        boolean heard = succeeds(leader.call(PeerMethod.REPORT, heartbeat, attempt, heartbeat()));
-        // Shards close their minute one after another; this merges their wake-ups.
-        env.sleep(heard ? BETWEEN_REPORTS : leader.pause());
-        return heard ? heartbeat() : Duration.ZERO;
-    }
-
-    private Duration keepRoster() throws IOException {
-        if (!rosters.confirmed() || !leader.heardWithin(heartbeat().plus(QUICK))) {
-            rosters.askAround();
+    /** The roster's and the witness's. */
+    private Duration keepFiles() throws IOException {
+        boolean throughHeads = heads.inUse() && !heads.isHead();
+        boolean inTouch = throughHeads ? heads.servedWithin(leader.longestWatch()) : leader.isInReach();
+        if (!rosters.confirmed() || !inTouch) {
+            rosters.askAround(throughHeads ? heads.heads() : List.of());
         }
         rosters.save();
-        View seen = view;
+        View seen = views.current();
         if (seen != null) {
             // Unless a view says otherwise, most witnesses have vouched for it, so a copy can go on from it.
             witness.record(new Witness.Request(
                     seen.progress().accountedMinute(), !seen.progress().copied()));
         }
-        return heartbeat().dividedBy(rosters.confirmed() ? 2 : 5);
-    }
-
-    private Duration heartbeat() {
-        return NodeReports.heartbeat(rosters.current().nodes().size());
-    }
-
-    /** Failing is ordinary here: it means that the controller has no leader just now. */
-    private static boolean succeeds(CompletableFuture<?> call) throws InterruptedException {
-        try {
-            call.get();
-            return true;
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof RuntimeException bug && !(bug instanceof RpcException)) {
-                throw bug;
-            }
-            return false;
-        }
+        return rosters.heartbeat().dividedBy(rosters.confirmed() ? 2 : 5);
     }
 }

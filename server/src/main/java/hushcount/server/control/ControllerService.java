@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import hushcount.wire.ByteWriter;
+import hushcount.wire.ByteReader;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -63,7 +65,7 @@ public final class ControllerService implements AutoCloseable {
     private final CounterReader counters;
     private final ControllerMachine machine = new ControllerMachine(this::eraseExpiredSecrets);
     private final ViewBoard board = new ViewBoard();
-    private final Map<String, Heartbeat> heartbeats = new ConcurrentHashMap<>();
+    private final HeartbeatInbox heartbeats = new HeartbeatInbox();
     private final BlockingQueue<Question> questions = new ArrayBlockingQueue<>(MOST_WAITING_QUESTIONS);
     private final Worker worker;
     private volatile @Nullable Replica replica;
@@ -134,18 +136,20 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> hear(byte[] request) {
-        return asLeader(_ -> {
-            Heartbeat heartbeat = Json.read(request, Heartbeat.class);
-            heartbeats.put(heartbeat.report().node(), heartbeat);
+        return asLeader(leader -> {
+            for (ByteReader in = new ByteReader(request); in.hasRemaining(); ) {
+                heartbeats.add(Json.read(in.readBytes(), Heartbeat.class));
+            }
             worker.wake();
-            return CompletableFuture.completedFuture(Protocol.NOTHING);
+            return CompletableFuture.completedFuture(
+                    new ByteWriter().writeLong(leader.status().term()).toByteArray());
         });
     }
 
     private CompletableFuture<byte[]> watch(byte[] request) {
         long known = Json.read(request, Long.class);
         return asLeader(
-                _ -> env.within(NodeReports.heartbeat(rosters.current().nodes().size()), board.reach(known + 1), null)
+                _ -> env.within(rosters.heartbeat(), board.reach(known + 1), null)
                         .thenApply(_ -> board.patchFrom(known)));
     }
 
@@ -240,7 +244,7 @@ public final class ControllerService implements AutoCloseable {
             }
         }
         leadership = null;
-        heartbeats.clear();
+        heartbeats.takeAll();
         for (Question question = questions.poll(); question != null; question = questions.poll()) {
             question.answer().completeExceptionally(notLeading());
         }
@@ -280,10 +284,7 @@ public final class ControllerService implements AutoCloseable {
             tenureTerm = term;
             LOG.info("Leading the controller in term {}", term);
         }
-        current.step(heartbeats.keySet().stream()
-                .map(heartbeats::remove)
-                .filter(Objects::nonNull)
-                .toList());
+        current.step(heartbeats.takeAll());
         Question question = questions.poll();
         if (question != null) {
             try {

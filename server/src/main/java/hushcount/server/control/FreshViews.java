@@ -22,8 +22,7 @@ final class FreshViews {
     private final Peers peers;
     private final Supplier<@Nullable View> known;
     private final Supplier<CompletableFuture<View>> fromLeader;
-    private CompletableFuture<?> runningRead = CompletableFuture.completedFuture(null);
-    private @Nullable CompletableFuture<View> nextRead;
+    private final SharedRounds<View> rounds = new SharedRounds<>(this::round);
 
     FreshViews(Peers peers, Supplier<@Nullable View> known, Supplier<CompletableFuture<View>> fromLeader) {
         this.peers = peers;
@@ -31,32 +30,18 @@ final class FreshViews {
         this.fromLeader = fromLeader;
     }
 
-    /** A read that is under way began too early to serve this caller, so callers share the one after it. */
     CompletableFuture<View> read() {
-        CompletableFuture<View> read = new CompletableFuture<>();
-        CompletableFuture<?> running;
-        synchronized (this) {
-            if (nextRead != null) {
-                return nextRead.copy();
-            }
-            nextRead = read;
-            running = runningRead;
-        }
-        var _ = running.whenComplete((_, _) -> begin(read));
-        return read.copy();
+        return rounds.read();
     }
 
-    private void begin(CompletableFuture<View> read) {
-        synchronized (this) {
-            nextRead = null;
-            runningRead = read;
-        }
+    private CompletableFuture<View> round() {
+        CompletableFuture<View> read = new CompletableFuture<>();
         AtomicBoolean doubted = new AtomicBoolean();
         View view = known.get();
         // While the members change, a majority of the old ones no longer sees every change.
         if (view == null || view.topology().roster().controller().moving()) {
             askLeader(read, doubted);
-            return;
+            return read;
         }
         Placement controller = view.topology().roster().controller();
         byte[] version = Json.write(view.version());
@@ -69,6 +54,7 @@ final class FreshViews {
                                     }
                                 }))
                 .thenRun(() -> read.complete(view));
+        return read;
     }
 
     private void askLeader(CompletableFuture<View> read, AtomicBoolean asked) {

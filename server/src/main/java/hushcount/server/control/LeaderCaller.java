@@ -1,5 +1,12 @@
 package hushcount.server.control;
 
+import java.util.concurrent.ExecutionException;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.ByteReader;
+import hushcount.server.view.Cells;
+import hushcount.server.peer.PeerMethod;
+import hushcount.rpc.RpcException;
+import hushcount.formats.Json;
 import hushcount.env.Environment;
 import hushcount.server.peer.Peers;
 import java.time.Duration;
@@ -10,7 +17,10 @@ import java.util.function.Function;
 /** Calls whichever node leads the controller, trying its members in turn until a deadline. */
 final class LeaderCaller {
     private static final int SHORTEST_PAUSE_MILLIS = 50;
-    private static final int PAUSE_MILLIS_PER_NODE = 2;
+    private static final int PAUSE_MILLIS_PER_CALLER = 2;
+    private static final Duration QUICK = Duration.ofSeconds(1);
+    private static final Duration SLOW = Duration.ofSeconds(5);
+    private static final Duration PATIENCE = Duration.ofMillis(2500);
 
     private final Environment env;
     private final Peers peers;
@@ -25,6 +35,45 @@ final class LeaderCaller {
         this.rosters = rosters;
     }
 
+    /** Failing is ordinary here: it means that the controller has no leader just now. */
+    static boolean succeeds(CompletableFuture<?> call) throws InterruptedException {
+        try {
+            call.get();
+            return true;
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof RuntimeException bug && !(bug instanceof RpcException)) {
+                throw bug;
+            }
+            return false;
+        }
+    }
+
+    /** Returns the term of the leader that heard them. */
+    CompletableFuture<Long> report(List<byte[]> heartbeats) {
+        ByteWriter request = new ByteWriter();
+        heartbeats.forEach(request::writeBytes);
+        return call(PeerMethod.REPORT, request.toByteArray(), longestWatch().dividedBy(2), rosters.heartbeat())
+                .thenApply(answer -> new ByteReader(answer).readLong());
+    }
+
+    /** A packed {@link ViewPatch} once there is a view newer than that one, or nothing after a heartbeat. */
+    CompletableFuture<byte[]> watchView(long known) {
+        return call(PeerMethod.WATCH_VIEW, Json.write(known), longestWatch(), QUICK);
+    }
+
+    /** The same for the present view, at once. From version 0 it is whole, which takes longer. */
+    CompletableFuture<byte[]> freshView(long known) {
+        return call(PeerMethod.FRESH_VIEW, Json.write(known), known == 0 ? SLOW : QUICK, known == 0 ? QUICK : PATIENCE);
+    }
+
+    CompletableFuture<byte[]> status() {
+        return call(PeerMethod.STATUS, Protocol.NOTHING, PATIENCE, PATIENCE);
+    }
+
+    CompletableFuture<byte[]> order(int method, Object order) {
+        return call(method, Json.write(order), PATIENCE, SLOW);
+    }
+
     /**
      * @param attempt how long to wait for one node, which may be paused
      * @param patience after this no further attempt starts
@@ -37,14 +86,19 @@ final class LeaderCaller {
                 env.nanoTime() + patience.toNanos());
     }
 
-    /** Between rounds of all members. While there is no leader, every node of a large cluster is trying. */
+    /** Between rounds of all members. While there is no leader, every caller is trying. */
     Duration pause() {
         return Duration.ofMillis(
-                Math.max(SHORTEST_PAUSE_MILLIS, rosters.current().nodes().size() * PAUSE_MILLIS_PER_NODE));
+                Math.max(SHORTEST_PAUSE_MILLIS, Cells.controllerCallers(rosters.current()) * PAUSE_MILLIS_PER_CALLER));
     }
 
-    boolean heardWithin(Duration time) {
-        return env.nanoTime() - heardAtNanos < time.toNanos();
+    /** Whether the leader has answered within the time that a watch may take. */
+    boolean isInReach() {
+        return env.nanoTime() - heardAtNanos < longestWatch().toNanos();
+    }
+
+    Duration longestWatch() {
+        return rosters.heartbeat().plus(QUICK);
     }
 
     private CompletableFuture<byte[]> callFrom(

@@ -10,8 +10,13 @@ import tools.jackson.databind.JsonNode;
 final class Protocol {
     static final byte[] NOTHING = new byte[0];
 
-    /** The newest release and view that a node has seen show whether the controller was rolled back. */
-    record Heartbeat(NodeReport report, int seenMinute, long seenVersion) {}
+    /**
+     * The newest release and view that a node has seen show whether the controller was rolled back.
+     *
+     * @param run random, for each start of the node
+     * @param serial rises within a run, since one that went through another head may overtake it
+     */
+    record Heartbeat(NodeReport report, int seenMinute, long seenVersion, long run, long serial) {}
 
     record Order(String operator, AdminRequest request) {}
 

@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.view.Cells;
 import hushcount.formats.Json;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
@@ -45,7 +46,7 @@ public final class RosterKeeper {
     private final BiConsumer<List<NodeAddress>, List<NodeAddress>> addressBook;
     private final Set<String> answered = ConcurrentHashMap.newKeySet();
     private final Set<String> asking = ConcurrentHashMap.newKeySet();
-    private final AtomicReference<Roster> current;
+    private final AtomicReference<Cells> current;
     private volatile boolean confirmed;
     private long savedVersion;
     private int nextOther;
@@ -60,7 +61,7 @@ public final class RosterKeeper {
         this.seeds = config.seeds();
         this.addressBook = addressBook;
         Roster first = load(config, file);
-        current = new AtomicReference<>(first);
+        current = new AtomicReference<>(Cells.of(first));
         savedVersion = first.version();
         announce(first);
         // Or all the nodes of a large cluster would ask the same one at once.
@@ -114,7 +115,16 @@ public final class RosterKeeper {
     }
 
     Roster current() {
+        return cells().roster();
+    }
+
+    /** Of the newest roster that this node knows. */
+    public Cells cells() {
         return Objects.requireNonNull(current.get());
+    }
+
+    Duration heartbeat() {
+        return NodeReports.heartbeat(current().nodes().size());
     }
 
     /** The controller's nodes, as far as this node knows. */
@@ -132,10 +142,14 @@ public final class RosterKeeper {
         confirmed = true;
     }
 
-    /** Asks the controller's members, and one other node in turn in case they are all gone. */
-    void askAround() {
+    /**
+     * Asks the controller's members, and one other node in turn in case they are all gone.
+     *
+     * @param heads if there are any, they are asked in the members' place, unless this node is a member itself
+     */
+    void askAround(List<String> heads) {
         Roster roster = current();
-        List<String> asked = new ArrayList<>(roster.controller().holders());
+        List<String> asked = new ArrayList<>(heads.isEmpty() || roster.controller().heldBy(peers.self()) ? roster.controller().holders() : heads);
         if (++rounds % Math.ceilDiv(roster.nodes().size(), NODES_PER_ROUND_WITHOUT_OTHER) == 0) {
             List<NodeAddress> others = Stream.concat(outsiders(roster).stream(), roster.nodes().stream())
                     .toList();
@@ -176,7 +190,7 @@ public final class RosterKeeper {
     private synchronized void adopt(Roster roster) {
         if (roster.version() > current().version()) {
             announce(roster);
-            current.set(roster);
+            current.set(Cells.of(roster));
             if (roster.node(peers.self()).isEmpty()) {
                 LOG.warn(
                         "This node is not in version {} of the roster, so the others do not serve it",

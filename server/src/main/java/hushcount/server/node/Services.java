@@ -1,5 +1,6 @@
 package hushcount.server.node;
 
+import hushcount.server.view.RelayedPeers;
 import hushcount.env.Environment;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.control.ControllerLink;
@@ -80,6 +81,7 @@ public final class Services implements AutoCloseable {
             FileCopier copier = running.keep(new FileCopier(env, peers));
             raft = running.keep(replicas.open(data.resolve("raft"), copier));
             rosters = new RosterKeeper(config, directory.roster(), peers, addressBook);
+            Peers anyCell = new RelayedPeers(env, peers, rosters::cells);
             link = running.keep(new ControllerLink(env, peers, rosters, directory));
             wallClock = new SampledClock(env, peers);
             ClusterClock clock = TestClock.orElse(
@@ -89,11 +91,11 @@ public final class Services implements AutoCloseable {
                             .map(View::progress)
                             .orElse(null));
             ledger = running.keep(
-                    new LedgerService(env, genesis, data.resolve("ledger"), raft, peers, link, clock, disk, metrics));
+                    new LedgerService(env, genesis, data.resolve("ledger"), raft, anyCell, link, clock, disk, metrics));
             // Replicas must stop before the ledger frees the memory that they apply entries to.
             running.keep(raft);
             counter = running.keep(new CounterService(
-                    env, genesis, data.resolve("counter"), link, peers, ledger.feed(), copier, metrics));
+                    env, genesis, data.resolve("counter"), link, anyCell, ledger.feed(), copier, metrics));
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
             controller = running.keep(new ControllerService(
                     env,
@@ -104,7 +106,7 @@ public final class Services implements AutoCloseable {
                     wallClock,
                     new SurvivorCheck(env, peers, link, ledger, counter),
                     counter.reader()));
-            ingest = running.keep(new IngestService(env, genesis, directory, link, peers, ledger::ingest, metrics));
+            ingest = running.keep(new IngestService(env, genesis, directory, link, anyCell, ledger::ingest, metrics));
             tokens = new LastKnownTokens(directory.knownTokens(), genesis.tokens());
             Worker tokenSaver = running.keep(new Worker(env, "token-saver", this::saveTokens));
             link.onChange(tokenSaver::wake);

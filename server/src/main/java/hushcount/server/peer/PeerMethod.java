@@ -45,7 +45,7 @@ public final class PeerMethod {
 
     /** To any controller replica: a view's version. Fails unless its whole log is applied and leads to that view. */
     public static final int VOUCH = 69;
-    /** To the controller's leader: a node's heartbeat. */
+    /** To the controller's leader: some nodes' heartbeats, answered with its term. */
     public static final int REPORT = 70;
     /** To the controller's leader: a view's version, answered with a patch once there is a newer one, or after a while. */
     public static final int WATCH_VIEW = 71;
@@ -69,6 +69,17 @@ public final class PeerMethod {
     public static final int BACK_UP_CONTROLLER = 80;
     /** To the controller's leader: the same, from a backup. */
     public static final int RESTORE_CONTROLLER = 81;
+
+    /** A question for a node of another cell, to be passed on. */
+    public static final int RELAY = 90;
+    /** To a head of the caller's cell: a heartbeat, to be passed on with others. */
+    public static final int CELL_REPORT = 91;
+    /** To a head of the caller's cell: as {@link #WATCH_VIEW}. */
+    public static final int CELL_WATCH_VIEW = 92;
+    /** To a head of the caller's cell: as {@link #FRESH_VIEW}. */
+    public static final int CELL_FRESH_VIEW = 93;
+    /** To a head of the caller's cell: as {@link #STATUS}. */
+    public static final int CELL_STATUS = 94;
 
     private PeerMethod() {}
 }

@@ -1,5 +1,6 @@
 package hushcount.server.view;
 
+import java.util.stream.Collectors;
 import hushcount.server.identity.NodeAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +19,9 @@ import java.util.Map;
 public final class Cells {
     /** The cell of a node that is not in the roster. */
     public static final int NONE = -1;
+
+    /** So that each copy of a shard can have its own. */
+    private static final int HEADS = 3;
 
     private record Seat(int cell, int position, String zone) {}
 
@@ -102,6 +106,11 @@ public final class Cells {
     public List<String> relays(String from, int cell) {
         Seat seat = seatOf(from);
         List<String> others = new ArrayList<>(members(cell));
+        if (roster.spares(from)) {
+            // Heads come first, and the controller's nodes talk to those anyway.
+            others.sort(Comparator.comparing(roster::spares));
+            return others;
+        }
         int size = others.size();
         int own = seat.cell() == NONE ? from.hashCode() : seat.cell();
         int position = seat.cell() != NONE && seat.position() < size ? seat.position() : seat.position() + own;
@@ -111,6 +120,29 @@ public final class Cells {
         others.addFirst(counterpart);
         others.sort(Comparator.comparing(roster::spares));
         return others;
+    }
+
+    /**
+     * The nodes that speak to the controller for a node's cell, its own first; none in a cluster of one cell. Neighbours
+     * have different ones, and as a rule each node has one of its zone.
+     */
+    public List<String> heads(String node) {
+        Seat seat = seatOf(node);
+        if (!relayed() || seat.cell() == NONE) {
+            return List.of();
+        }
+        List<String> heads = members(seat.cell()).stream()
+                .filter(member -> !roster.spares(member))
+                .limit(HEADS)
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.rotate(heads, heads.contains(node) ? -heads.indexOf(node) : -seat.position());
+        return heads;
+    }
+
+    /** How many nodes call the controller's leader. */
+    public static int controllerCallers(Roster roster) {
+        int cells = roster.cells().size();
+        return cells > 1 ? HEADS * cells : roster.nodes().size();
     }
 
     private Seat seatOf(String node) {

@@ -33,8 +33,8 @@ class RosterKeeperTest implements Peers {
     void aFirstNodeThatWasRemovedIsNotAskedForRosters() throws IOException {
         RosterKeeper keeper = keeper(nodes);
         keeper.adoptFromController(new Roster(9, nodes.subList(1, 3), Placement.on(List.of(self.id()))));
-        nodes.forEach(_ -> keeper.askAround());
-        nodes.forEach(_ -> keeper.askAround());
+        nodes.forEach(_ -> keeper.askAround(List.of()));
+        nodes.forEach(_ -> keeper.askAround(List.of()));
         assertThat(asked)
                 .contains(nodes.get(1).id())
                 .doesNotContain(nodes.get(0).id());
@@ -43,7 +43,7 @@ class RosterKeeperTest implements Peers {
     @Test
     void aNewNodeAsksSeedsThatTheFirstRosterLacks() throws IOException {
         RosterKeeper keeper = keeper(nodes.subList(0, 1));
-        nodes.forEach(_ -> keeper.askAround());
+        nodes.forEach(_ -> keeper.askAround(List.of()));
         assertThat(asked).contains(nodes.get(1).id());
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import java.util.stream.Stream;
 import hushcount.env.Environment;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.PeerMethod;
@@ -12,8 +13,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps the connections for small reads open, so that a first top does not wait for a TLS handshake with every node. A
- * large cluster would hold too many, and opens them only where analysts ask.
+ * Keeps the connections for small reads open, so that a first top does not wait for a TLS handshake with every node. In
+ * a cluster of several cells it keeps those within its own, through which all its reads go.
  */
 final class ReadLinks implements AutoCloseable {
     private static final int MOST_NODES = 128;
@@ -41,10 +42,13 @@ final class ReadLinks implements AutoCloseable {
 
     private Duration pingNext() {
         View view = views.current();
-        List<NodeAddress> nodes =
-                view == null ? List.of() : view.topology().roster().nodes();
+        List<String> nodes = Stream.ofNullable(view)
+                .flatMap(known -> known.topology().roster().cells().stream())
+                .filter(cell -> cell.contains(peers.self()))
+                .findFirst()
+                .orElse(List.of());
         if (!nodes.isEmpty() && nodes.size() <= MOST_NODES) {
-            var _ = ping(peers, nodes.get(Math.floorMod(turn++, nodes.size())).id());
+            var _ = ping(peers, nodes.get(Math.floorMod(turn++, nodes.size())));
         }
         return ROUND.dividedBy(Math.clamp(nodes.size(), 10, MOST_NODES));
     }
