@@ -1,6 +1,9 @@
 package hushcount.bench;
 
 import hushcount.simulation.Fault;
+import hushcount.simulation.Fleet;
+import hushcount.simulation.Incident;
+import hushcount.simulation.Meter;
 import hushcount.simulation.Outcome;
 import hushcount.simulation.Scenario;
 import hushcount.simulation.Simulation;
@@ -24,7 +27,7 @@ final class SimulateBenchmark implements Callable<Integer> {
     @Option(
             names = "--nodes",
             description =
-                    "One cluster of this size with default settings. Without it, small clusters under random faults.")
+                    "One cluster of so many one-core machines, with default settings. Without it, small clusters under random faults.")
     @Nullable
     Integer nodes;
 
@@ -36,6 +39,28 @@ final class SimulateBenchmark implements Callable<Integer> {
             split = ",",
             description = "With --nodes, these strike in turn: ${COMPLETION-CANDIDATES}.")
     List<Fault> faults = List.of();
+
+    @Option(
+            names = "--incidents",
+            split = ",",
+            description =
+                    "With --nodes, these strike three minutes apart, and must leave the cluster no worse off: ${COMPLETION-CANDIDATES}.")
+    List<Incident> incidents = List.of();
+
+    @Option(names = "--producers", description = "With --nodes, how many.")
+    int producers = 200;
+
+    @Option(names = "--rate", description = "With --nodes, the events a second of all producers.")
+    int rate = 2000;
+
+    @Option(names = "--batch-ms", description = "With --nodes, the time between a producer's batches.")
+    int batchMillis = 500;
+
+    @Option(names = "--cell-size", description = "With --nodes, the setting cluster.cell_size.")
+    int cellSize;
+
+    @Option(names = "--relayed", description = "Without --nodes, the small clusters have several cells.")
+    boolean relayed;
 
     @Option(names = "--seed", description = "The first seed.")
     long seed;
@@ -56,9 +81,7 @@ final class SimulateBenchmark implements Callable<Integer> {
         int largest = 0;
         int violations = 0;
         for (long next = seed; next < seed + seeds && !(untilViolation && violations > 0); next++) {
-            Scenario scenario = nodes == null
-                    ? Scenario.of(next)
-                    : Scenario.ofSize(next, nodes, Duration.ofMinutes(minutes), faults);
+            Scenario scenario = scenario(next);
             Outcome outcome = run(scenario);
             outcomes.add(outcome);
             largest = Math.max(largest, scenario.nodes());
@@ -84,10 +107,33 @@ final class SimulateBenchmark implements Callable<Integer> {
         return violations == 0 ? 0 : 1;
     }
 
+    private Scenario scenario(long number) {
+        if (nodes == null) {
+            return relayed ? Scenario.relayed(number) : Scenario.of(number);
+        }
+        Fleet fleet = new Fleet(nodes, cellSize, producers, rate, Duration.ofMillis(batchMillis), incidents);
+        return Scenario.of(number, fleet, Duration.ofMinutes(minutes), faults);
+    }
+
+    private static Figures figures(Meter.Reading minute) {
+        return new Figures()
+                .put("until_s", minute.endSeconds())
+                .put("lag_s", minute.lagSeconds())
+                .put("ack_p99_s", minute.ackP99Seconds())
+                .put("most_peers", minute.mostPeers())
+                .put("median_peers", minute.medianPeers())
+                .put("most_messages_s", minute.mostMessages())
+                .put("median_messages_s", minute.medianMessages())
+                .put("most_busy", minute.mostBusy())
+                .put("median_busy", minute.medianBusy())
+                .put("by_method", minute.byMethod());
+    }
+
     private Outcome run(Scenario scenario) {
         Consumer<String> journal = verbose ? System.out::println : _ -> {};
         journal.accept(scenario.toString());
         Outcome outcome = Simulation.run(scenario, journal);
+        outcome.readings().forEach(minute -> figures(minute).print());
         outcome.violations()
                 .forEach((promise, evidence) -> System.out.println(
                         "VIOLATION " + promise + ": " + evidence + " (seed " + scenario.seed() + ")"));

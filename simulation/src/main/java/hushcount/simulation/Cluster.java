@@ -48,7 +48,7 @@ final class Cluster {
                 keys.get(),
                 keys.get(),
                 scenario.counterShards(),
-                IntStream.range(0, scenario.nodes()).mapToObj(Cluster::address).toList(),
+                IntStream.range(0, scenario.nodes()).mapToObj(this::address).toList(),
                 SettingsToml.parse(scenario.settings()),
                 List.of(Token.of("producer", Role.INGEST, SimulatedNode.PRODUCER_TOKEN), OPERATOR),
                 scenario.testClock() ? scenario.start().toEpochMilli() : null);
@@ -145,7 +145,11 @@ final class Cluster {
         return node;
     }
 
-    private static NodeAddress address(int index) {
-        return new NodeAddress("n" + (index + 1), "host" + (index + 1), 7700, "");
+    private NodeAddress address(int index) {
+        return new NodeAddress(
+                "n" + (index + 1),
+                "host" + (index + 1),
+                7700,
+                world.scenario.fleet() == null ? "" : "z" + index % Fleet.ZONES);
     }
 }

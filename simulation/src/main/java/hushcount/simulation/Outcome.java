@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -9,8 +10,9 @@ import java.util.Map;
  * @param violations the first evidence against each promise that was broken
  * @param maxLagSeconds from a minute's end until a node could serve it; 0 on a test clock
  * @param messagesPerNodeSecond sent and received by the busiest server
- * @param peersPerNode the most other processes that one server exchanged messages with
+ * @param peersPerNode the most other machines that one server exchanged messages with
  * @param hasSplit whether a ledger shard was split
+ * @param readings minute by minute, if the scenario has a fleet
  */
 public record Outcome(
         long trace,
@@ -23,4 +25,5 @@ public record Outcome(
         double maxLagSeconds,
         double messagesPerNodeSecond,
         int peersPerNode,
-        boolean hasSplit) {}
+        boolean hasSplit,
+        List<Meter.Reading> readings) {}

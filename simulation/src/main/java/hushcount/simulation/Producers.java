@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Sends the workload, through the Java client's engine on machines of its own, and as text through any node. */
 final class Producers implements AutoCloseable {
@@ -24,11 +25,15 @@ final class Producers implements AutoCloseable {
     private static final Duration ROUTE_TIMEOUT = Duration.ofSeconds(2);
     private static final List<String> FIELDS = List.of("track", "region");
 
+    /** Beside a fleet's steady batches, which never come as text. */
+    private static final int FLEET_OCCASIONAL_EVENTS = 20;
+
     private final World world;
     private final Cluster cluster;
     private final Workload workload;
     private final VerdictJudge judge;
     private final List<IngestEngine> engines = new ArrayList<>();
+    private final List<Long> recentAckNanos = new ArrayList<>();
     private int waiting;
 
     Producers(World world, Cluster cluster, Workload workload, VerdictJudge judge) throws InterruptedException {
@@ -50,8 +55,17 @@ final class Producers implements AutoCloseable {
     }
 
     void run(BooleanSupplier goesOn) throws InterruptedException {
+        Fleet fleet = world.scenario.fleet();
+        if (fleet != null) {
+            for (IngestEngine engine : engines) {
+                var _ = world.fork(() -> sendSteadily(engine, fleet, goesOn));
+            }
+        }
         while (goesOn.getAsBoolean()) {
-            var _ = send((int) (world.scenario.eventsPerSecond() * BATCH_GAP.toMillis() / 1000));
+            var _ = send(
+                    fleet == null
+                            ? (int) (world.scenario.eventsPerSecond() * BATCH_GAP.toMillis() / 1000)
+                            : FLEET_OCCASIONAL_EVENTS);
             world.sleep(BATCH_GAP.multipliedBy(world.random.nextInt(50, 150)).dividedBy(100));
         }
     }
@@ -66,14 +80,36 @@ final class Producers implements AutoCloseable {
     /** Completes once every event has its verdict. */
     CompletableFuture<Void> send(int events) {
         List<Play> batch = workload.next(events);
-        boolean asText = world.random.nextInt(4) == 0;
+        return send(batch, world.random.nextInt(4) == 0, () -> world.pick(engines));
+    }
+
+    /** Of the batches that were answered since the last call. */
+    double takeAckP99Seconds() {
+        double seconds = Meter.quantile(recentAckNanos, 0.99, nanos -> nanos / 1e9);
+        recentAckNanos.clear();
+        return seconds;
+    }
+
+    private void sendSteadily(IngestEngine engine, Fleet fleet, BooleanSupplier goesOn) throws InterruptedException {
+        int events =
+                (int) Math.max(1, fleet.eventsPerSecond() * fleet.batchGap().toMillis() / 1000 / engines.size());
+        while (goesOn.getAsBoolean()) {
+            world.sleep(
+                    fleet.batchGap().multipliedBy(world.random.nextInt(50, 150)).dividedBy(100));
+            var _ = send(workload.next(events), false, () -> engine);
+        }
+    }
+
+    private CompletableFuture<Void> send(List<Play> batch, boolean asText, Supplier<IngestEngine> engine) {
+        long startNanos = world.scheduler.nowNanos();
         waiting++;
         return world.fork(() -> {
             for (List<Play> left = batch; !left.isEmpty(); ) {
                 VerdictJudge.Call call = judge.begin(left);
-                left = call.end(asText ? sendAsText(left) : sendAsBatch(left));
+                left = call.end(asText ? sendAsText(left) : sendAsBatch(engine.get(), left));
                 world.sleep(left.isEmpty() ? Duration.ZERO : BATCH_GAP);
             }
+            recentAckNanos.add(world.scheduler.nowNanos() - startNanos);
             waiting--;
         });
     }
@@ -89,8 +125,7 @@ final class Producers implements AutoCloseable {
         engines.forEach(IngestEngine::close);
     }
 
-    private Verdicts sendAsBatch(List<Play> plays) throws InterruptedException {
-        IngestEngine engine = world.pick(engines);
+    private Verdicts sendAsBatch(IngestEngine engine, List<Play> plays) throws InterruptedException {
         EventBuffer buffer = engine.newBuffer(FIELDS, plays.size());
         for (Play play : plays) {
             FIELDS.forEach(field -> buffer.set(buffer.column(field), play.field(field)));

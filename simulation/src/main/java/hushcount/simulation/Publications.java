@@ -19,6 +19,7 @@ final class Publications {
     private LongSupplier mostMillis = () -> Long.MAX_VALUE;
     private int nextMinute;
     private double maxLagSeconds;
+    private double recentLagSeconds;
     private long notBeforeMillis;
     private boolean hasSplit;
 
@@ -56,6 +57,7 @@ final class Publications {
             maxLagSeconds = Math.max(
                     maxLagSeconds,
                     world.scenario.testClock() ? 0 : Minutes.secondsSinceEnd(oldest, world.scheduler.nowMillis()));
+            recentLagSeconds = Math.max(recentLagSeconds, Minutes.secondsSinceEnd(oldest, world.scheduler.nowMillis()));
             nextMinute = minute + 1;
             world.note("Published " + Minutes.format(minute));
         }
@@ -77,6 +79,15 @@ final class Publications {
 
     double maxLagSeconds() {
         return maxLagSeconds;
+    }
+
+    /** The longest since the last call, that of a release which is still awaited included. For the real clock. */
+    double takeRecentLagSeconds() {
+        long now = world.scheduler.nowMillis();
+        int awaited = Math.max(nextMinute, Minutes.of(world.scenario.start().toEpochMilli()));
+        double longest = Math.max(recentLagSeconds, Minutes.secondsSinceEnd(awaited, now));
+        recentLagSeconds = 0;
+        return longest;
     }
 
     /** Earlier events are late, since their day was abandoned; 0 if none was. */

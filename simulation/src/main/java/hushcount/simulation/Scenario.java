@@ -3,6 +3,7 @@ package hushcount.simulation;
 import hushcount.server.identity.Genesis;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param length of the load, and of the faults
  * @param faults in their order; while each lasts, a mishap may strike too
  * @param disaster what the operator must mend once the faults are over
+ * @param fleet if the cluster is to be measured
  */
 public record Scenario(
         long seed,
@@ -30,7 +32,8 @@ public record Scenario(
         int eventsPerSecond,
         Duration length,
         List<Fault> faults,
-        @Nullable Disaster disaster) {
+        @Nullable Disaster disaster,
+        @Nullable Fleet fleet) {
     private static final Instant MIDNIGHT = Instant.parse("2027-03-02T00:00:00Z");
 
     private static final String ROLLUPS = """
@@ -53,9 +56,22 @@ public record Scenario(
 
     /** A small cluster with a hard life. Most pass a midnight. */
     public static Scenario of(long seed) {
+        return small(seed, List.of(3, 3, 3, 3, 4, 4, 5, 6), "");
+    }
+
+    /** The same with two or three cells. In some, each node is a head of its cell. */
+    public static Scenario relayed(long seed) {
+        return seed % 2 == 0 ? small(seed, List.of(6, 7, 9), cells(3)) : small(seed, List.of(9, 10), cells(5));
+    }
+
+    private static String cells(int size) {
+        return "[cluster]\ncell_size = " + size + "\n";
+    }
+
+    private static Scenario small(long seed, List<Integer> sizes, String moreSettings) {
         SplittableRandom random = new SplittableRandom(seed);
         boolean testClock = random.nextInt(3) > 0;
-        int nodes = World.pick(random, List.of(3, 3, 3, 3, 4, 4, 5, 6));
+        int nodes = World.pick(random, sizes);
         List<Fault> faults = Stream.generate(() -> World.pick(random, FAULTS))
                 .limit(random.nextInt(2, 6))
                 .toList();
@@ -65,31 +81,33 @@ public record Scenario(
                 random.nextInt(2, 7),
                 testClock,
                 MIDNIGHT.minusSeconds(random.nextInt(10, testClock ? 400 : 100)),
-                World.pick(random, SETTINGS),
+                World.pick(random, SETTINGS) + moreSettings,
                 random.nextInt(4) == 0 ? 48L << 20 : 4L << 30,
                 1L << random.nextInt(11, 16),
                 2,
                 testClock ? 80 : 30,
                 Duration.ofSeconds(testClock ? 20 : 70),
                 faults,
-                testClock && random.nextBoolean() ? World.pick(random, List.of(Disaster.values())) : null);
+                testClock && random.nextBoolean() ? World.pick(random, List.of(Disaster.values())) : null,
+                null);
     }
 
     /** A cluster as {@code init} makes it, with default settings on the real clock. */
-    public static Scenario ofSize(long seed, int nodes, Duration length, List<Fault> faults) {
+    public static Scenario of(long seed, Fleet fleet, Duration length, List<Fault> faults) {
         return new Scenario(
                 seed,
-                nodes,
-                Genesis.counterShardsFor(nodes),
+                fleet.nodes(),
+                Genesis.counterShardsFor(fleet.nodes()),
                 false,
                 MIDNIGHT.minus(Duration.ofHours(12)),
-                "",
+                fleet.cellSize() == 0 ? "" : cells(fleet.cellSize()),
                 4L << 30,
                 32 << 20,
-                4,
-                Math.max(100, nodes),
-                length,
+                fleet.producers(),
+                fleet.eventsPerSecond(),
+                Collections.max(List.of(length, fleet.shortestRun())),
                 faults,
-                null);
+                null,
+                fleet);
     }
 }

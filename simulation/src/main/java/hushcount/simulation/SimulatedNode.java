@@ -20,8 +20,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +38,8 @@ final class SimulatedNode {
     static final int INGEST_METHOD = 1000;
 
     static final int ROUTE_METHOD = 1001;
+    static final Map<Integer, String> PRODUCER_METHODS =
+            Map.of(INGEST_METHOD, "producer_ingest", ROUTE_METHOD, "producer_route");
     static final String PRODUCER_TOKEN = "producer";
 
     private static final String DATA = "data";
@@ -53,7 +55,6 @@ final class SimulatedNode {
 
     private final World world;
     private final Consumer<View> watcher;
-    private final List<Endpoint> endpoints = new ArrayList<>();
     private @Nullable Life life;
     private int dying;
 
@@ -84,7 +85,9 @@ final class SimulatedNode {
         this.world = world;
         this.config = config;
         this.watcher = watcher;
-        machine = new Machine(id(), world.random.nextInt(1, 3), world.random.nextDouble(0.5, 1));
+        machine = world.scenario.fleet() == null
+                ? new Machine(id(), world.random.nextInt(1, 3), world.random.nextDouble(0.5, 1))
+                : Fleet.server(id(), world.random.nextDouble(0.5, 1));
         machine.memoryBytes = world.scenario.memoryBytes();
         disk = new Disk(world.scheduler);
     }
@@ -103,7 +106,6 @@ final class SimulatedNode {
             SimulatedProcess process = new SimulatedProcess(world.scheduler, machine);
             Life born = new Life(process, world.network.attach(process));
             life = born;
-            endpoints.add(born.endpoint);
             NodeDirectory directory = new NodeDirectory(disk.mount());
             process.spawn(() -> boot(born, directory));
         }
@@ -205,14 +207,6 @@ final class SimulatedNode {
         }
     }
 
-    long messages() {
-        return endpoints.stream().mapToLong(Endpoint::messages).sum();
-    }
-
-    int peers() {
-        return endpoints.stream().mapToInt(Endpoint::peers).max().orElse(0);
-    }
-
     private void offline(Repair repair) {
         try {
             repair.run(new NodeDirectory(disk.mount()));
@@ -237,7 +231,7 @@ final class SimulatedNode {
                     directory,
                     config,
                     Backup.AUTHORITY.getPublic(),
-                    misled ? new WrongSecret(peers) : peers,
+                    misled ? new WrongSecret(peers, config.genesis().settings().cellSize() != null) : peers,
                     peers::know,
                     (path, copier) -> new ModelHost(process, path, peers, copier, world.scenario.snapshotBytes()),
                     new PrometheusRegistry());

@@ -36,6 +36,7 @@ public final class Simulation {
     private final Timekeeper time;
     private final Workload workload;
     private final Analyst analyst;
+    private List<Meter.Reading> readings = List.of();
     private boolean loaded = true;
     private boolean running = true;
 
@@ -90,11 +91,15 @@ public final class Simulation {
             var _ = world.fork(() -> time.run(() -> running));
             var _ = world.fork(() -> analyst.run(() -> loaded));
             var _ = world.fork(() -> producers.run(() -> loaded));
+            Fleet fleet = scenario.fleet();
+            CompletableFuture<Void> measured =
+                    fleet == null ? CompletableFuture.completedFuture(null) : world.fork(() -> measure(stage, fleet));
             for (Fault fault : scenario.faults()) {
                 world.sleepUpTo(scenario.length().dividedBy(scenario.faults().size()));
                 strike(stage, fault);
             }
             world.sleep(scenario.length().minusNanos(world.scheduler.nowNanos()));
+            measured.join();
             Disaster disaster = scenario.disaster();
             if (disaster != null) {
                 awaitRelease();
@@ -111,6 +116,25 @@ public final class Simulation {
             analyst.readEveryCopy();
         }
         return true;
+    }
+
+    private void measure(Stage stage, Fleet fleet) throws InterruptedException {
+        Meter meter = new Meter(stage);
+        readings = meter.readings;
+        Duration until = Fleet.WARM_UP;
+        meter.readUntil(until);
+        Meter.Reading calm = readings.getLast();
+        for (Incident incident : fleet.incidents()) {
+            world.note("INCIDENT " + incident);
+            var _ = world.fork(() -> incident.strike(stage));
+            until = until.plus(Fleet.INCIDENT_GAP);
+            meter.readUntil(until);
+            meter.checkNoWorseThan(calm, incident);
+        }
+        while (until.plusMinutes(1).compareTo(world.scenario.length()) <= 0) {
+            until = until.plusMinutes(1);
+        }
+        meter.readUntil(until);
     }
 
     private void strike(Stage stage, Fault fault) throws InterruptedException {
@@ -151,12 +175,16 @@ public final class Simulation {
                 analyst.values.size(),
                 publications.maxLagSeconds(),
                 cluster.everyNode.stream()
-                                .mapToLong(SimulatedNode::messages)
+                                .mapToLong(node -> node.machine.traffic.messages())
                                 .max()
                                 .orElse(0)
                         / seconds,
-                cluster.everyNode.stream().mapToInt(SimulatedNode::peers).max().orElse(0),
-                publications.hasSplit());
+                cluster.everyNode.stream()
+                        .mapToInt(node -> node.machine.traffic.peers())
+                        .max()
+                        .orElse(0),
+                publications.hasSplit(),
+                readings);
     }
 
     /** Lets the nodes free their native memory. */

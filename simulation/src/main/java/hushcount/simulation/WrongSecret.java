@@ -26,7 +26,9 @@ record WrongSecret(Peers peers, boolean hasCells) implements Peers {
     @Override
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
         // What a head fetches for others stays packed, and under its checksum.
-        boolean bringsView = hasCells ? method == PeerMethod.CELL_WATCH_VIEW || method == PeerMethod.CELL_FRESH_VIEW : method == PeerMethod.WATCH_VIEW || method == PeerMethod.FRESH_VIEW;
+        boolean bringsView = hasCells
+                ? method == PeerMethod.CELL_WATCH_VIEW || method == PeerMethod.CELL_FRESH_VIEW
+                : method == PeerMethod.WATCH_VIEW || method == PeerMethod.FRESH_VIEW;
         return peers.call(lane, node, method, request, timeout)
                 .thenApply(answer -> bringsView && answer.length > 0 ? spoil(answer) : answer);
     }

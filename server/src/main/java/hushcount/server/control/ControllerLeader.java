@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.view.Cells;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
@@ -16,6 +15,7 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
+import hushcount.server.view.Cells;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
@@ -202,7 +202,8 @@ final class ControllerLeader {
     /** Producers wait for this, but each change goes to every node, and a flurry of them would hold up the release. */
     private void listChildren(long releaseAwaitedMillis)
             throws ExecutionException, InterruptedException, TimeoutException {
-        long gap = TELLING_MILLIS_PER_NODE * Cells.controllerCallers(state.topology().roster());
+        long gap = TELLING_MILLIS_PER_NODE
+                * Cells.controllerCallers(state.topology().roster());
         if (Math.min(releaseAwaitedMillis, steadyMillis() - listedMillis) >= gap
                 && commit(Planner.listChildren(state, nodeReports))) {
             listedMillis = steadyMillis();

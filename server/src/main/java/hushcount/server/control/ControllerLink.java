@@ -1,16 +1,13 @@
 package hushcount.server.control;
 
-import java.util.Optional;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
-import hushcount.rpc.RpcException;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
-import hushcount.server.control.Protocol.Heartbeat;
 import hushcount.server.control.Protocol.Order;
 import hushcount.server.control.Protocol.Outcome;
 import hushcount.server.identity.NodeDirectory;
@@ -22,10 +19,8 @@ import hushcount.server.view.Worker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +61,8 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     }
 
     public void start(Supplier<NodeReport> reports) {
-        Reporter reporting = new Reporter(env, rosters, heads, leader, new Reporter.Sources(reports, views::current, witness));
+        Reporter reporting =
+                new Reporter(env, rosters, heads, leader, new Reporter.Sources(reports, views::current, witness));
         reporter = reporting;
         head.start();
         reporting.start();
@@ -99,7 +95,9 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
 
     @Override
     public CompletableFuture<Status> status() {
-        return (heads.inUse() ? heads.call(PeerMethod.CELL_STATUS, Protocol.NOTHING, FOR_STATUS, FOR_STATUS.dividedBy(3)) : leader.status())
+        return (heads.inUse()
+                        ? heads.call(PeerMethod.CELL_STATUS, Protocol.NOTHING, FOR_STATUS, FOR_STATUS.dividedBy(3))
+                        : leader.status())
                 .thenApply(answer -> Json.read(answer, Status.class));
     }
 

@@ -1,7 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.wire.ByteWriter;
-import hushcount.wire.ByteReader;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -18,16 +16,15 @@ import hushcount.server.view.ClusterClock;
 import hushcount.server.view.Roster;
 import hushcount.server.view.TestClock;
 import hushcount.server.view.Worker;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -148,9 +145,8 @@ public final class ControllerService implements AutoCloseable {
 
     private CompletableFuture<byte[]> watch(byte[] request) {
         long known = Json.read(request, Long.class);
-        return asLeader(
-                _ -> env.within(rosters.heartbeat(), board.reach(known + 1), null)
-                        .thenApply(_ -> board.patchFrom(known)));
+        return asLeader(_ ->
+                env.within(rosters.heartbeat(), board.reach(known + 1), null).thenApply(_ -> board.patchFrom(known)));
     }
 
     private CompletableFuture<byte[]> freshView(byte[] request) {

@@ -1,17 +1,17 @@
 package hushcount.server.control;
 
-import java.util.concurrent.ExecutionException;
-import hushcount.wire.ByteWriter;
-import hushcount.wire.ByteReader;
-import hushcount.server.view.Cells;
-import hushcount.server.peer.PeerMethod;
-import hushcount.rpc.RpcException;
-import hushcount.formats.Json;
 import hushcount.env.Environment;
+import hushcount.formats.Json;
+import hushcount.rpc.RpcException;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.view.Cells;
+import hushcount.wire.ByteReader;
+import hushcount.wire.ByteWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 
 /** Calls whichever node leads the controller, trying its members in turn until a deadline. */

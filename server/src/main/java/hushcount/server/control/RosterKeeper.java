@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.view.Cells;
 import hushcount.formats.Json;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
@@ -10,6 +9,7 @@ import hushcount.server.store.AtomicFile;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
+import hushcount.server.view.Cells;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
 import java.io.IOException;
@@ -149,7 +149,10 @@ public final class RosterKeeper {
      */
     void askAround(List<String> heads) {
         Roster roster = current();
-        List<String> asked = new ArrayList<>(heads.isEmpty() || roster.controller().heldBy(peers.self()) ? roster.controller().holders() : heads);
+        List<String> asked = new ArrayList<>(
+                heads.isEmpty() || roster.controller().heldBy(peers.self())
+                        ? roster.controller().holders()
+                        : heads);
         if (++rounds % Math.ceilDiv(roster.nodes().size(), NODES_PER_ROUND_WITHOUT_OTHER) == 0) {
             List<NodeAddress> others = Stream.concat(outsiders(roster).stream(), roster.nodes().stream())
                     .toList();

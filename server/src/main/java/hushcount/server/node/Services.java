@@ -1,6 +1,5 @@
 package hushcount.server.node;
 
-import hushcount.server.view.RelayedPeers;
 import hushcount.env.Environment;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.control.ControllerLink;
@@ -23,6 +22,7 @@ import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.view.ClockOffset;
 import hushcount.server.view.ClusterClock;
+import hushcount.server.view.RelayedPeers;
 import hushcount.server.view.TestClock;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;

@@ -1,6 +1,5 @@
 package hushcount.server.view;
 
-import java.util.stream.Collectors;
 import hushcount.server.identity.NodeAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * A roster's cells, and the way from one to another. A shard's copies lie in one cell, and a message for another cell

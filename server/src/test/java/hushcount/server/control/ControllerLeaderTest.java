@@ -174,7 +174,8 @@ class ControllerLeaderTest implements Peers {
         paper.state = replica.machine.state();
         paper.report((_, shard) -> List.of(new Agreement.Claim(shard, 0)));
         leadership.step(NODES.stream()
-                .map(node -> new Heartbeat(paper.nodeReports.report(node).orElseThrow(), 0, paper.state.version(), 0, 0))
+                .map(node ->
+                        new Heartbeat(paper.nodeReports.report(node).orElseThrow(), 0, paper.state.version(), 0, 0))
                 .toList());
     }
 

@@ -10,7 +10,6 @@ import hushcount.wire.Crc;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -33,6 +32,8 @@ public final class Endpoint implements Peers {
 
     private static final int LANES = Lane.values().length;
 
+    final int machineNumber;
+
     private final Scheduler scheduler;
     private final Network network;
     private final SimulatedProcess process;
@@ -47,8 +48,8 @@ public final class Endpoint implements Peers {
 
     private Predicate<String> isMember = _ -> true;
     private Predicate<String> isKnown = _ -> true;
-    private final BitSet peers = new BitSet();
-    private long messages;
+    private @Nullable Executor handshakes;
+    private long handshakesDoneNanos;
     private State state = State.OPEN;
 
     private enum State {
@@ -59,9 +60,11 @@ public final class Endpoint implements Peers {
     }
 
     private final class Call extends CompletableFuture<byte[]> {
+        final int method;
         final Environment.Alarm alarm;
 
-        Call(Duration timeout) {
+        Call(int method, Duration timeout) {
+            this.method = method;
             alarm = scheduler.after(
                     timeout.toNanos(),
                     () -> thread.execute(() -> completeExceptionally(
@@ -86,7 +89,8 @@ public final class Endpoint implements Peers {
         }
     }
 
-    Endpoint(Scheduler scheduler, Network network, SimulatedProcess process, int number) {
+    Endpoint(Scheduler scheduler, Network network, SimulatedProcess process, int number, int machineNumber) {
+        this.machineNumber = machineNumber;
         this.scheduler = scheduler;
         this.network = network;
         this.process = process;
@@ -99,16 +103,6 @@ public final class Endpoint implements Peers {
         Set<String> members = present.stream().map(NodeAddress::id).collect(Collectors.toUnmodifiableSet());
         isMember = members::contains;
         isKnown = isMember.or(id -> others.stream().anyMatch(other -> other.id().equals(id)));
-    }
-
-    /** Sent and received, without those to the process itself. */
-    public long messages() {
-        return messages;
-    }
-
-    /** How many other processes this one has exchanged messages with. */
-    public int peers() {
-        return peers.cardinality();
     }
 
     /** A process that dies has its connections reset. A machine that loses power just falls silent. */
@@ -136,15 +130,16 @@ public final class Endpoint implements Peers {
 
     @Override
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
-        Call call = new Call(timeout);
+        Call call = new Call(method, timeout);
         Endpoint server = network.find(node);
         if (state != State.OPEN || server == null || !(isKnown.test(node) || server.equals(this))) {
-            call.failAfter(Costs.MESSAGE, RpcException.Kind.UNREACHABLE, node + " is not a known node");
+            call.failAfter(
+                    process.machine().costs.message(), RpcException.Kind.UNREACHABLE, node + " is not a known node");
         } else if (network.loses(self(), node)) {
             call.failAfter(SILENCE_NANOS, RpcException.Kind.UNREACHABLE, node + " does not answer");
         } else {
             byte[] copy = request.clone();
-            scheduler.after(inOrder(server, lane, send(server, copy)), () -> server.arrive(call, method, copy));
+            scheduler.after(inOrder(server, lane, send(server, method, copy)), () -> server.arrive(call, method, copy));
         }
         return call;
     }
@@ -155,8 +150,23 @@ public final class Endpoint implements Peers {
         if (link >= lastArrivalNanos.length) {
             lastArrivalNanos = Arrays.copyOf(lastArrivalNanos, link + link / 2 + 1);
         }
+        if (lastArrivalNanos[link] == 0 && !server.equals(this) && server.state == State.OPEN) {
+            lastArrivalNanos[link] = Math.max(shakeHands(), server.shakeHands());
+        }
         lastArrivalNanos[link] = Math.max(lastArrivalNanos[link], scheduler.nowNanos() + delayNanos);
         return lastArrivalNanos[link] - scheduler.nowNanos();
+    }
+
+    /** Handshakes take turns on a thread of their own. Returns when this one will be done. */
+    private long shakeHands() {
+        Machine machine = process.machine();
+        long cost = machine.costs.handshake();
+        if (cost > 0) {
+            handshakes = handshakes == null ? process.serialExecutor("handshakes", Urgency.BULK) : handshakes;
+            handshakes.execute(() -> process.work(cost));
+            handshakesDoneNanos = Math.max(handshakesDoneNanos, scheduler.nowNanos()) + (long) (cost / machine.speed);
+        }
+        return handshakesDoneNanos;
     }
 
     private void arrive(Call call, int method, byte[] request) {
@@ -166,7 +176,7 @@ public final class Endpoint implements Peers {
         }
         serving.add(call);
         thread.execute(() -> {
-            account(call.caller(), request);
+            account(call.caller(), method, request);
             var _ = handle(call.caller(), method, request)
                     .whenComplete((answer, failure) -> answer(call, answer, failure));
         });
@@ -194,11 +204,12 @@ public final class Endpoint implements Peers {
         if (network.loses(self(), caller.self())) {
             call.failAfter(SILENCE_NANOS, RpcException.Kind.UNREACHABLE, self() + " does not answer");
         } else if (answer == null) {
-            call.failAfter(send(caller, new byte[0]), RpcException.Kind.REMOTE, RpcException.describe(failure));
+            call.failAfter(
+                    send(caller, call.method, new byte[0]), RpcException.Kind.REMOTE, RpcException.describe(failure));
         } else {
             byte[] copy = answer.clone();
-            call.endAfter(send(caller, copy), () -> {
-                caller.account(this, copy);
+            call.endAfter(send(caller, call.method, copy), () -> {
+                caller.account(this, call.method, copy);
                 call.complete(copy);
             });
         }
@@ -214,17 +225,17 @@ public final class Endpoint implements Peers {
     }
 
     /** Returns how long the message takes, from the moment at which the sending thread was last run. */
-    private long send(Endpoint to, byte[] message) {
+    private long send(Endpoint to, int method, byte[] message) {
         scheduler.record(Crc.of(message, 0, message.length));
-        return account(to, message) + network.transitNanos(self(), to.self(), message.length);
+        return account(to, method, message) + network.transitNanos(self(), to.self(), message.length);
     }
 
-    private long account(Endpoint other, byte[] message) {
+    private long account(Endpoint other, int method, byte[] message) {
         if (other.equals(this)) {
             return process.charge(0);
         }
-        messages++;
-        peers.set(other.number);
-        return process.charge(Costs.MESSAGE + Costs.MESSAGE_BYTE * message.length);
+        Machine machine = process.machine();
+        machine.countMessage(other.machineNumber, method);
+        return process.charge(machine.costs.message() + machine.costs.messageByte() * message.length);
     }
 }

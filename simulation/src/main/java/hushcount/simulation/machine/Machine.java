@@ -17,9 +17,44 @@ public final class Machine {
 
     public long clockErrorMillis;
 
+    /** Since the run began. */
+    public final Traffic traffic = new Traffic();
+
+    final Costs costs;
+    private Traffic recentTraffic = new Traffic();
+    private long busyNanos;
+
     public Machine(String name, int cores, double speed) {
+        this(name, cores, speed, Costs.ROUND);
+    }
+
+    public Machine(String name, int cores, double speed, Costs costs) {
+        this.costs = costs;
         this.name = name;
         this.cores = cores;
         this.speed = speed;
+    }
+
+    /** Since the last call. */
+    public Traffic takeRecentTraffic() {
+        Traffic taken = recentTraffic;
+        recentTraffic = new Traffic();
+        return taken;
+    }
+
+    /** Since the last call. */
+    public long takeBusyNanos() {
+        long taken = busyNanos;
+        busyNanos = 0;
+        return taken;
+    }
+
+    void countMessage(int peer, int method) {
+        traffic.count(peer, method);
+        recentTraffic.count(peer, method);
+    }
+
+    void countWork(long nanos) {
+        busyNanos += nanos;
     }
 }

@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,7 @@ public final class Network {
     private record Link(String from, String to) {}
 
     private final Scheduler scheduler;
-    private final Map<String, Endpoint> listening = new HashMap<>();
+    private final Map<String, Endpoint> listening = new LinkedHashMap<>();
     private final Set<Link> cut = new HashSet<>();
     private final Map<String, Long> longestDelayNanos = new HashMap<>();
     private double lossChance;
@@ -30,9 +32,15 @@ public final class Network {
 
     /** Connects a process, in the place of any earlier one on its machine. */
     public Endpoint attach(SimulatedProcess process) {
-        Endpoint endpoint = new Endpoint(scheduler, this, process, endpoints++);
+        Endpoint earlier = listening.get(process.machine().name);
+        Endpoint endpoint = new Endpoint(
+                scheduler, this, process, endpoints++, earlier == null ? listening.size() : earlier.machineNumber);
         listening.put(endpoint.self(), endpoint);
         return endpoint;
+    }
+
+    public List<String> machines() {
+        return List.copyOf(listening.keySet());
     }
 
     /** Loses all that the first machines send to the second. */

@@ -25,7 +25,6 @@ final class Processor {
     private boolean dispatching;
     private boolean paused;
     private long chargedNanos;
-    private long busyNanos;
 
     /** One thread, as its scheduler sees it. */
     private final class Strand implements Executor {
@@ -71,10 +70,6 @@ final class Processor {
         return chargedNanos;
     }
 
-    long busyNanos() {
-        return busyNanos;
-    }
-
     void setPaused(boolean paused) {
         this.paused = paused;
         dispatchSoon();
@@ -90,11 +85,11 @@ final class Processor {
     private void dispatch() {
         if (!paused) {
             chargedNanos = 0;
-            charge(Costs.HAND_OVER);
+            charge(machine.costs.handOver());
             run(draw());
             retryMonitors();
             freeAtNanos[freestCore()] = scheduler.nowNanos() + chargedNanos;
-            busyNanos += chargedNanos;
+            machine.countWork(chargedNanos);
         }
         dispatching = false;
         dispatchSoon();

@@ -56,10 +56,6 @@ public final class SimulatedProcess implements Environment {
         }
     }
 
-    public long busyNanos() {
-        return processor.busyNanos();
-    }
-
     public void setPaused(boolean paused) {
         processor.setPaused(paused);
     }

@@ -1,8 +1,6 @@
 package hushcount.server.counter.serve;
 
-import java.util.stream.Stream;
 import hushcount.env.Environment;
-import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.ClusterView;
@@ -11,6 +9,7 @@ import hushcount.server.view.Worker;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Keeps the connections for small reads open, so that a first top does not wait for a TLS handshake with every node. In

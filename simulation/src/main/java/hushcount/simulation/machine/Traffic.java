@@ -1,0 +1,35 @@
+package hushcount.simulation.machine;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The messages that one machine has sent and received over some time, without those to itself. */
+public final class Traffic {
+    private final Map<Integer, long[]> byMethod = new HashMap<>();
+    private final BitSet peers = new BitSet();
+    private long messages;
+
+    public long messages() {
+        return messages;
+    }
+
+    /** Requests and answers. */
+    public Map<Integer, Long> messagesByMethod() {
+        Map<Integer, Long> counts = new TreeMap<>();
+        byMethod.forEach((method, count) -> counts.put(method, count[0]));
+        return counts;
+    }
+
+    /** How many other machines they went to or came from. */
+    public int peers() {
+        return peers.cardinality();
+    }
+
+    void count(int peer, int method) {
+        messages++;
+        peers.set(peer);
+        byMethod.computeIfAbsent(method, _ -> new long[1])[0]++;
+    }
+}
