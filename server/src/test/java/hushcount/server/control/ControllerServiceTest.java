@@ -52,7 +52,7 @@ class ControllerServiceTest {
     private int overridesAtStart() throws IOException {
         Peers peers = new MemoryNetwork().join("n1");
         RosterKeeper rosters = rosters(peers);
-        rosters.askAround();
+        rosters.askAround(List.of());
         StagedReplica replica = new StagedReplica();
         try (var _ = new ControllerService(
                 Environment.SYSTEM,
