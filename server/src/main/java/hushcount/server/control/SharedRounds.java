@@ -24,8 +24,8 @@ final class SharedRounds<T> {
             next = read;
             before = running;
         }
-        var _ = before.handle((_, _) -> begin(read))
-                .thenCompose(answer -> answer)
+        var _ = before.handle((_, _) -> true)
+                .thenCompose(_ -> begin(read))
                 .thenAccept(read::complete)
                 .exceptionally(failure -> {
                     read.completeExceptionally(failure);
