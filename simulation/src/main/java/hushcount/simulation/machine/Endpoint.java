@@ -105,6 +105,16 @@ public final class Endpoint implements Peers {
         isKnown = isMember.or(id -> others.stream().anyMatch(other -> other.id().equals(id)));
     }
 
+    /** Sent and received by its machine. */
+    public long messages() {
+        return process.machine().traffic.messages();
+    }
+
+    /** How many other machines its own has exchanged messages with. */
+    public int peers() {
+        return process.machine().traffic.peers();
+    }
+
     /** A process that dies has its connections reset. A machine that loses power just falls silent. */
     public void close(boolean machineIsUp) {
         state = machineIsUp ? State.REFUSING : State.SILENT;

@@ -22,7 +22,8 @@ public final class Machine {
 
     final Costs costs;
     private Traffic recentTraffic = new Traffic();
-    private long busyNanos;
+    long busyNanos;
+    private long takenBusyNanos;
 
     public Machine(String name, int cores, double speed) {
         this(name, cores, speed, Costs.ROUND);
@@ -44,8 +45,8 @@ public final class Machine {
 
     /** Since the last call. */
     public long takeBusyNanos() {
-        long taken = busyNanos;
-        busyNanos = 0;
+        long taken = busyNanos - takenBusyNanos;
+        takenBusyNanos = busyNanos;
         return taken;
     }
 

@@ -56,6 +56,11 @@ public final class SimulatedProcess implements Environment {
         }
     }
 
+    /** Of its machine, since the run began. */
+    public long busyNanos() {
+        return machine.busyNanos;
+    }
+
     public void setPaused(boolean paused) {
         processor.setPaused(paused);
     }
