@@ -541,6 +541,9 @@ components:
             share: {description: Of the budget. It is 0 on a day without estimates., type: number}
             by: {type: array, items: {type: string}}
         rollups: {type: array, items: {$ref: "#/components/schemas/KeyNoise"}}
+        known_keys:
+          description: Whether keys that were public before the day, such as the day before's, are listed below the thresholds and the floor.
+          type: boolean
         cap_rule_version: {description: A day keeps the rules that it began with., type: integer}
         estimator_version: {type: integer}
         lateness_seconds: {type: integer}

@@ -29,6 +29,7 @@ class ArchitectureTest {
                     "ledger",
                     "shuffle",
                     "raft",
+                    "catalogue",
                     "admin",
                     "view",
                     "store",

@@ -107,6 +107,11 @@ public record Calibration(
         return floors.get(keyIndex) + mostOnOneKey(keyIndex) + (long) Math.ceil(deviations * stddev(keyIndex, minute));
     }
 
+    /** The same for one of the {@link KnownKeys}, in a minute in which they are tested. */
+    public long knownKeyThreshold(int keyIndex, int minute, double deviations) {
+        return Math.max(1, (long) Math.ceil(deviations * stddev(keyIndex, minute)));
+    }
+
     /** The most that one listener can add to one key, which listing must allow for. */
     int mostOnOneKey(int keyIndex) {
         Caps caps = parameters.capsOf(keyIndex);

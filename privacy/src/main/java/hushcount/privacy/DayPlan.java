@@ -3,10 +3,24 @@ package hushcount.privacy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import javax.crypto.Mac;
+import org.jspecify.annotations.Nullable;
 
-/** All that decides a day's published values, given its exact counts. {@code day} counts days since the epoch. */
-public record DayPlan(int day, Calibration calibration, DaySecret secret) {
+/**
+ * All that decides a day's published values, given its exact counts.
+ *
+ * @param day since the epoch
+ * @param knownKeys the hash of the file of its {@link KnownKeys}; null if it has none
+ */
+public record DayPlan(
+        int day,
+        Calibration calibration,
+        DaySecret secret,
+        @Nullable String knownKeys) {
     private static final byte FINGERPRINT_DOMAIN = 'F';
+
+    public DayPlan(int day, Calibration calibration, DaySecret secret) {
+        this(day, calibration, secret, null);
+    }
 
     /** Differs between plans that would publish differently, and says nothing about the secret. */
     public long fingerprint() {
@@ -42,6 +56,9 @@ public record DayPlan(int day, Calibration calibration, DaySecret secret) {
                 numbers.putInt(own.points()).putInt(own.perKey());
                 names.append(' ').append(own.repeats()).append(own.selfSet() ? " paced" : "");
             }
+        }
+        if (knownKeys != null) {
+            names.append(" known ").append(knownKeys);
         }
         Mac mac = secret.mac();
         mac.update(numbers.flip());

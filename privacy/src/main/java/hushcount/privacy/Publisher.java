@@ -129,6 +129,15 @@ public final class Publisher {
         return bar - 1;
     }
 
+    /**
+     * The least exact count, perhaps negative, with which one of the {@link KnownKeys} passes its test at this minute. So
+     * the outcome follows from the published count alone. It is as secret as the noise.
+     */
+    public long knownKeyBar(byte[] key, int minute, double deviations) {
+        return calibration.knownKeyThreshold(KeyCodec.keyIndex(key, 0), minute, deviations)
+                - publish(key, 0, key.length, minute, 0);
+    }
+
     /** Fills {@link #nodes} level by level with those above a range of minutes, and returns their number. */
     private int findNodes(int first, int last) {
         Objects.checkFromToIndex(first, last + 1, Tree.MINUTES);

@@ -35,6 +35,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,7 +68,8 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
                         new DayPlan(Minutes.day(MIDNIGHT) + day, calibration, DaySecret.generate(new SecureRandom())))
                 .toList();
         controller = new StandInController(viewOf(null));
-        service = new CounterService(Environment.SYSTEM, genesis, directory, controller, this, this, copier, metrics);
+        service = new CounterService(
+                Environment.SYSTEM, genesis, directory, controller, this, this, copier, _ -> Optional.empty(), metrics);
     }
 
     CounterService service() {
@@ -118,7 +120,8 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
         service.close();
         pulls.clear();
         metrics = new PrometheusRegistry();
-        service = new CounterService(Environment.SYSTEM, genesis, directory, controller, this, this, copier, metrics);
+        service = new CounterService(
+                Environment.SYSTEM, genesis, directory, controller, this, this, copier, _ -> Optional.empty(), metrics);
         awaitSaved();
     }
 

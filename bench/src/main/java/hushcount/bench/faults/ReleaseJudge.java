@@ -13,6 +13,7 @@ import hushcount.bench.faults.History.Order;
 import hushcount.bench.faults.History.Row;
 import hushcount.bench.faults.History.Selection;
 import hushcount.bench.faults.Rules.Kind;
+import hushcount.privacy.KnownKeys;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -114,7 +115,11 @@ final class ReleaseJudge {
         boolean opensDay = row.minute() % DAY_MINUTES == 0;
         Row before = opensDay ? null : find(row.minute() - 1, row.key());
         boolean newlyListed = row.listed() && (opensDay || (before != null && !before.listed()));
-        if ((row.listed() && most < kind.floor()) || (newlyListed && row.count() < kind.leastThreshold())) {
+        boolean mayBeKnown = rules.knownKeys()
+                && (!newlyListed
+                        || (KnownKeys.nextTest(row.minute()) == row.minute() && row.count() >= 2 * row.stddev()));
+        if (!mayBeKnown
+                && ((row.listed() && most < kind.floor()) || (newlyListed && row.count() < kind.leastThreshold()))) {
             findings.add(P5_BUDGET, "listed though too small: " + describe(row));
         }
         if (!row.listed() && least >= kind.floor() && (shown ? row.count() : least - noise) >= kind.mostThreshold()) {

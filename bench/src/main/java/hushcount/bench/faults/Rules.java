@@ -28,6 +28,7 @@ record Rules(
         long latenessMillis,
         long earlinessMillis,
         boolean hidesUnlisted,
+        boolean knownKeys,
         boolean estimates,
         List<Kind> kinds) {
     static final int LEVELS = 12;
@@ -96,6 +97,7 @@ record Rules(
                 privacy.required("lateness_seconds").asLong() * 1000,
                 privacy.required("earliness_seconds").asLong() * 1000,
                 parameters.lookups() == Lookups.LISTED,
+                privacy.required("known_keys").asBoolean(),
                 parameters.estimation().enabled(),
                 kinds);
     }

@@ -62,7 +62,7 @@ class JudgeTest {
     private static final Keys KEYS = new Keys(EXACT.kinds(), "run");
 
     private static Rules rules(List<Double> overlaps, Kind... kinds) {
-        return new Rules(5, overlaps, 600_000, 120_000, false, true, List.of(kinds));
+        return new Rules(5, overlaps, 600_000, 120_000, false, false, true, List.of(kinds));
     }
 
     private static Row row(int minute, int key, long count, double stddev, boolean listed) {
@@ -294,6 +294,7 @@ class JudgeTest {
                 600_000,
                 120_000,
                 false,
+                false,
                 true,
                 List.of(new Kind(KEY, 1, points, 2, paced, 1, 0, 0, 2, 2)));
         Story story = new Story().pastMidnight().oneEach(7, counted);
@@ -310,6 +311,7 @@ class JudgeTest {
                 spaced ? Rules.spaced(Collections.nCopies(Rules.LEVELS, 1.0 / 12)) : Rules.SQUARED,
                 600_000,
                 120_000,
+                false,
                 false,
                 true,
                 List.of(new Kind(KEY, 1, 2_000, 2, false, 1, 0, 0, 2, 2)));

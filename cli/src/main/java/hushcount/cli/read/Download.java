@@ -16,8 +16,10 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Fetches the listed rows of whole releases. A null minute means the latest. */
 public final class Download {
@@ -44,12 +46,13 @@ public final class Download {
         api.copy(question.with("with_minute", true).at("/v1/releases/" + name + "/counts"), out);
     }
 
-    public boolean hasRows(Instant minute) {
+    /** The listed row with the largest count, if there is one. */
+    public Optional<JsonNode> largestRow(Instant minute) {
         String top = question.with("format", "json")
                 .with("minute", minute)
                 .with("n", 1)
                 .at("/v1/top");
-        return !api.read(top).require().required("rows").isEmpty();
+        return api.read(top).require().required("rows").valueStream().findFirst();
     }
 
     /** Returns the file, which is named after the minute. */

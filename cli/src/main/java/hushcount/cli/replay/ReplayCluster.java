@@ -26,6 +26,9 @@ final class ReplayCluster implements AutoCloseable {
 
     private static final long EVENTS_WORTH_OPTIMIZING = 2_000_000;
 
+    /** Noise alone can list a known key. It takes one of them to so many standard deviations on one day in 10¹⁶. */
+    private static final double BEYOND_NOISE = 10;
+
     private final LocalCluster cluster;
     private final List<KeySpec> keys;
     private final CompletableFuture<Void> failure;
@@ -97,12 +100,18 @@ final class ReplayCluster implements AutoCloseable {
         new ReleaseWalk(api(), start(firstMinute), sink).follow(start(lastMinute));
     }
 
-    /** A key stays listed until midnight, so the day's last release tells. It must be published. */
+    /**
+     * Whether a day lists a key that a day without events would not. A key stays listed until midnight, so the last
+     * release tells. It must be published.
+     */
     boolean listsAKey(int day) {
         Instant release = start(Minutes.lastOf(day));
+        boolean knownKeys = privacyOf(day).required("known_keys").asBoolean();
         return keys.stream()
-                .anyMatch(key ->
-                        Download.ofKey(api(), key.fields(), RowFormat.JSON).hasRows(release));
+                .flatMap(key -> Download.ofKey(api(), key.fields(), RowFormat.JSON).largestRow(release).stream())
+                .anyMatch(row -> !knownKeys
+                        || row.required("count").asLong()
+                                >= BEYOND_NOISE * row.required("stddev").asDouble());
     }
 
     /** The day's budget, caps and noise. */

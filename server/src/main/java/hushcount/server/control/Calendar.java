@@ -1,10 +1,7 @@
 package hushcount.server.control;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
-import hushcount.privacy.DaySecret;
-import hushcount.privacy.Parameters;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.settings.Settings;
@@ -19,7 +16,7 @@ import hushcount.server.view.View;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** The life of a cluster's days: creation, frozen plans, publication, and the two ways in which a day can end. */
@@ -56,18 +53,17 @@ final class Calendar {
     /**
      * Freezes the next day's plan once that day is at most an hour away.
      *
-     * @param chosen the day's parameters; empty if they are not known yet
+     * @param plans gives the plan of a day; empty if it is not ready yet
      */
     static Optional<ControllerState> freeze(
-            ControllerState state, long nowMillis, Supplier<Optional<Parameters>> chosen, Supplier<DaySecret> secrets) {
+            ControllerState state, long nowMillis, IntFunction<Optional<DayPlan>> plans) {
         int number = firstUnfrozenDay(state);
         // A hold ends every day that has a plan, and tomorrow can still be spared.
         long ahead = state.progress().holds().isEmpty() ? FREEZE_AHEAD_MILLIS : 0;
         if (nowMillis < Minutes.startMillis(Minutes.firstOf(number)) - ahead) {
             return Optional.empty();
         }
-        return chosen.get()
-                .map(parameters -> add(state, new DayPlan(number, Calibration.of(parameters), secrets.get())));
+        return plans.apply(number).map(plan -> add(state, plan));
     }
 
     private static ControllerState add(ControllerState state, DayPlan plan) {
@@ -132,7 +128,8 @@ final class Calendar {
                 days.firstRetainedDay(),
                 days.days(),
                 days.expired(),
-                days.unrecordedDays());
+                days.unrecordedDays(),
+                days.catalogue());
         return Optional.of(
                 new ControllerState(new View(version, topology, schedule, progress), state.policy(), state.audit()));
     }
@@ -195,7 +192,8 @@ final class Calendar {
                 firstRetained,
                 days,
                 old.expiredBefore(firstRetained),
-                old.unrecordedDays()));
+                old.unrecordedDays(),
+                old.catalogue()));
     }
 
     private static Day close(Day day, View view) {

@@ -3,13 +3,18 @@ package hushcount.server.control;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
+import hushcount.privacy.Parameters;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
+import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.control.ControllerState.AuditEntry;
 import hushcount.server.control.Protocol.Heartbeat;
 import hushcount.server.control.Protocol.Outcome;
+import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
@@ -63,12 +68,14 @@ final class ControllerLeader {
             ViewBoard board,
             ClusterClock clock,
             SurvivorCheck survivorCheck,
-            CounterReader counters) {}
+            CounterReader counters,
+            SharedFiles files) {}
 
     private final Environment env;
     private final Office office;
     private final NodeReports nodeReports = new NodeReports();
     private final CapPlanner caps;
+    private final KnownKeysPlanner knownKeys;
     private ControllerState state;
     private int witnessedMinute = -1;
     private long planAtMillis;
@@ -85,6 +92,8 @@ final class ControllerLeader {
         this.env = env;
         this.office = office;
         caps = new CapPlanner(env, office.counters(), nodeReports);
+        knownKeys = new KnownKeysPlanner(
+                env, new KeyHasher(office.genesis().countKey()), office.counters(), office.files());
         listedMillis = steadyMillis();
         lastOnTimeMillis = steadyMillis();
         await(office.replica().readBarrier());
@@ -124,11 +133,7 @@ final class ControllerLeader {
             lastOnTimeMillis = steadyMillis();
         }
         if (now.isPresent()) {
-            commit(Calendar.freeze(
-                    state,
-                    now.getAsLong(),
-                    () -> caps.next(state, now.getAsLong()),
-                    () -> DaySecret.generate(env.secureRandom())));
+            commit(Calendar.freeze(state, now.getAsLong(), day -> planOf(day, now.getAsLong())));
         }
         long awaitedMillis = Math.max(lagMillis(now), steadyMillis() - lastOnTimeMillis);
         boolean releasing = lagMillis(now) >= 0 && awaitedMillis < RELEASE_FIRST_MILLIS;
@@ -197,6 +202,14 @@ final class ControllerLeader {
                 Json.MAPPER
                         .writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
                         .valueToTree(decision.answer()));
+    }
+
+    private Optional<DayPlan> planOf(int day, long nowMillis) {
+        // Both are asked every time, so that their waits run side by side.
+        Optional<Parameters> parameters = caps.next(state, nowMillis);
+        Optional<KnownKeysPlanner.Choice> known = knownKeys.next(state, nowMillis);
+        return parameters.flatMap(chosen -> known.map(choice ->
+                new DayPlan(day, Calibration.of(chosen), DaySecret.generate(env.secureRandom()), choice.file())));
     }
 
     /** Producers wait for this, but each change goes to every node, and a flurry of them would hold up the release. */

@@ -3,6 +3,7 @@ package hushcount.server.control;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
+import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.control.Protocol.Heartbeat;
 import hushcount.server.control.Protocol.Order;
 import hushcount.server.counter.query.CounterReader;
@@ -60,6 +61,7 @@ public final class ControllerService implements AutoCloseable {
     private final ClusterClock clock;
     private final SurvivorCheck survivorCheck;
     private final CounterReader counters;
+    private final SharedFiles files;
     private final ControllerMachine machine = new ControllerMachine(this::eraseExpiredSecrets);
     private final ViewBoard board = new ViewBoard();
     private final HeartbeatInbox heartbeats = new HeartbeatInbox();
@@ -79,11 +81,13 @@ public final class ControllerService implements AutoCloseable {
             RosterKeeper rosters,
             ClusterClock wallClock,
             SurvivorCheck survivorCheck,
-            CounterReader counters) {
+            CounterReader counters,
+            SharedFiles files) {
         this.env = env;
         warnAtNanos = env.nanoTime() + FIRST_WARNING.toNanos();
         this.survivorCheck = survivorCheck;
         this.counters = counters;
+        this.files = files;
         this.genesis = genesis;
         this.peers = peers;
         this.raft = raft;
@@ -275,7 +279,8 @@ public final class ControllerService implements AutoCloseable {
         if (current == null || term != tenureTerm) {
             current = new ControllerLeader(
                     env,
-                    new ControllerLeader.Office(genesis, peers, local, machine, board, clock, survivorCheck, counters),
+                    new ControllerLeader.Office(
+                            genesis, peers, local, machine, board, clock, survivorCheck, counters, files),
                     rosters.current());
             tenureTerm = term;
             LOG.info("Leading the controller in term {}", term);

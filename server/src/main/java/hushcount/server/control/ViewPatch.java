@@ -162,7 +162,13 @@ record ViewPatch(
                 .filter(day -> !day.equals(before.get(day.number())))
                 .toList();
         return new Schedule(
-                now.version(), now.firstMinute(), now.firstRetainedDay(), changed, now.expired(), now.unrecordedDays());
+                now.version(),
+                now.firstMinute(),
+                now.firstRetainedDay(),
+                changed,
+                now.expired(),
+                now.unrecordedDays(),
+                now.catalogue());
     }
 
     private static Schedule merge(Schedule old, Schedule changes) {
@@ -176,6 +182,7 @@ record ViewPatch(
                 changes.firstRetainedDay(),
                 retained,
                 changes.expired(),
-                changes.unrecordedDays());
+                changes.unrecordedDays(),
+                changes.catalogue());
     }
 }

@@ -27,6 +27,7 @@ final class Copies implements AutoCloseable {
     private final Path root;
     private final String self;
     private final KeyHasher hasher;
+    private final ShardCopy.KnownKeySource knownKeys;
     private final Pages pages;
     private final OpenArchives openArchives = new OpenArchives();
     private final Map<Integer, ShardCopy> byShard = new ConcurrentSkipListMap<>();
@@ -36,7 +37,8 @@ final class Copies implements AutoCloseable {
 
     private boolean closed;
 
-    Copies(Environment env, Path root, String self, KeyHasher hasher) {
+    Copies(Environment env, Path root, String self, KeyHasher hasher, ShardCopy.KnownKeySource knownKeys) {
+        this.knownKeys = knownKeys;
         this.env = env;
         restoring = new Semaphore(env.processors());
         this.root = root;
@@ -70,7 +72,9 @@ final class Copies implements AutoCloseable {
             if (placements.get(shard).heldBy(self) && !byShard.containsKey(shard)) {
                 byShard.put(
                         shard,
-                        new ShardCopy(new ShardStore(shard, directory(shard), hasher, pages, openArchives, restoring)));
+                        new ShardCopy(
+                                new ShardStore(shard, directory(shard), hasher, pages, openArchives, restoring),
+                                knownKeys));
             }
         }
         // A controller that was rolled back may have forgotten a move or a whole shard, and this copy may be the last.

@@ -2,6 +2,8 @@ package hushcount.server.counter;
 
 import hushcount.env.Environment;
 import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.catalogue.KnownKeysFile;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.counter.copy.Backups;
 import hushcount.server.counter.copy.PeerFiles;
 import hushcount.server.counter.copy.ShardCopy;
@@ -43,10 +45,19 @@ public final class CounterService implements AutoCloseable {
             Peers peers,
             DeltaFeed feed,
             FileCopier copier,
+            LocalFiles files,
             PrometheusRegistry metrics) {
         KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
-        copies = new Copies(env, directory, peers.self(), hasher);
+        copies = new Copies(
+                env,
+                directory,
+                peers.self(),
+                hasher,
+                (day, shard) -> Optional.ofNullable(day.plan().knownKeys())
+                        .flatMap(files::content)
+                        .map(file -> KnownKeysFile.read(
+                                file, hash -> Genesis.counterShardOf(hash, day.counterShards()) == shard)));
         PeerFiles peerFiles = new PeerFiles(env, peers, copier, copies::get);
         driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
         checkpointer = new Checkpointer(env, copies, views, driver::wake);
@@ -71,6 +82,11 @@ public final class CounterService implements AutoCloseable {
         driver.start();
         checkpointer.start();
         maintenance.start();
+    }
+
+    /** To be called when a shared file has arrived, for which a minute may be waiting. */
+    public void wake() {
+        driver.wake();
     }
 
     public CounterReader reader() {

@@ -2,6 +2,7 @@ package hushcount.server.node;
 
 import hushcount.env.Environment;
 import hushcount.server.admin.NodeReport;
+import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.control.ControllerLink;
 import hushcount.server.control.ControllerService;
 import hushcount.server.control.LastKnownTokens;
@@ -53,6 +54,7 @@ public final class Services implements AutoCloseable {
     final LastKnownTokens tokens;
 
     public final DiskGuard disk;
+    public final SharedFiles files;
     public final ControllerLink link;
     public final LedgerService ledger;
     public final CounterService counter;
@@ -94,8 +96,10 @@ public final class Services implements AutoCloseable {
                     new LedgerService(env, genesis, data.resolve("ledger"), raft, anyCell, link, clock, disk, metrics));
             // Replicas must stop before the ledger frees the memory that they apply entries to.
             running.keep(raft);
+            files = running.keep(new SharedFiles(env, data.resolve("shared"), link, peers, copier));
             counter = running.keep(new CounterService(
-                    env, genesis, data.resolve("counter"), link, anyCell, ledger.feed(), copier, metrics));
+                    env, genesis, data.resolve("counter"), link, anyCell, ledger.feed(), copier, files, metrics));
+            files.onArrival(counter::wake);
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
             controller = running.keep(new ControllerService(
                     env,
@@ -105,7 +109,8 @@ public final class Services implements AutoCloseable {
                     rosters,
                     wallClock,
                     new SurvivorCheck(env, peers, link, ledger, counter),
-                    counter.reader()));
+                    counter.reader(),
+                    files));
             ingest = running.keep(new IngestService(env, genesis, directory, link, anyCell, ledger::ingest, metrics));
             tokens = new LastKnownTokens(directory.knownTokens(), genesis.tokens());
             Worker tokenSaver = running.keep(new Worker(env, "token-saver", this::saveTokens));

@@ -20,6 +20,8 @@ public final class PeerMethod {
     public static final int OPEN_FILES = 20;
     public static final int READ_FILE = 21;
     public static final int RELEASE_FILES = 22;
+    /** A shared file and a node that has it, answered once this node has synced a copy. */
+    public static final int KEEP_SHARED_FILE = 23;
 
     /** Which of a node's ledgers have reached a time. */
     public static final int LEDGER_TIME = 31;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The retained days and the frozen future ones, in order.
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
  * @param expired what the days that were deleted or lost have spent, which neither gives back
  * @param unrecordedDays in order, those that a lost history may have published under plans that are lost with it; none in
  *     stored format 1
+ * @param catalogue null until one is stored
  */
 public record Schedule(
         long version,
@@ -21,7 +23,8 @@ public record Schedule(
         int firstRetainedDay,
         List<Day> days,
         List<Spending> expired,
-        List<Integer> unrecordedDays) {
+        List<Integer> unrecordedDays,
+        @Nullable StoredCatalogue catalogue) {
     /** Days that follow each other under the same parameters. */
     public record Spending(int firstDay, int lastDay, Parameters parameters) {}
 
@@ -31,18 +34,22 @@ public record Schedule(
 
     /** One in which no day has expired. */
     public Schedule(long version, int firstMinute, int firstRetainedDay, List<Day> days) {
-        this(version, firstMinute, firstRetainedDay, days, List.of(), List.of());
+        this(version, firstMinute, firstRetainedDay, days, List.of(), List.of(), null);
     }
 
     /** The next version, with other days. */
     public Schedule withDays(int first, List<Day> changed) {
-        return new Schedule(version + 1, first, firstRetainedDay, changed, expired, unrecordedDays);
+        return new Schedule(version + 1, first, firstRetainedDay, changed, expired, unrecordedDays, catalogue);
     }
 
     /** The next version, with another account of the past. */
     public Schedule withPast(List<Spending> spent, IntStream unrecorded) {
         List<Integer> inOrder = unrecorded.distinct().sorted().boxed().toList();
-        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, spent, inOrder);
+        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, spent, inOrder, catalogue);
+    }
+
+    public Schedule with(StoredCatalogue stored) {
+        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, stored);
     }
 
     /** The same version, with this number for the days that have none. */
@@ -51,7 +58,7 @@ public record Schedule(
             return this;
         }
         List<Day> numbered = days.stream().map(day -> day.orWith(shards)).toList();
-        return new Schedule(version, firstMinute, firstRetainedDay, numbered, expired, unrecordedDays);
+        return new Schedule(version, firstMinute, firstRetainedDay, numbered, expired, unrecordedDays, catalogue);
     }
 
     /** What all days have spent or will spend, on record or not. */

@@ -1,9 +1,11 @@
 package hushcount.server.view;
 
 import hushcount.formats.Minutes;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One consistent picture of the cluster. It may be old, but all that it says was once true. */
 public record View(long version, Topology topology, Schedule schedule, Progress progress) {
@@ -71,6 +73,20 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
                 .filter(day -> day.number() >= Minutes.day(topology.origin().firstMinute()))
                 .filter(day -> day.counterShards() <= counterShard)
                 .findFirst();
+    }
+
+    /** The ids of the files that every node needs: the known keys of days that may yet be counted, and the catalogue. */
+    public List<String> sharedFiles() {
+        Stream<String> knownKeys = schedule.days().reversed().stream()
+                .takeWhile(day -> mayBeCounted(day.number()))
+                .flatMap(day -> Stream.ofNullable(day.plan().knownKeys()));
+        return Stream.concat(knownKeys, Stream.ofNullable(schedule.catalogue()).map(StoredCatalogue::file))
+                .toList();
+    }
+
+    /** False once the counters hold all of a day durably, so that a copy which lacks it must take it from them. */
+    public boolean mayBeCounted(int day) {
+        return day >= Minutes.day(progress.durableMinute());
     }
 
     /** The newest publication of a retained day, if it has one. */

@@ -165,6 +165,7 @@ class ControllerLeaderTest implements Peers {
                                 PaperCluster.START.toEpochMilli(),
                                 () -> replica.machine.state().progress()),
                         null,
+                        null,
                         null),
                 roster);
     }

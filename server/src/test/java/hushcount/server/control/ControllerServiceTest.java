@@ -62,6 +62,7 @@ class ControllerServiceTest {
                 rosters,
                 _ -> OptionalLong.empty(),
                 null,
+                null,
                 null)) {
             Eventually.await("a second step", () -> replica.polls.get() > 1);
         }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.NodeReport;
@@ -82,8 +84,10 @@ final class PaperCluster {
         Calendar.freeze(
                         state,
                         nowMillis,
-                        () -> Optional.of(state.policy().settings().privacy()),
-                        () -> DaySecret.generate(new SecureRandom()))
+                        day -> Optional.of(new DayPlan(
+                                day,
+                                Calibration.of(state.policy().settings().privacy()),
+                                DaySecret.generate(new SecureRandom()))))
                 .ifPresent(next -> {
                     commit(next);
                     freeze(nowMillis);

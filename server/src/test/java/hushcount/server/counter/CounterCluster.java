@@ -6,6 +6,8 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.catalogue.KnownKey;
+import hushcount.server.catalogue.KnownKeysFile;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.identity.Genesis;
@@ -27,6 +29,9 @@ import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import hushcount.wire.HashRange;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +41,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** Real counters with real files, between scripted ledgers and a controller that the test's thread plays. */
@@ -56,12 +62,14 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     private final Map<Integer, Reference> references = new TreeMap<>();
     private final Map<Integer, Day> days = new TreeMap<>();
     private final Map<String, Running> running = new TreeMap<>();
+    private final Map<String, MemorySegment> sharedFiles = new ConcurrentHashMap<>();
     private Placement placement;
     private Origin origin;
     private Publication published;
     private int nextMinute;
     private int firstRetainedDay;
     private int shards = SHARDS;
+    private int durableMinute;
 
     private record Running(CounterService service, FileCopier copier) {}
 
@@ -85,7 +93,15 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         Peers peers = network.join(node);
         FileCopier copier = new FileCopier(Environment.SYSTEM, peers);
         var service = new CounterService(
-                Environment.SYSTEM, GENESIS, directory(node), this, peers, feed, copier, new PrometheusRegistry());
+                Environment.SYSTEM,
+                GENESIS,
+                directory(node),
+                this,
+                peers,
+                feed,
+                copier,
+                id -> Optional.ofNullable(sharedFiles.get(node + "/" + id)),
+                new PrometheusRegistry());
         running.put(node, new Running(service, copier));
     }
 
@@ -176,6 +192,11 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         ledgers.trimThrough(nextMinute - 1);
     }
 
+    void declareDurable() {
+        durableMinute = nextMinute - 1;
+        announce();
+    }
+
     void abandonDay() {
         closeDay(Minutes.day(nextMinute));
         beginAt(Minutes.firstOf(Minutes.day(nextMinute) + 1), 100);
@@ -198,6 +219,23 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         firstRetainedDay = day;
         days.keySet().removeIf(number -> number < day);
         announce();
+    }
+
+    /** Gives a day that has not begun these known keys, whose file no node has yet. */
+    void plan(int day, List<KnownKey> knownKeys) throws IOException {
+        try (var file = new KnownKeysFile.Writer(root.resolve("known-" + day))) {
+            knownKeys.forEach(key -> file.add(new KeyHasher(KEY).hash(key.bytes()), key.bytes(), key.deviations()));
+        }
+        references.put(
+                day,
+                new Reference(day, references.get(day).plan.calibration().parameters(), "known-" + day, knownKeys));
+        replacePlan(references.get(day));
+    }
+
+    void deliverKnownKeys(String node, int day) throws IOException {
+        sharedFiles.put(
+                node + "/known-" + day, MemorySegment.ofArray(Files.readAllBytes(root.resolve("known-" + day))));
+        service(node).wake();
     }
 
     void replacePlan(Reference other) {
@@ -263,6 +301,6 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
                 version,
                 new Topology(version, roster, origin, List.of(), Collections.nCopies(shards, placement), List.of()),
                 new Schedule(version, MIDNIGHT, firstRetainedDay, List.copyOf(days.values())),
-                new Progress(published, nextMinute, 0, 1, 0)));
+                new Progress(published, nextMinute, durableMinute, 1, 0)));
     }
 }

@@ -7,6 +7,7 @@ import hushcount.privacy.DaySecret;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
+import hushcount.server.catalogue.KnownKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -20,8 +21,18 @@ public final class Reference {
     private final long[] thresholds = new long[Minutes.PER_DAY];
     private final NavigableMap<byte[], long[]> exact = new TreeMap<>(Arrays::compareUnsigned);
 
+    private final NavigableMap<byte[], Float> known = new TreeMap<>(Arrays::compareUnsigned);
+
     public Reference(int day, Parameters parameters) {
-        plan = new DayPlan(day, Calibration.of(parameters), new DaySecret("%064x".formatted(day)));
+        this(day, parameters, null, List.of());
+    }
+
+    Reference(int day, Parameters parameters, String knownKeysFile, List<KnownKey> knownKeys) {
+        plan = new DayPlan(day, Calibration.of(parameters), new DaySecret("%064x".formatted(day)), knownKeysFile);
+        for (KnownKey key : knownKeys) {
+            known.merge(key.bytes(), key.deviations(), Math::min);
+            add(key.bytes(), 0, 0);
+        }
         publisher = new Publisher(plan);
         Arrays.setAll(thresholds, minute -> plan.calibration().threshold(0, minute));
     }
@@ -61,7 +72,10 @@ public final class Reference {
         Calibration calibration = plan.calibration();
         int minute = 0;
         while (minute < Minutes.PER_DAY
-                && (counts[minute] < calibration.floor(0) || published[minute] < thresholds[minute])) {
+                && (counts[minute] < calibration.floor(0) || published[minute] < thresholds[minute])
+                && !(minute % 32 == 31
+                        && published[minute]
+                                >= known.getOrDefault(key, Float.MAX_VALUE) * calibration.stddev(0, minute))) {
             minute++;
         }
         return minute;

@@ -105,7 +105,8 @@ final class StagedController extends StagedViews implements ControllerClient {
                                 .filter(day -> day.number() >= firstRetainedDay)
                                 .toList(),
                         new Schedule(version, FIRST, 0, days).expiredBefore(firstRetainedDay),
-                        unrecordedDays),
+                        unrecordedDays,
+                        null),
                 new Progress(
                         published < FIRST ? null : new Publication(published, List.of()),
                         published + 1,

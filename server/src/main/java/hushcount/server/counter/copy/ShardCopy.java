@@ -2,6 +2,7 @@ package hushcount.server.counter.copy;
 
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.copy.Recovery.Start;
 import hushcount.server.counter.file.MinuteStamp;
 import hushcount.server.counter.tally.DayTally;
@@ -11,6 +12,7 @@ import hushcount.server.shuffle.feed.DeltaFeed.DeadEnd;
 import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
 import hushcount.server.shuffle.feed.DeltaFeed.Outcome;
 import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -41,6 +43,7 @@ public final class ShardCopy {
     private static final int MOST_LIVE_DAYS = 3;
 
     private final ShardStore store;
+    private final KnownKeySource knownKeys;
     private final Faults faults = new Faults();
     private @Nullable Remedy ordered = Remedy.RELOAD;
     private @Nullable Start start;
@@ -57,7 +60,14 @@ public final class ShardCopy {
         FETCH
     }
 
-    public ShardCopy(ShardStore store) {
+    /** A shard's part of a day's known keys. It must not block. */
+    public interface KnownKeySource {
+        /** Empty until their file has reached this node. */
+        Optional<List<KnownKey>> of(Day day, int shard);
+    }
+
+    public ShardCopy(ShardStore store, KnownKeySource knownKeys) {
+        this.knownKeys = knownKeys;
         this.store = store;
     }
 
@@ -93,6 +103,7 @@ public final class ShardCopy {
         int before = closedMinute();
         guarded(view, () -> {
             while (ordered == null && follow(view) && ordered == null) {
+                giveKnownKeys(view);
                 closeMinutes(view, mostUnsavedBytes);
                 if (!compare(view)) {
                     break;
@@ -231,6 +242,20 @@ public final class ShardCopy {
                 counting = store.begin(Plan.of(planned.plan()), origin, next.minute(), position);
                 start = null;
             });
+        }
+    }
+
+    private void giveKnownKeys(View view) {
+        LiveDay day = Objects.requireNonNull(counting);
+        int number = day.identity().day();
+        if (day.get(DayTally::lacksKnownKeys)) {
+            Optional<List<KnownKey>> keys =
+                    view.schedule().day(number).flatMap(planned -> knownKeys.of(planned, store.shard()));
+            if (keys.isPresent()) {
+                day.change(tally -> tally.addKnownKeys(keys.get()));
+            } else if (!view.mayBeCounted(number)) {
+                ordered = faults.trimmed(closedMinute() + 1);
+            }
         }
     }
 

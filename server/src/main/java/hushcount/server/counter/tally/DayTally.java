@@ -1,6 +1,8 @@
 package hushcount.server.counter.tally;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.KnownKeys;
+import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DayContents;
@@ -132,10 +134,22 @@ public final class DayTally implements AutoCloseable {
         }
     }
 
+    /** Whether the plan has known keys that are yet to be given. No minute in which they are tested closes without them. */
+    public boolean lacksKnownKeys() {
+        return isCounting() && open.lacksKnownKeys();
+    }
+
+    /** Takes the shard's part of them. */
+    public void addKnownKeys(List<KnownKey> known) {
+        open.addKnownKeys(known);
+    }
+
     /** Closes the open minute if every ledger has sealed it. */
     public boolean closeMinute() {
         int minute = open.minute();
-        if (!isCounting() || !streams.unsealed().isEmpty()) {
+        if (!isCounting()
+                || !streams.unsealed().isEmpty()
+                || (lacksKnownKeys() && KnownKeys.nextTest(minute) == minute)) {
             return false;
         }
         writeRun();

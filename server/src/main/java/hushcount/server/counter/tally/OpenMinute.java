@@ -2,6 +2,8 @@ package hushcount.server.counter.tally;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.KnownKeys;
+import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.KeyHasher;
@@ -16,6 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Adds rows to the counts, lists keys at the minute's end, and then writes down what changed. */
 final class OpenMinute {
@@ -26,6 +29,11 @@ final class OpenMinute {
     private final KeyTable keys;
     private final Entries entries;
     private final Candidates candidates;
+
+    /** The ordinals of all that is listed. A known key is a candidate too, and only its first listing counts. */
+    private final BitSet listedToday = new BitSet();
+
+    private @Nullable KnownKeyTests knownKeys;
     private final long lowestFloor;
     private final long highestFloor;
 
@@ -62,13 +70,21 @@ final class OpenMinute {
         return minute;
     }
 
+    boolean lacksKnownKeys() {
+        return plan.dayPlan().knownKeys() != null && knownKeys == null;
+    }
+
+    void addKnownKeys(List<KnownKey> known) {
+        knownKeys = new KnownKeyTests(plan, hasher, keys, known);
+    }
+
     /** Takes the keys and counts that a log had reached, and audits it. */
     void restore(DayContents log) {
         int keyCount = log.commit().keyCount();
-        BitSet listed = Audit.run(log, hasher, (batch, counts) -> keys.restore(batch, counts, keyCount));
+        listedToday.or(Audit.run(log, hasher, (batch, counts) -> keys.restore(batch, counts, keyCount)));
         for (Section section : log.sections(Kind.CANDIDATES)) {
             Listings.read(section, (_, ordinal, bytes, offset, length) -> {
-                if (!listed.get(ordinal) && minute < Minutes.PER_DAY) {
+                if (!listedToday.get(ordinal) && minute < Minutes.PER_DAY) {
                     candidates.add(ordinal, bytes, offset, length, true);
                 }
             });
@@ -78,6 +94,7 @@ final class OpenMinute {
 
     void add(List<Slice> slices) {
         candidates.renew(minute);
+        prepareKnownKeys();
         RowBatch rows = ROWS.get();
         rows.clear();
         for (Slice slice : slices) {
@@ -96,21 +113,25 @@ final class OpenMinute {
         BitSet listed = new BitSet(0);
         ByteWriter listings = new ByteWriter(0);
         ByteWriter newCandidates = new ByteWriter(0);
+        prepareKnownKeys();
         makeRoomForBits();
+        Candidates.Visitor list = (ordinal, key) -> {
+            if (!listedToday.get(ordinal)) {
+                listedToday.set(ordinal);
+                listed.set(ordinal);
+                Listings.write(listings, minute, ordinal, key);
+                noteListing(ordinal);
+            }
+        };
         candidates.select(
                 minute,
                 changed,
                 ROWS.get(),
-                (ordinal, key) -> {
-                    Listings.write(listings, minute, ordinal, key);
-                    long entry = entries.at(ordinal);
-                    int isFirst = noteChange(ordinal);
-                    content += Digests.ofListing(weight(entry));
-                    changedSum += isFirst * weight(entry) * entries.count(entry);
-                    changedCount += isFirst;
-                    listed.set(ordinal);
-                },
+                list,
                 (ordinal, key) -> Listings.write(newCandidates, minute, ordinal, key));
+        if (knownKeys != null && KnownKeys.nextTest(minute) == minute) {
+            knownKeys.select(list);
+        }
         List<Section> sections = new ArrayList<>();
         if (listings.size() > 0) {
             sections.add(Section.of(Kind.LISTINGS, minute, minute, listings));
@@ -147,6 +168,20 @@ final class OpenMinute {
         Arrays.fill(changed, 0);
         changedCount = 0;
         changedSum = 0;
+    }
+
+    private void prepareKnownKeys() {
+        if (knownKeys != null) {
+            knownKeys.prepare(minute, listedToday);
+        }
+    }
+
+    private void noteListing(int ordinal) {
+        long entry = entries.at(ordinal);
+        int isFirst = noteChange(ordinal);
+        content += Digests.ofListing(weight(entry));
+        changedSum += isFirst * weight(entry) * entries.count(entry);
+        changedCount += isFirst;
     }
 
     private void count(RowBatch rows) {

@@ -1,0 +1,193 @@
+package hushcount.privacy;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses a day's known keys: those whose names are public before it starts. Naming one betrays no listener, so it is
+ * listed on its published count alone, at a threshold that only keeps poor rows out. The caller must give it nothing but
+ * published rows of an earlier day and a catalogue that was not made from plays, and must test every key, played or not.
+ *
+ * <p>An <i>item</i> is a value of one field, such as a track. A <i>market</i> is the rest of a key, such as a region.
+ */
+public final class KnownKeys {
+    /** In each of the four sets, for each of the parameters' keys. */
+    public static final int MOST_IN_SET = 1 << 18;
+
+    // Thresholds, in standard deviations of the noise. The surer a key is to grow, the sooner its rows are right.
+    private static final double LARGE_YESTERDAY = 5.5;
+    private static final double LISTED_YESTERDAY = 7.5;
+    private static final double UNLISTED_YESTERDAY = 8.5;
+
+    /** A key was large if it reached so many of its day's noise scales. */
+    private static final double LARGE_SCALES = 45;
+
+    /** How many new releases that nobody plays are listed in a day, on average. */
+    private static final double FALSE_RELEASES = 0.1;
+
+    /** Listed items in listed markets are nearly all tiny beyond this many for each listed key. */
+    private static final int CROSSINGS_PER_ROW = 8;
+
+    private static final int TESTS = Tree.MINUTES / Tree.ANCHOR_SPAN;
+
+    /** Receives keys in the encoding of the new day. One may come more than once, and its lowest threshold holds. */
+    public interface Sink {
+        void key(byte[] key, double deviations);
+    }
+
+    private record Row(List<String> values, long count, boolean large) {}
+
+    private record Ranked<T>(T value, double size) {}
+
+    private record Crossing(int item, int market, double size) {}
+
+    private final Parameters parameters;
+    private final String itemField;
+    /** By key index, the smallest first. */
+    private final List<PriorityQueue<Row>> rows;
+
+    public KnownKeys(Parameters parameters, String itemField) {
+        Require.that(canList(parameters), "these settings have no known keys");
+        this.parameters = parameters;
+        this.itemField = itemField;
+        rows = parameters.keys().stream()
+                .map(_ -> new PriorityQueue<>(Comparator.comparingLong(Row::count)))
+                .toList();
+    }
+
+    /**
+     * With {@code lookups = "listed"}, the usual threshold rests on analysts' knowing nothing of small keys' noise. An exact
+     * test has no threshold to lower.
+     */
+    public static boolean canList(Parameters parameters) {
+        return parameters.lookups() == Lookups.ANY && parameters.epsilon() < Parameters.EXACT_EPSILON;
+    }
+
+    /** The first minute of the day, from this one on, at which known keys are tested. Its noise is among the least. */
+    public static int nextTest(int minute) {
+        return minute | (Tree.ANCHOR_SPAN - 1);
+    }
+
+    /** Takes a listed row of the day before, which had that calibration. */
+    public void addListed(Calibration before, byte[] key, long count) {
+        int index = KeyCodec.keyIndex(key, 0);
+        List<String> fields = before.parameters().keys().get(index).fields();
+        for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
+            if (fieldsOf(keyIndex).equals(fields)) {
+                PriorityQueue<Row> kept = rows.get(keyIndex);
+                kept.add(new Row(KeyCodec.decode(key), count, count >= LARGE_SCALES * before.scale(index)));
+                if (kept.size() > MOST_IN_SET) {
+                    kept.remove();
+                }
+            }
+        }
+    }
+
+    /**
+     * Gives the keys of all four sets.
+     *
+     * @param releases the catalogue's items that come out about now
+     * @param catalogue all of its items; none if they are more than a set holds
+     */
+    public void choose(List<String> releases, List<String> catalogue, Sink sink) {
+        List<Ranked<String>> items = listedItems();
+        for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
+            for (Row row : rows.get(keyIndex)) {
+                sink.key(KeyCodec.encode(keyIndex, row.values), row.large ? LARGE_YESTERDAY : LISTED_YESTERDAY);
+            }
+            if (fieldsOf(keyIndex).contains(itemField)) {
+                List<Ranked<List<String>>> markets = listedMarkets(keyIndex);
+                cross(keyIndex, items, markets, sink);
+                List<String> newest = releases.subList(0, Math.min(releases.size(), MOST_IN_SET));
+                List<Ranked<List<String>>> first = largestThatFit(markets, newest);
+                double tests = Math.max(1.0, (double) TESTS * newest.size() * first.size());
+                inEach(keyIndex, newest, first, Normal.inverseTail(FALSE_RELEASES / tests), sink);
+                inEach(keyIndex, catalogue, largestThatFit(markets, catalogue), UNLISTED_YESTERDAY, sink);
+            }
+        }
+    }
+
+    private static <T> List<T> largestThatFit(List<T> markets, List<String> items) {
+        return markets.subList(0, Math.min(markets.size(), MOST_IN_SET / Math.max(1, items.size())));
+    }
+
+    private void inEach(
+            int keyIndex, List<String> items, List<Ranked<List<String>>> markets, double deviations, Sink sink) {
+        markets.forEach(market -> items.forEach(item -> sink.key(encode(keyIndex, item, market.value), deviations)));
+    }
+
+    /** Listed items in listed markets, in the order of the product of their sizes. */
+    private void cross(int keyIndex, List<Ranked<String>> items, List<Ranked<List<String>>> markets, Sink sink) {
+        PriorityQueue<Crossing> next =
+                new PriorityQueue<>(Comparator.comparingDouble(Crossing::size).reversed());
+        for (int market = 0; market < markets.size() && !items.isEmpty(); market++) {
+            next.add(new Crossing(0, market, items.getFirst().size * markets.get(market).size));
+        }
+        long listed = rows.stream().mapToLong(PriorityQueue::size).sum();
+        for (long left = Math.min(MOST_IN_SET, CROSSINGS_PER_ROW * listed); left > 0 && !next.isEmpty(); left--) {
+            Crossing largest = next.remove();
+            Ranked<List<String>> market = markets.get(largest.market);
+            sink.key(encode(keyIndex, items.get(largest.item).value, market.value), UNLISTED_YESTERDAY);
+            int item = largest.item + 1;
+            if (item < items.size()) {
+                next.add(new Crossing(item, largest.market, items.get(item).size * market.size));
+            }
+        }
+    }
+
+    /** Those of the main key and of every rollup. */
+    private List<Ranked<String>> listedItems() {
+        Map<String, Double> sizes = new HashMap<>();
+        for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
+            int position = fieldsOf(keyIndex).indexOf(itemField);
+            if (position >= 0) {
+                rows.get(keyIndex).forEach(row -> sizes.merge(row.values.get(position), sizeOf(row), Double::sum));
+            }
+        }
+        return largestFirst(sizes);
+    }
+
+    /** A key that is the item alone has one market, which needs no listing. */
+    private List<Ranked<List<String>>> listedMarkets(int keyIndex) {
+        int position = fieldsOf(keyIndex).indexOf(itemField);
+        Map<List<String>, Double> sizes = new HashMap<>();
+        if (fieldsOf(keyIndex).size() == 1) {
+            sizes.put(List.of(), 1.0);
+        }
+        for (Row row : rows.get(keyIndex)) {
+            List<String> market = IntStream.range(0, row.values.size())
+                    .filter(field -> field != position)
+                    .mapToObj(row.values::get)
+                    .toList();
+            sizes.merge(market, sizeOf(row), Double::sum);
+        }
+        return largestFirst(sizes);
+    }
+
+    /** A listed key's count can have fallen below zero since. */
+    private static double sizeOf(Row row) {
+        return Math.max(1.0, (double) row.count);
+    }
+
+    private static <T> List<Ranked<T>> largestFirst(Map<T, Double> sizes) {
+        return sizes.entrySet().stream()
+                .map(entry -> new Ranked<>(entry.getKey(), entry.getValue()))
+                .sorted(Comparator.comparingDouble(ranked -> -ranked.size))
+                .toList();
+    }
+
+    private byte[] encode(int keyIndex, String item, List<String> market) {
+        List<String> values = new ArrayList<>(market);
+        values.add(fieldsOf(keyIndex).indexOf(itemField), item);
+        return KeyCodec.encode(keyIndex, values);
+    }
+
+    private List<String> fieldsOf(int keyIndex) {
+        return parameters.keys().get(keyIndex).fields();
+    }
+}

@@ -1,0 +1,131 @@
+package hushcount.privacy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class KnownKeysTest {
+    private static final Parameters WITH_ROLLUPS = Parameters.of(
+            2,
+            1e-9,
+            Lookups.ANY,
+            Caps.DEFAULT,
+            List.of("track", "region"),
+            List.of(new KeySpec(List.of("track"), 0.2), new KeySpec(List.of("region"), 0.1)));
+    private static final Calibration USUAL = Calibration.of(Parameters.DEFAULT);
+
+    @Test
+    void theLargerAKeyWasTheLowerItsThreshold() {
+        KnownKeys known = new KnownKeys(Parameters.DEFAULT, "track");
+        known.addListed(USUAL, key(0, "hit", "US"), 50_000);
+        known.addListed(USUAL, key(0, "local", "DE"), 700);
+        Map<String, Double> chosen = choose(known, List.of("new"), List.of("old"));
+
+        assertThat(chosen)
+                .containsOnlyKeys(
+                        "0[hit, US]",
+                        "0[local, DE]",
+                        "0[hit, DE]",
+                        "0[local, US]",
+                        "0[new, US]",
+                        "0[new, DE]",
+                        "0[old, US]",
+                        "0[old, DE]");
+        assertThat(chosen.get("0[hit, US]")).isLessThan(chosen.get("0[local, DE]"));
+        assertThat(chosen.get("0[local, DE]")).isLessThan(chosen.get("0[hit, DE]"));
+        assertThat(chosen.values()).allMatch(deviations -> deviations < USUAL.anchorZ());
+    }
+
+    @Test
+    void releasesThatNobodyPlaysAreListedOnOneDayInTenHoweverManyThereAre() {
+        for (int releases : new int[] {1, 1000, 200_000}) {
+            KnownKeys known = new KnownKeys(Parameters.DEFAULT, "track");
+            known.addListed(USUAL, key(0, "hit", "US"), 50_000);
+            known.addListed(USUAL, key(0, "hit", "DE"), 900);
+            Map<String, Double> chosen = choose(
+                    known, IntStream.range(0, releases).mapToObj(i -> "new" + i).toList(), List.of());
+            chosen.keySet().removeIf(key -> key.contains("hit"));
+
+            assertThat(chosen).hasSizeLessThanOrEqualTo(KnownKeys.MOST_IN_SET).containsKey("0[new0, US]");
+            assertThat(45 * chosen.size() * Normal.tail(chosen.get("0[new0, US]")))
+                    .isCloseTo(0.1, within(1e-3));
+        }
+    }
+
+    @Test
+    void keysAreMatchedByTheirFieldsWhenTheSettingsChangeAndARollupsTracksAreKnownInEveryRegion() {
+        Calibration before = Calibration.of(Parameters.of(
+                2,
+                1e-9,
+                Lookups.ANY,
+                Caps.DEFAULT,
+                List.of("track"),
+                List.of(new KeySpec(List.of("track", "region"), 0.4), new KeySpec(List.of("type"), 0.1))));
+        KnownKeys known = new KnownKeys(WITH_ROLLUPS, "track");
+        known.addListed(before, key(0, "spread"), 2000);
+        known.addListed(before, key(1, "hit", "US"), 2000);
+        known.addListed(before, key(2, "skip"), 2000);
+
+        assertThat(choose(known, List.of("new"), List.of()))
+                .containsOnlyKeys("0[hit, US]", "0[spread, US]", "0[new, US]", "1[hit]", "1[spread]", "1[new]");
+    }
+
+    @Test
+    void crossingsAreBoundedAndTheLargestAreKept() {
+        KnownKeys known = new KnownKeys(Parameters.DEFAULT, "track");
+        IntStream.range(0, 100).forEach(i -> known.addListed(USUAL, key(0, "t" + i, "r" + i), 100_000 / (i + 1)));
+
+        assertThat(choose(known, List.of(), List.of()))
+                .hasSizeBetween(800, 900)
+                .containsKeys("0[t0, r99]", "0[t99, r0]", "0[t99, r99]")
+                .doesNotContainKey("0[t98, r99]");
+    }
+
+    @Test
+    void aKnownKeyPassesExactlyWhenItsPublishedCountReachesItsThreshold() {
+        Publisher publisher = new Publisher(new DayPlan(1, USUAL, new DaySecret("7".repeat(64))));
+        for (int i = 0; i < 200; i++) {
+            byte[] key = key(0, "t" + i, "US");
+            int minute = KnownKeys.nextTest(7 * i);
+            long bar = publisher.knownKeyBar(key, minute, 1.5);
+            assertThat(publisher.publish(key, 0, key.length, minute, bar))
+                    .isEqualTo((long) Math.ceil(1.5 * USUAL.stddev(0, minute)));
+        }
+    }
+
+    @Test
+    void plansWithOtherKnownKeysHaveOtherFingerprints() {
+        DaySecret secret = new DaySecret("7".repeat(64));
+        assertThat(List.of(
+                        new DayPlan(1, USUAL, secret).fingerprint(),
+                        new DayPlan(1, USUAL, secret, "a").fingerprint(),
+                        new DayPlan(1, USUAL, secret, "b").fingerprint()))
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void thereAreNoneWhereSmallKeysAreHidden() {
+        assertThat(KnownKeys.canList(Parameters.DEFAULT)).isTrue();
+        assertThat(KnownKeys.canList(Parameters.of(2, 1e-9, Lookups.LISTED, Caps.DEFAULT, List.of("track"), List.of())))
+                .isFalse();
+    }
+
+    private static Map<String, Double> choose(KnownKeys known, List<String> releases, List<String> catalogue) {
+        Map<String, Double> chosen = new HashMap<>();
+        known.choose(
+                releases,
+                catalogue,
+                (key, deviations) -> chosen.merge(
+                        KeyCodec.keyIndex(key, 0) + KeyCodec.decode(key).toString(), deviations, Math::min));
+        return chosen;
+    }
+
+    private static byte[] key(int keyIndex, String... values) {
+        return KeyCodec.encode(keyIndex, List.of(values));
+    }
+}

@@ -1,0 +1,168 @@
+package hushcount.server.catalogue;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hushcount.formats.Json;
+import hushcount.server.view.StoredCatalogue;
+import hushcount.server.view.View;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/**
+ * What the operator has said about the values of one key field, its <i>items</i>: as a rule, tracks. An item has a row for
+ * each of its artists. It is read in place, by any thread, so its size costs no heap.
+ *
+ * <p>The file has the rows, each with the item and then all {@link #DETAILS}. For the item and each column in use an index
+ * follows, of each row's hash of that cell above its offset, sorted. Then come the {@link Summary}, its length and the version.
+ */
+public final class Catalogue {
+    public static final String RELEASED = "released";
+    public static final List<String> DETAILS = List.of("title", "artist", "album", "label", RELEASED);
+    public static final Catalogue EMPTY = new Catalogue("", ByteBuffer.allocate(0), new Summary("", List.of(), 0), 0);
+
+    static final int VERSION = 1;
+
+    /** @param columns those of {@link #DETAILS} that some row fills */
+    record Summary(String field, List<String> columns, int rows) {}
+
+    /** One row. A cell that is not filled is empty text. */
+    public record Row(String item, List<String> details) {
+        public String get(String column) {
+            return details.get(DETAILS.indexOf(column));
+        }
+    }
+
+    private final String id;
+    private final ByteBuffer file;
+    private final Summary summary;
+    private final int firstIndex;
+
+    private Catalogue(String id, ByteBuffer file, Summary summary, int firstIndex) {
+        this.id = id;
+        this.file = file;
+        this.summary = summary;
+        this.firstIndex = firstIndex;
+    }
+
+    /** The view's catalogue, which may be {@link #EMPTY}, unless this node has no copy of it yet. */
+    public static Optional<Catalogue> of(View view, LocalFiles files) {
+        StoredCatalogue stored = view.schedule().catalogue();
+        return stored == null ? Optional.of(EMPTY) : of(stored.file(), files);
+    }
+
+    public static Optional<Catalogue> of(String id, LocalFiles files) {
+        return id.isEmpty() ? Optional.of(EMPTY) : files.content(id).map(content -> read(id, content));
+    }
+
+    private static Catalogue read(String id, MemorySegment content) {
+        ByteBuffer file = content.asByteBuffer();
+        int end = file.limit() - 2 * Integer.BYTES;
+        if (file.getInt(end + Integer.BYTES) != VERSION) {
+            throw new IllegalStateException("the catalogue needs a later hushcount");
+        }
+        byte[] json = new byte[file.getInt(end)];
+        file.get(end - json.length, json);
+        Summary summary = Json.read(json, Summary.class);
+        int indexBytes = (1 + summary.columns.size()) * summary.rows * Long.BYTES;
+        return new Catalogue(id, file, summary, end - json.length - indexBytes);
+    }
+
+    /** By which another node finds the same catalogue. */
+    public String id() {
+        return id;
+    }
+
+    /** The key field that it describes. */
+    public String field() {
+        return summary.field;
+    }
+
+    public List<String> columns() {
+        return summary.columns;
+    }
+
+    public int rows() {
+        return summary.rows;
+    }
+
+    /** In the order in which they were stored; none if the item is not here. */
+    public List<Row> rowsOf(String item) {
+        return find(0, 0, item).toList();
+    }
+
+    /** The rows with exactly this value in one of the {@link #DETAILS}, in the order in which they were stored. */
+    public Stream<Row> rowsWith(String column, String value) {
+        int index = summary.columns.indexOf(column);
+        return index < 0 ? Stream.empty() : find(1 + index, 1 + DETAILS.indexOf(column), value);
+    }
+
+    public Stream<String> itemsWith(String column, String value) {
+        return rowsWith(column, value).map(Row::item).distinct();
+    }
+
+    public Stream<String> items() {
+        return IntStream.range(0, rows())
+                .mapToObj(place -> new String(cell(file, (int) entry(0, place), 0), UTF_8))
+                .distinct();
+    }
+
+    private Stream<Row> find(int index, int cell, String value) {
+        int hash = hash(value.getBytes(UTF_8));
+        int low = 0;
+        for (int high = rows(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (hashAt(index, middle) < hash) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return IntStream.iterate(low, place -> place < rows() && hashAt(index, place) == hash, place -> place + 1)
+                .mapToObj(place -> rowAt((int) entry(index, place)))
+                .filter(row -> value.equals(cell == 0 ? row.item : row.details.get(cell - 1)));
+    }
+
+    private int hashAt(int index, int place) {
+        return (int) (entry(index, place) >> Integer.SIZE);
+    }
+
+    private long entry(int index, int place) {
+        return file.getLong(firstIndex + (index * rows() + place) * Long.BYTES);
+    }
+
+    private Row rowAt(int offset) {
+        List<String> cells = new ArrayList<>(1 + DETAILS.size());
+        for (int at = offset; cells.size() <= DETAILS.size(); at = skip(file, at, 1)) {
+            cells.add(new String(cell(file, at, 0), UTF_8));
+        }
+        return new Row(cells.getFirst(), cells.subList(1, cells.size()));
+    }
+
+    /** A cell is its length, in two bytes, and its UTF-8. */
+    static byte[] cell(ByteBuffer file, int row, int cell) {
+        int at = skip(file, row, cell);
+        byte[] text = new byte[file.getChar(at)];
+        file.get(at + Character.BYTES, text);
+        return text;
+    }
+
+    static int skip(ByteBuffer file, int offset, int cells) {
+        int at = offset;
+        for (int skipped = 0; skipped < cells; skipped++) {
+            at += Character.BYTES + file.getChar(at);
+        }
+        return at;
+    }
+
+    static int hash(byte[] text) {
+        CRC32C crc = new CRC32C();
+        crc.update(text);
+        return (int) crc.getValue();
+    }
+}

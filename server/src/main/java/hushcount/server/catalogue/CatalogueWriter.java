@@ -1,0 +1,85 @@
+package hushcount.server.catalogue;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hushcount.formats.Json;
+import hushcount.server.admin.Refusal;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** Writes the file of a {@link Catalogue}. Rows stream to the disk, and only {@link #finish} takes heap: 8 bytes a row. */
+public final class CatalogueWriter implements Closeable {
+    public static final int MOST_MEBIBYTES = 2000;
+    private static final int CELLS = 1 + Catalogue.DETAILS.size();
+
+    private final Path path;
+    private final String field;
+    private final DataOutputStream out;
+    private final BitSet filled = new BitSet();
+    private int rows;
+
+    public CatalogueWriter(Path path, String field) throws IOException {
+        this.path = path;
+        this.field = field;
+        out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(path), 1 << 16));
+        filled.set(0);
+    }
+
+    /** Takes the item, and then each of {@link Catalogue#DETAILS} or empty text. */
+    public void add(List<String> cells) throws IOException {
+        for (int cell = 0; cell < CELLS; cell++) {
+            byte[] text = cells.get(cell).getBytes(UTF_8);
+            out.writeChar(text.length);
+            out.write(text);
+            filled.set(cell, filled.get(cell) || text.length > 0);
+        }
+        rows++;
+        if (out.size() + (long) rows * filled.cardinality() * Long.BYTES > (long) MOST_MEBIBYTES << 20) {
+            throw new Refusal(413, "A catalogue takes at most 2,000 MiB: its text, and about 60 bytes a row.");
+        }
+    }
+
+    public int rows() {
+        return rows;
+    }
+
+    public List<String> columns() {
+        return filled.stream()
+                .skip(1)
+                .mapToObj(cell -> Catalogue.DETAILS.get(cell - 1))
+                .toList();
+    }
+
+    public void finish() throws IOException {
+        out.flush();
+        ByteBuffer written = SharedFiles.map(path).asByteBuffer();
+        long[] index = new long[rows];
+        for (int cell : filled.stream().toArray()) {
+            for (int row = 0, at = 0; row < rows; row++, at = Catalogue.skip(written, at, CELLS)) {
+                index[row] = (long) Catalogue.hash(Catalogue.cell(written, at, cell)) << Integer.SIZE | at;
+            }
+            Arrays.sort(index);
+            for (long entry : index) {
+                out.writeLong(entry);
+            }
+        }
+        byte[] summary = Json.write(new Catalogue.Summary(field, columns(), rows));
+        out.write(summary);
+        out.writeInt(summary.length);
+        out.writeInt(Catalogue.VERSION);
+        out.flush();
+    }
+
+    @Override
+    public void close() throws IOException {
+        out.close();
+    }
+}

@@ -1,0 +1,196 @@
+package hushcount.server.control;
+
+import hushcount.env.Environment;
+import hushcount.formats.Minutes;
+import hushcount.privacy.Activity;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.KnownKeys;
+import hushcount.privacy.Parameters;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.catalogue.KnownKeysFile;
+import hushcount.server.catalogue.SharedFiles;
+import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.query.CounterReader;
+import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.counter.query.Page;
+import hushcount.server.view.Day;
+import hushcount.server.view.StoredCatalogue;
+import hushcount.server.view.View;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the next plan's {@link KnownKeys} to a shared file. They come from the day before's release of 22:55, read as an
+ * analyst would, and from the catalogue. One for each term, on its thread. It never blocks.
+ */
+final class KnownKeysPlanner {
+    private static final Logger LOG = LoggerFactory.getLogger(KnownKeysPlanner.class);
+
+    /** A day cannot take events without its plan, so it goes without known keys if they stall for this long. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /** Until the day before's last minutes, a draft that is under way may take longer. */
+    private static final int HURRIED_MINUTES = 10;
+
+    private static final Duration BETWEEN_TRIES = Duration.ofMillis(500);
+
+    /** A release date is a local one, and most releases have had their rise a few days after it. */
+    private static final List<Integer> DAYS_TO_RELEASE = List.of(0, 1, -1, -2);
+
+    /** @param file null if the day has no known keys */
+    record Choice(@Nullable String file) {}
+
+    /** All that a draft is made from. */
+    private record Order(
+            int day, List<KeySpec> keys, @Nullable StoredCatalogue catalogue) {}
+
+    private final Environment env;
+    private final KeyHasher hasher;
+    private final CounterReader counters;
+    private final SharedFiles files;
+    private @Nullable Order order;
+    private @Nullable CompletableFuture<Choice> draft;
+    private int nextMinute;
+    private long giveUpAtNanos;
+    private long retryAtNanos;
+    /** The last day that was over before it had a plan, as when a test clock jumps, and so had no events. */
+    private int skippedDay = -1;
+
+    KnownKeysPlanner(Environment env, KeyHasher hasher, CounterReader counters, SharedFiles files) {
+        this.env = env;
+        this.hasher = hasher;
+        this.counters = counters;
+        this.files = files;
+    }
+
+    /** For the first day that has no plan; empty while it is worth asking again. */
+    Optional<Choice> next(ControllerState state, long nowMillis) {
+        Parameters parameters = state.policy().settings().privacy();
+        int day = Calendar.firstUnfrozenDay(state);
+        Optional<Choice> choice = KnownKeys.canList(parameters)
+                ? choose(state, parameters, day, nowMillis)
+                : Optional.of(new Choice(null));
+        if (choice.isPresent() && day < Minutes.day(Minutes.of(nowMillis))) {
+            skippedDay = day;
+        }
+        return choice;
+    }
+
+    private Optional<Choice> choose(ControllerState state, Parameters parameters, int day, long nowMillis) {
+        int minute = Minutes.firstOf(day - 1) + Activity.MINUTE;
+        View.Standing standing = mayHaveListed(state, day - 1) ? state.view().standing(minute) : View.Unreadable.NEVER;
+        StoredCatalogue catalogue = state.schedule().catalogue();
+        boolean coming = standing == View.Unreadable.NOT_YET;
+        if (!coming && !(standing instanceof View.Published) && catalogue == null) {
+            return Optional.of(new Choice(null));
+        }
+        Order wanted = new Order(day, parameters.keys(), catalogue);
+        int reached = Math.min(state.progress().nextMinute(), minute + 1);
+        // Patience starts again with each release on the way to the one that is awaited.
+        if (!wanted.equals(order) || reached != nextMinute) {
+            order = wanted;
+            nextMinute = reached;
+            giveUpAtNanos = env.nanoTime() + PATIENCE.toNanos();
+            draft = null;
+        }
+        if (draft != null && draft.state() == Future.State.SUCCESS) {
+            return Optional.of(draft.resultNow());
+        }
+        boolean underWay = draft != null && !draft.isDone();
+        boolean hurried = Minutes.of(nowMillis) >= Minutes.firstOf(day) - HURRIED_MINUTES;
+        if (env.nanoTime() - giveUpAtNanos >= (underWay ? PATIENCE.toNanos() : 0) && (hurried || !underWay)) {
+            LOG.warn(
+                    "{} has no known keys, so keys will be listed later than usual: {}",
+                    Minutes.formatDay(day),
+                    draft != null && draft.isCompletedExceptionally()
+                            ? draft.exceptionNow().toString()
+                            : "the day before's release did not come in time");
+            return Optional.of(new Choice(null));
+        }
+        if (!coming && (draft == null || (!underWay && env.nanoTime() - retryAtNanos >= 0))) {
+            retryAtNanos = env.nanoTime() + BETWEEN_TRIES.toNanos();
+            draft = CompletableFuture.supplyAsync(
+                    () -> write(state.view(), parameters, day, standing, minute), env::spawn);
+        }
+        return Optional.empty();
+    }
+
+    /** A day with neither events nor known keys lists nothing, so a clock that jumps need not wait for its releases. */
+    private boolean mayHaveListed(ControllerState state, int day) {
+        return state.schedule()
+                .day(day)
+                .map(Day::plan)
+                .filter(plan -> day != skippedDay || plan.knownKeys() != null)
+                .isPresent();
+    }
+
+    private Choice write(View view, Parameters parameters, int day, View.Standing before, int minute) {
+        Catalogue catalogue = Catalogue.of(view, files)
+                .orElseThrow(() -> new IllegalStateException("this node has no copy of the catalogue yet"));
+        KnownKeys known = new KnownKeys(
+                parameters,
+                parameters.fields().contains(catalogue.field())
+                        ? catalogue.field()
+                        : parameters.fields().getFirst());
+        if (before instanceof View.Published published) {
+            IntStream.range(0, published.day().plan().calibration().floors().size())
+                    .forEach(keyIndex -> readListed(view, published, minute, keyIndex, known));
+        }
+        boolean fits = parameters.fields().contains(catalogue.field());
+        List<String> releases = DAYS_TO_RELEASE.stream()
+                .filter(_ -> fits)
+                .flatMap(ahead -> catalogue.itemsWith(
+                        Catalogue.RELEASED,
+                        LocalDate.ofEpochDay((long) day + ahead).toString()))
+                .limit(KnownKeys.MOST_IN_SET)
+                .toList();
+        List<String> all = fits && catalogue.rows() <= KnownKeys.MOST_IN_SET
+                ? catalogue.items().toList()
+                : List.of();
+        try {
+            return share(view, known, releases, all);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void readListed(View view, View.Published day, int minute, int keyIndex, KnownKeys known) {
+        Page page = null;
+        do {
+            byte[] after = page == null ? new byte[0] : page.next();
+            page = counters.listed(view.topology(), day, minute, KeyFilter.all(keyIndex), after)
+                    .join();
+            page.rows().forEach(row -> known.addListed(day.day().plan().calibration(), row.key(), row.count()));
+        } while (!page.last());
+    }
+
+    private Choice share(View view, KnownKeys known, List<String> releases, List<String> all) throws IOException {
+        Path path = files.draft();
+        try {
+            try (KnownKeysFile.Writer file = new KnownKeysFile.Writer(path)) {
+                known.choose(releases, all, (key, deviations) -> file.add(hasher.hash(key), key, deviations));
+                if (file.isEmpty()) {
+                    return new Choice(null);
+                }
+            }
+            String id = files.add(path);
+            Quorum.of(view.topology().roster().controller().members(), node -> files.copyTo(node, id))
+                    .join();
+            return new Choice(id);
+        } finally {
+            Files.deleteIfExists(path);
+        }
+    }
+}
