@@ -10,9 +10,7 @@ final class Appeal {
     private static final double STRONGEST_LEANING = 0.9;
     private static final double DEEPEST_RHYTHM = 0.7;
     private static final double LEAST_REGIONAL = 0.4;
-    /** Drift is mostly small and now and then large: this, times a number that is seldom much above 1. */
     private static final double DAILY_DRIFT = 0.08;
-
     private static final double SLOW_DRIFT = 0.34;
     private static final int SLOW_DAYS = 12;
     private static final double ROOM_FOR_DRIFT = 1.15;
@@ -52,6 +50,7 @@ final class Appeal {
         double slow = (1 - along) * Dice.unit(Dice.roll(traits, 2L * knot))
                 + along * Dice.unit(Dice.roll(traits, 2L * knot + 2));
         double daily = Dice.unit(Dice.roll(traits, 2L * day + 1));
+        // Most items drift little, and a few much.
         double size = 0.4 + 1.9 * restlessness * restlessness * restlessness;
         return 1 + size * (SLOW_DRIFT * signed(slow) + DAILY_DRIFT * signed(daily));
     }

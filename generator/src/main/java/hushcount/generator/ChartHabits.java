@@ -46,6 +46,12 @@ final class ChartHabits implements Habits {
         return hit != Releases.NONE ? hit : catalogue.knownTrack(region, bits);
     }
 
+    /** All days are alike, so yesterday's session must know none of the hits that are still to come out today. */
+    @Override
+    public int startAfterMidnight(int start) {
+        return 0;
+    }
+
     @Override
     public boolean isBrief(long session, int position) {
         return type(session, position) != EventType.PLAY;

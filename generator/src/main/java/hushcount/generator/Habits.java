@@ -13,6 +13,9 @@ interface Habits {
      */
     int track(int listener, int region, long session, int position, int start);
 
+    /** The start to go by once a session that began at this one has run past midnight. */
+    int startAfterMidnight(int start);
+
     /** Whether the next event follows within seconds, and not after a whole track. */
     boolean isBrief(long session, int position);
 

@@ -97,9 +97,8 @@ public final class Model {
         return audience.isBot(listener) ? EventType.PLAY : habits.type(session, position);
     }
 
-    /** The start to go by once a session has run past midnight. Where all days are alike, it must know no hit of today. */
     int startAfterMidnight(int start) {
-        return shape.queues() == null ? 0 : start;
+        return habits.startAfterMidnight(start);
     }
 
     boolean isBrief(long session, int position) {

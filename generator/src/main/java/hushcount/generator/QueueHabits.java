@@ -79,6 +79,11 @@ final class QueueHabits implements Habits {
     }
 
     @Override
+    public int startAfterMidnight(int start) {
+        return start;
+    }
+
+    @Override
     public boolean isBrief(long session, int position) {
         return type(session, position + 1) != EventType.PLAY || type(session, position) == EventType.SKIP;
     }
@@ -97,12 +102,13 @@ final class QueueHabits implements Habits {
             Queue source = Dice.unit(bits) < FAVOURITE_ALBUM_SHARE ? Queue.FAVOURITES : queue;
             return draw(source, listener, region, start, bits) % albums + place % ALBUM_TRACKS * albums;
         }
-        int hit = releases.chosen(start, Dice.roll(Dice.roll(~session, place), -1));
-        if (hit != Releases.NONE && queue != Queue.FAVOURITES) {
+        long choice = Dice.roll(~session, place);
+        int hit = queue == Queue.FAVOURITES ? Releases.NONE : releases.chosen(start, Dice.roll(choice, -1));
+        if (hit != Releases.NONE) {
             return hit;
         }
         if (queue != Queue.PLAYLIST) {
-            return draw(queue, listener, region, start, Dice.roll(~session, place));
+            return draw(queue, listener, region, start, choice);
         }
         long entry = Dice.roll(~session, -1);
         if (Dice.spare(entry) >= PLAYLIST_FROM_THE_TOP_SHARE) {
