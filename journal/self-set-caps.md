@@ -45,8 +45,19 @@ Self-set caps now judge an event at its own time. That also stops a backlog from
 | `estimate`, and its right share | 11.65 (72) | 11.64 (74) | 10.71 (72) | 11.53 (77) | 11.63 (79) | 11.19 (80) |
 | `count` | 0.3 | 0.8 | 1.8 | 1.9 | 1.7 | 3.5 |
 
-The optimum for `estimate` is flat, so the caps aim at its upper end, where rows are right more often. A `count` within 10%
-needs 500 to 1,000 points, where `estimate` has lost 12 to 25% (projected). No caps serve both.
+The optimum for `estimate` is flat, so the caps first aimed at its upper end, 15% of the demand. That left `count` at a fifth of a tuned DP-SQLP's
+useful share. I thought that no caps could serve both, but with ten million listeners `count` rises far faster than `estimate` falls:
+
+| Points, per key | 120, 4 | 170, 5 | 220, 5 | 280, 6 | 300, 6 | 380, 7 | 460, 8 |
+|---|---|---|---|---|---|---|---|
+| Playlists: events refused | 29% | 21% | 15% | 12% | | | |
+| `estimate` (right share), `count` | 20.4 (76), 1.8 | 20.2 (80), 4.6 | 19.6 (81), 9.0 | 19.0 (83), 13.1 | | | |
+| Albums: events refused | 45% | | | | 20% | 16% | 13% |
+| `estimate` (right share), `count` | 14.0 (70), 0.5 | | | | 13.8 (79), 5.0 | 13.4 (80), 7.4 | 13.0 (82), 9.0 |
+
+So the caps now rise until they refuse 5% of the demand. That costs `estimate` 4% and raises the listing threshold by a third or more. Heavy days
+keep the old aim: past 1,000 points, more points also cost the ledgers' memory and their exact ids. A day under small caps understates its demand,
+since repeats of refused plays look cheap, so the caps rise once more on the third day: playlists 210 then 250, albums 320 then 400.
 
 I expected a small `per_key` to pay, since repeats are dear. It does not: what it refuses differs from key to key, and no ratio
 corrects that. On Tidewell at 7,000 points, 8, 16 and 31 per key gave 15.1, 18.5 and 19.3. So it grows with the root of the points.

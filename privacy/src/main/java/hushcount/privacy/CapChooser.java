@@ -16,8 +16,14 @@ public final class CapChooser {
     private static final int LEAST_POINTS = 48;
     private static final int MOST_POINTS = 64_000;
 
-    /** The points rise until they refuse this share of the demand. With {@code per_key}, that is about a fifth of events. */
-    private static final double REFUSED_WHEN_RISING = 0.15;
+    /** The points rise until they refuse this share of the demand. With pacing and {@code per_key}, that is about 30% of events. */
+    private static final double REFUSED_FOR_ESTIMATES = 0.15;
+
+    /**
+     * While ledgers stay exact they rise further, until about 15% of events are refused. That makes counts useful too, and
+     * costs estimates 4%. Larger caps would pay for it in memory as well.
+     */
+    private static final double REFUSED_FOR_COUNTS = 0.05;
 
     /** They fall less far, and allow for all of a level's listeners being at its top: a count that was right should stay so. */
     private static final double REFUSED_WHEN_FALLING = 0.1;
@@ -97,7 +103,7 @@ public final class CapChooser {
         if (expected != null && (before == null || !expected.equals(before.expectedEvents()))) {
             Integer listeners = given.expectedListeners();
             Activity hint = Activity.expected(expected, listeners == null ? NOMINAL_LISTENERS : listeners);
-            return within(pointsFor(hint, REFUSED_WHEN_RISING), listeners == null ? null : hint);
+            return within(leastPointsFor(hint), listeners == null ? null : hint);
         }
         if (yesterday == null) {
             return settings;
@@ -111,11 +117,15 @@ public final class CapChooser {
         // One quiet day, or an outage, must not leave the next with far too little.
         double fallen = Math.max(
                 HALF_A_LEVEL * pointsFor(activity, REFUSED_WHEN_FALLING), yesterday.whole ? points / 2.0 : points);
-        double wanted = Math.clamp(
-                Math.max(pointsFor(activity, REFUSED_WHEN_RISING), Math.min(points, fallen)),
-                LEAST_POINTS,
-                MOST_POINTS);
+        double wanted =
+                Math.clamp(Math.max(leastPointsFor(activity), Math.min(points, fallen)), LEAST_POINTS, MOST_POINTS);
         return within(Math.max(wanted / points, points / wanted) < LEAST_CHANGE ? points : wanted, activity);
+    }
+
+    private static double leastPointsFor(Activity activity) {
+        return Math.max(
+                pointsFor(activity, REFUSED_FOR_ESTIMATES),
+                Math.min(pointsFor(activity, REFUSED_FOR_COUNTS), Caps.MOST_EXACT_POINTS));
     }
 
     private static double pointsFor(Activity activity, double refusedShare) {

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CapChooserTest {
@@ -48,16 +49,21 @@ class CapChooserTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {100, 700, 3000})
-    void theCapsRefuseAboutAFifthOfWhatWasAskedWhateverTheNoise(int median) {
+    @CsvSource({"100, 0.04, 0.1", "200, 0.04, 0.1", "700, 0.12, 0.27", "3000, 0.12, 0.27"})
+    void theCapsRefuseLittleWhileLedgersStayExactAndAFifthBeyond(int median, double least, double most) {
         long[] demands = demands(median);
         for (int day = 0; day < 20; day++) {
             int points = after(published(demands, 10, day)).points();
             double granted = (double) LongStream.of(demands)
                     .map(demand -> Math.min(demand, points))
                     .sum();
-            assertThat(1 - granted / LongStream.of(demands).sum()).isBetween(0.12, 0.27);
+            assertThat(1 - granted / LongStream.of(demands).sum()).isBetween(least, most);
         }
+    }
+
+    @Test
+    void countsAreNoReasonToLeaveExactLedgers() {
+        assertThat(after(published(demands(400), 10, 0)).points()).isEqualTo(Caps.MOST_EXACT_POINTS);
     }
 
     @Test

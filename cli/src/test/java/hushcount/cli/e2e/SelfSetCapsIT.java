@@ -51,7 +51,7 @@ class SelfSetCapsIT {
 
         JsonNode days = Json.MAPPER.readTree(work.resolve("out/replay.json")).required("days");
         assertThat(days.at("/0/caps/points").asInt()).isEqualTo(120);
-        assertThat(days.at("/1/caps/points").asInt()).isBetween(450, 800);
+        assertThat(days.at("/1/caps/points").asInt()).isBetween(600, 1000);
         assertThat(countedShareAt22("2026-03-05")).isGreaterThan(0.04);
         assertThat(countedShareAt22("2026-03-06")).isGreaterThan(0.3);
     }
@@ -91,7 +91,7 @@ class SelfSetCapsIT {
 
             JsonNode caps =
                     cluster.api(Role.ANALYST).read("/v1/privacy").require().required("caps");
-            assertThat(caps.required("points").asInt()).isBetween(450, 800);
+            assertThat(caps.required("points").asInt()).isBetween(600, 1000);
             assertThat(caps.required("self_set").asBoolean()).isTrue();
             assertThat(operator.run("status").ok()).doesNotContain("caps");
         }
