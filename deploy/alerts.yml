@@ -63,7 +63,7 @@ groups:
           summary: "At this rate, the memory of {{ $labels.instance }} will be full within two hours."
           remedy: Add nodes, unless the day ends before then.
       - alert: MemoryNearlyFull
-        expr: hushcount_memory_nearly_full == 1 or on (instance) hushcount_raft_replicas{role="storing"} > 0
+        expr: hushcount_memory_nearly_full == 1
         for: 1m
         labels: { severity: critical }
         annotations:

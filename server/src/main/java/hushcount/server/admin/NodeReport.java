@@ -24,7 +24,8 @@ public record NodeReport(
     /**
      * A copy of a ledger shard.
      *
-     * @param ready past the restart gate, and with its state loaded
+     * @param ready past the restart gate, and it has either loaded its state or been told only to store
+     * @param decides it has its state, and applies the log
      * @param members the group's committed members as this copy knows them; empty while they are changing
      * @param children the shards that were split from this one
      * @param bytes the memory that its listeners take
@@ -34,6 +35,7 @@ public record NodeReport(
             int shard,
             boolean leader,
             boolean ready,
+            boolean decides,
             List<String> members,
             int sealedMinute,
             List<Integer> children,

@@ -142,13 +142,14 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
     }
 
     List<String> problems() {
+        LoadReserves reserves = new LoadReserves(state.topology().ledgers(), nodeReports);
         return Stream.of(
                         incompatibleCallers(),
                         lostDays(),
                         leaderless(),
                         homeless(),
                         splitsThatWaitForTheTestClock(),
-                        state.topology().roster().nodes().stream().flatMap(node -> problemsOf(node.id())))
+                        state.topology().roster().nodes().stream().flatMap(node -> problemsOf(node.id(), reserves)))
                 .flatMap(problems -> problems)
                 .limit(MOST_PROBLEMS)
                 .toList();
@@ -214,7 +215,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         return count > 1 ? " and " + (count - 1) + " more" : "";
     }
 
-    private Stream<String> problemsOf(String node) {
+    private Stream<String> problemsOf(String node, LoadReserves reserves) {
         Optional<NodeReport> heard = nodeReports.report(node);
         if (heard.isEmpty()) {
             return Stream.of(node + " is not answering");
@@ -225,10 +226,8 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         }
         heard.get().clock().warning().ifPresent(warning -> problems.add(node + ": " + warning));
         heard.get().memory().warning().ifPresent(warning -> problems.add(node + ": " + warning));
-        List<LedgerShard> stored = onlyStoredBy(node);
-        if (!stored.isEmpty()) {
-            problems.add(node + ", ledger " + stored.getFirst().id() + andMore(stored.size())
-                    + ": for lack of memory this copy only stores and votes, until a node has room for it; add nodes");
+        if (reserves.isLackedBy(node)) {
+            problems.add(node + ": if a peer failed, it would lack the memory to load the ledger copies that it only stores; add nodes");
         }
         for (LedgerCopy copy : heard.get().ledgers()) {
             if (copy.trouble() != null) {
@@ -246,12 +245,6 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         return problems.stream();
     }
 
-    private List<LedgerShard> onlyStoredBy(String node) {
-        return state.topology().ledgers().stream()
-                .filter(shard -> shard.isOnlyStoredBy(node))
-                .toList();
-    }
-
     private String stateOf(String node, int copies) {
         Optional<NodeReport> heard = nodeReports.report(node);
         if (heard.isEmpty()) {
@@ -260,7 +253,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         if (state.policy().draining().contains(node)) {
             return "draining";
         }
-        if (heard.get().memory().full() || !onlyStoredBy(node).isEmpty()) {
+        if (heard.get().memory().full()) {
             return "full";
         }
         long working = heard.get().ledgers().stream().filter(LedgerCopy::ready).count()

@@ -32,12 +32,18 @@ final class MemoryForecast {
                 > comingBytes.getOrDefault(node, 0L) + bytes;
     }
 
+    /** Less than a fit: the node would not be nearly full at once. */
+    boolean canSpare(String node, long bytes) {
+        return afterTaking(node, bytes).filter(memory -> !memory.nearlyFull()).isPresent();
+    }
+
     /** Far less than a fit: the node would not have to unload anything at once. */
     boolean canBear(String node, long bytes) {
-        return reported(node)
-                .filter(memory -> !memory.afterFreeing(-comingBytes.getOrDefault(node, 0L) - bytes)
-                        .critical())
-                .isPresent();
+        return afterTaking(node, bytes).filter(memory -> !memory.critical()).isPresent();
+    }
+
+    private Optional<NodeMemory> afterTaking(String node, long bytes) {
+        return reported(node).map(memory -> memory.afterFreeing(-comingBytes.getOrDefault(node, 0L) - bytes));
     }
 
     boolean staysNearlyFull(String node) {

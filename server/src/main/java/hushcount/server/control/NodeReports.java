@@ -28,6 +28,9 @@ final class NodeReports {
     private final Map<String, Heard> heard = new HashMap<>();
     private final Map<String, Long> awaitedSince = new HashMap<>();
     private final Map<Integer, Long> ledAtMillis = new HashMap<>();
+    /** For each node that has a ledger copy out of service, since when it has had one. */
+    private final Map<String, Long> troubledSince = new HashMap<>();
+
     private long nowMillis;
     private long silentAfterMillis;
 
@@ -43,6 +46,7 @@ final class NodeReports {
         if (awaitedSince.size() > roster.nodes().size()) {
             awaitedSince.keySet().removeIf(id -> roster.node(id).isEmpty());
             heard.keySet().retainAll(awaitedSince.keySet());
+            troubledSince.keySet().retainAll(awaitedSince.keySet());
         }
     }
 
@@ -53,6 +57,11 @@ final class NodeReports {
             report.ledgers().stream()
                     .filter(LedgerCopy::leader)
                     .forEach(copy -> ledAtMillis.put(copy.shard(), nowMillis));
+            if (report.ledgers().stream().anyMatch(NodeReports::isOutOfService)) {
+                troubledSince.putIfAbsent(report.node(), nowMillis);
+            } else {
+                troubledSince.remove(report.node());
+            }
             heard.put(
                     report.node(),
                     new Heard(
@@ -77,6 +86,17 @@ final class NodeReports {
 
     boolean up(String node) {
         return recent(node).isPresent();
+    }
+
+    /** Whether a node is not up, although it has had the time to report to this leader. */
+    boolean isSilent(String node) {
+        return !up(node) && (!awaitedSince.containsKey(node) || hasLasted(awaitedSince.get(node)));
+    }
+
+    /** Whether a node's copy is stopped or gated, and not just for a moment. */
+    boolean isBroken(String node, LedgerShard shard) {
+        return hasLasted(troubledSince.getOrDefault(node, nowMillis))
+                && ledger(node, shard.id()).filter(NodeReports::isOutOfService).isPresent();
     }
 
     boolean gone(String node) {
@@ -147,6 +167,14 @@ final class NodeReports {
                 .distinct()
                 .toList();
         return lacks.size() == 1 && lacks.getFirst() != 0;
+    }
+
+    private static boolean isOutOfService(LedgerCopy copy) {
+        return !copy.ready() && copy.trouble() != null;
+    }
+
+    private boolean hasLasted(long sinceMillis) {
+        return nowMillis - sinceMillis > silentAfterMillis;
     }
 
     private boolean isRecent(@Nullable Long millis) {

@@ -41,9 +41,9 @@ final class Placements {
     static List<LedgerShard> ledgers(Roster roster, List<NodeAddress> nodes, int firstId) {
         List<Placement> placements = spread(roster, nodes, LEDGERS_PER_NODE * nodes.size());
         List<HashRange> ranges = HashRange.ALL.split(placements.size());
-        return IntStream.range(0, ranges.size())
+        return StoringPlanner.assignFirst(IntStream.range(0, ranges.size())
                 .mapToObj(i -> new LedgerShard(firstId + i, ranges.get(i), placements.get(i), 0, 0, null))
-                .toList();
+                .toList());
     }
 
     static List<Placement> spread(Roster roster, List<NodeAddress> nodes, int shards) {

@@ -133,7 +133,12 @@ final class Planner {
         shards.replaceAll(
                 shard -> storing.unload(storing.load(shard, cargo(shard).neededBytes())));
         shards.replaceAll(shard -> mayMove(shard) ? shard.with(mover.repair(shard.placement(), cargo(shard))) : shard);
-        shards.replaceAll(shard -> mayMove(shard) && shard.rescue() == null ? relieve(shard, mover) : shard);
+        LoadReserves reserves = new LoadReserves(shards, nodeReports);
+        // A missing copy matters more than a load that may never be needed, and the counters' repair is still to come.
+        if (state.topology().roster().nodes().stream().noneMatch(node -> nodeReports.gone(node.id()))) {
+            reserves.keepIn(pool.forecast());
+        }
+        shards.replaceAll(shard -> mayMove(shard) && shard.rescue() == null ? relieve(shard, mover, reserves) : shard);
         shards.replaceAll(shard -> healthy(shard) ? splitOrBalance(shard, mover) : shard);
         spreadLeaders(shards);
         return List.copyOf(shards);
@@ -165,12 +170,13 @@ final class Planner {
         return nodeReports.isLed(shard) && shard.splitChild() == 0;
     }
 
-    private LedgerShard relieve(LedgerShard shard, Mover mover) {
-        String storing = shard.storing();
-        return shard.with(
-                storing == null
-                        ? mover.relieve(shard.placement(), cargo(shard))
-                        : mover.relieve(shard.placement(), storing, cargo(shard)));
+    /** Moving a storing copy frees no memory, so one moves only if its node could not load it. */
+    private LedgerShard relieve(LedgerShard shard, Mover mover, LoadReserves reserves) {
+        return shard.placement().target().stream()
+                .filter(node -> shard.isOnlyStoredBy(node) ? reserves.isLackedBy(node) : pool.forecast().staysNearlyFull(node))
+                .min(Comparator.comparing(shard::isOnlyStoredBy))
+                .map(from -> shard.with(mover.relieve(shard.placement(), from, cargo(shard))))
+                .orElse(shard);
     }
 
     private List<LedgerShard> settle(LedgerShard shard, Mover mover) {
@@ -263,7 +269,6 @@ final class Planner {
         return !shard.placement().moving()
                 && shard.splitChild() == 0
                 && shard.rescue() == null
-                && shard.storing() == null
                 && nodeReports.isLed(shard)
                 && shard.placement().members().stream()
                         .allMatch(node -> !pool.isUnwanted(node)

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.raft.ReplicaStatus.Role;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
@@ -36,6 +37,8 @@ final class Copy implements FeedServer.Source {
 
     private final RescueProof rescueProof = new RescueProof();
     private volatile @Nullable String conflict;
+    /** A copy that goes from storing to deciding, or back, stays so. */
+    private volatile boolean ready;
 
     Copy(
             Environment env,
@@ -116,11 +119,14 @@ final class Copy implements FeedServer.Source {
     NodeReport.LedgerCopy report(boolean memoryHasRoom) {
         ReplicaStatus status = replica.status();
         Standing standing = machine.standing();
-        boolean running = status.role() == ReplicaStatus.Role.FOLLOWER || status.role() == ReplicaStatus.Role.LEADER;
+        Role role = status.role();
+        boolean decides = (role == Role.FOLLOWER || role == Role.LEADER) && standing != null;
+        ready = decides || role == Role.STORING || (ready && role == Role.LOADING);
         return new NodeReport.LedgerCopy(
                 shard.id(),
                 replica.isLeader(),
-                running && standing != null,
+                ready,
+ decides,
                 status.membersSettled() ? status.members() : List.of(),
                 standing == null ? 0 : standing.openMinute() - 1,
                 standing == null ? List.of() : standing.children(),

@@ -141,11 +141,6 @@ public final class LedgerService implements AutoCloseable {
         return capacity.memory();
     }
 
-    /** Whether some of this node's copies only store, for lack of memory. */
-    public boolean hasUnloadedCopies() {
-        return copies.values().stream().anyMatch(copy -> copy.machine.storesOnly());
-    }
-
     /** The node's counters need memory too, and only refusing events stops them from growing. */
     public void shareMemory(LongSupplier counterBytes, BooleanSupplier countersHaveRoom) {
         capacity.shareMemory(counterBytes, countersHaveRoom);

@@ -52,7 +52,7 @@ public final class Readiness implements BooleanSupplier {
 
     private boolean pastEveryGate(View view) {
         long held = view.topology().ledgers().stream()
-                .filter(shard -> shard.placement().members().contains(self) && !shard.isOnlyStoredBy(self))
+                .filter(shard -> shard.placement().members().contains(self))
                 .count();
         return (!view.topology().roster().controller().members().contains(self) || controllerReady.getAsBoolean())
                 && ledgers.get().stream().filter(NodeReport.LedgerCopy::ready).count() >= held;

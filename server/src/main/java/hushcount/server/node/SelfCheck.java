@@ -18,7 +18,7 @@ record SelfCheck(Services services) implements NodeHealth {
     public List<String> warnings() {
         List<String> warnings = new ArrayList<>();
         NodeMemory memory = services.ledger.memory();
-        if (memory.nearlyFull() || services.ledger.hasUnloadedCopies()) {
+        if (memory.nearlyFull()) {
             warnings.add(memory.full() ? "memory_full" : "memory_nearly_full");
         }
         if (!services.disk.hasRoom()) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     a copy reports that child, the controller narrows the range and lists the child on the same nodes.
  * @param rescue the operator's latest order to go on from one surviving copy; it stays listed until the shard has
  *     three copies again
- * @param storing the one member, if any, that lacks the memory to decide. It stores the log and votes.
+ * @param storing the one member, if any, that does not decide. It stores the log and votes.
  */
 public record LedgerShard(
         int id,

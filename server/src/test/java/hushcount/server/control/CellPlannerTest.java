@@ -78,8 +78,10 @@ class CellPlannerTest {
         PaperCluster cluster = new PaperCluster(144, 3);
         cluster.settle();
         cluster.down.add("n77");
+        List<Placement> before = cluster.placements();
         for (int second = 0; second < 40; second++) {
-            assertThat(cluster.plan()).isFalse();
+            cluster.plan();
+            assertThat(cluster.placements()).isEqualTo(before);
         }
     }
 

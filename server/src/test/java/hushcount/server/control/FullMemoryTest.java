@@ -10,34 +10,38 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Every node begins with six ledger copies. */
+/** Every node begins with six ledger copies, of which four decide. */
 class FullMemoryTest {
-    private static final long FULL = 6 * SHARD_BYTES;
-    private static final long NEARLY_FULL = 9 * SHARD_BYTES;
+    private static final long FULL = 4 * SHARD_BYTES;
+    private static final long NEARLY_FULL = 7 * SHARD_BYTES;
 
     @Test
     void aFullNodeUnloadsNoMoreCopiesThanItMustAndLoadsThemOnceItHasRoom() {
         PaperCluster cluster = new PaperCluster(3, 0);
         cluster.ledgerLimits.put("n1", FULL);
+
         cluster.settle();
-        assertThat(storing(cluster)).containsExactly("n1", "n1");
-        Diagnosis diagnosis = new Diagnosis(cluster.state, cluster.nodeReports);
-        assertThat(diagnosis.nodes()).extracting(NodeStatus::state).containsExactly("full", "up", "up");
-        assertThat(diagnosis.problems())
-                .anyMatch(problem -> problem.matches("n1, ledger . and 1 more: .* only stores.*"));
+
+        assertThat(storing(cluster)).containsExactlyInAnyOrder("n1", "n1", "n1", "n1", "n2", "n3");
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems())
+                .containsExactly(
+                        "n1: its memory is nearly full, with 200 MiB to spare; add nodes",
+                        "n1: if a peer failed, it would lack the memory to load the ledger copies that it only stores; add nodes");
 
         cluster.ledgerLimits.clear();
         cluster.settle();
-        assertThat(storing(cluster)).isEmpty();
+
+        assertThat(storing(cluster)).containsExactlyInAnyOrder("n1", "n1", "n2", "n2", "n3", "n3");
     }
 
     @Test
-    void nodesThatFillTogetherEachUnloadTheirShare() {
+    void nodesThatFillTogetherStayAsTheyAre() {
         PaperCluster cluster = allAt(9, FULL);
-        cluster.settle();
-        assertThat(storing(cluster)).hasSize(18);
-        assertThat(cluster.ledgerLimits.keySet())
-                .noneMatch(node -> cluster.memory(node).critical());
+
+        assertThat(cluster.plan()).isFalse();
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).nodes())
+                .extracting(NodeStatus::state)
+                .containsOnly("full");
     }
 
     @Test
@@ -49,7 +53,7 @@ class FullMemoryTest {
         cluster.settle();
         assertThat(storing(cluster)).hasSize(6).containsOnly("n1");
 
-        cluster.ledgerLimits.put("n2", FULL);
+        cluster.ledgerLimits.put("n2", 6 * SHARD_BYTES);
         cluster.settle();
         assertThat(storing(cluster)).containsExactlyInAnyOrder("n1", "n1", "n1", "n1", "n2", "n2");
     }
@@ -63,36 +67,35 @@ class FullMemoryTest {
         cluster.crowded.add("n4");
         cluster.report((_, _) -> List.of());
         assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems())
-                .containsExactly("n1: its memory is nearly full, with 300 MiB to spare; add nodes");
+                .contains("n1: its memory is nearly full, with 300 MiB to spare; add nodes");
 
         cluster.settle();
-        assertThat(storing(cluster)).isEmpty();
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems()).isEmpty();
         assertThat(cluster.state.topology().ledgers())
-                .filteredOn(shard -> shard.placement().heldBy("n1"))
-                .hasSize(4);
+                .filteredOn(shard -> shard.placement().heldBy("n1") && !shard.isOnlyStoredBy("n1"))
+                .hasSize(2);
     }
 
     @Test
     void addedNodesRelieveEveryFullNode() {
-        PaperCluster cluster = allAt(9, FULL);
+        PaperCluster cluster = allAt(9, 6 * SHARD_BYTES);
         cluster.settle();
         IntStream.range(9, 12).forEach(i -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(i, 3))));
         cluster.settle();
-        assertThat(storing(cluster)).isEmpty();
         assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems()).isEmpty();
     }
 
     @Test
     void aRepairLeavesEachSurvivorRoomToGrow() {
-        PaperCluster cluster = allAt(4, 13 * SHARD_BYTES);
+        PaperCluster cluster = allAt(4, 11 * SHARD_BYTES);
         cluster.down.add("n1");
         cluster.waitUntilGone();
         cluster.settle();
         assertThat(cluster.state.topology().ledgers())
                 .filteredOn(shard -> shard.placement().heldBy("n1"))
-                .hasSize(3);
+                .isNotEmpty();
         assertThat(List.of("n2", "n3", "n4"))
-                .allMatch(node -> cluster.memory(node).roomBytes() > 0);
+                .noneMatch(node -> cluster.memory(node).nearlyFull());
     }
 
     @Test
@@ -100,8 +103,9 @@ class FullMemoryTest {
         PaperCluster cluster = new PaperCluster(3, 0);
         cluster.down.addAll(List.of("n2", "n3"));
         cluster.ledgerLimits.put("n1", 0L);
+        List<String> before = storing(cluster);
         cluster.settle();
-        assertThat(storing(cluster)).isEmpty();
+        assertThat(storing(cluster)).isEqualTo(before);
 
         cluster.down.remove("n2");
         cluster.settle();
@@ -111,7 +115,7 @@ class FullMemoryTest {
         cluster.down.add("n2");
         cluster.waitUntilGone();
         cluster.settle();
-        assertThat(storing(cluster)).isEmpty();
+        assertThat(storing(cluster)).doesNotContain("n1");
     }
 
     private static PaperCluster allAt(int nodes, long limit) {

@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Json;
@@ -43,6 +44,9 @@ final class PaperCluster {
 
     final NodeReports nodeReports = new NodeReports();
     final Set<String> down = new HashSet<>();
+    /** Nodes that are up, but whose ledger copies do not work. */
+    final Set<String> gated = new HashSet<>();
+
     final Set<String> crowded = new HashSet<>();
 
     /** For each node named, the memory that its ledger copies may take in all. The others have plenty. */
@@ -172,18 +176,21 @@ final class PaperCluster {
 
     private LedgerCopy ledger(String node, LedgerShard shard) {
         List<String> members = committed(shard.placement());
-        List<String> live =
-                members.stream().filter(member -> !down.contains(member)).toList();
+        List<String> live = members.stream()
+                .filter(member -> !down.contains(member))
+                .sorted(Comparator.comparing(shard::isOnlyStoredBy))
+                .toList();
         boolean leads = live.size() > members.size() / 2 && live.getFirst().equals(node);
         return new LedgerCopy(
                 shard.id(),
                 leads,
-                !shard.isOnlyStoredBy(node),
+                !gated.contains(node),
+                !gated.contains(node) && !shard.isOnlyStoredBy(node),
                 members,
                 state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1),
                 shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),
                 shard.isOnlyStoredBy(node) ? 0 : SHARD_BYTES,
-                null);
+                gated.contains(node) ? "waiting" : null);
     }
 
     private CounterCopy counter(int shard, List<Agreement.Claim> claims) {

@@ -38,8 +38,10 @@ class PlannerTest {
         PaperCluster cluster = new PaperCluster(7, 0);
         cluster.settle();
         cluster.down.add("n2");
+        List<Placement> before = cluster.placements();
         for (int second = 0; second < 50; second++) {
-            assertThat(cluster.plan()).isFalse();
+            cluster.plan();
+            assertThat(cluster.placements()).isEqualTo(before);
         }
         cluster.waitUntilGone();
         cluster.settle();
@@ -145,8 +147,10 @@ class PlannerTest {
     void withNoNodeToSpareAGoneNodeStaysAMember() {
         PaperCluster cluster = new PaperCluster(3, 0);
         cluster.down.add("n3");
+        List<Placement> before = cluster.placements();
         cluster.waitUntilGone();
-        assertThat(cluster.plan()).isFalse();
+        cluster.settle();
+        assertThat(cluster.placements()).isEqualTo(before);
         assertThatThrownBy(() -> cluster.order(new AdminRequest.Drain("n3"))).hasMessageContaining("Add a node first");
     }
 
