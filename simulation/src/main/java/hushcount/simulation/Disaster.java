@@ -1,8 +1,8 @@
 package hushcount.simulation;
 
-import hushcount.server.identity.NodeAddress;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.View;
 import hushcount.simulation.disk.Disk;
@@ -101,7 +101,8 @@ public enum Disaster {
         cluster.order(new AdminRequest.AbandonDay(LocalDate.ofEpochDay(today)));
         stage.time().reach(Minutes.startMillis(Minutes.firstOf(today + 1)));
         stage.time().hold(false);
-        // A drain that ended just before the loss may not have reached the roster that the nodes keep outside their data.
+        // A drain that ended just before the loss may not have reached the roster that the nodes keep outside their
+        // data.
         for (NodeAddress listed : cluster.freshView().topology().roster().nodes()) {
             if (!Cluster.ids(cluster.nodes).contains(listed.id())) {
                 cluster.order(new AdminRequest.Drain(listed.id()));

@@ -105,7 +105,16 @@ final class StandInNode implements AutoCloseable {
 
     private LedgerCopy ledger(LedgerShard shard, int over) {
         List<String> members = shard.placement().target();
-        return new LedgerCopy(shard.id(), members.getFirst().equals(self), true, !shard.isOnlyStoredBy(self), members, over, List.of(), 0, null);
+        return new LedgerCopy(
+                shard.id(),
+                members.getFirst().equals(self),
+                true,
+                !shard.isOnlyStoredBy(self),
+                members,
+                over,
+                List.of(),
+                0,
+                null);
     }
 
     private static CounterCopy counter(View view, int shard, int over) {

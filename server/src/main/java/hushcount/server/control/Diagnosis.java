@@ -227,7 +227,9 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         heard.get().clock().warning().ifPresent(warning -> problems.add(node + ": " + warning));
         heard.get().memory().warning().ifPresent(warning -> problems.add(node + ": " + warning));
         if (reserves.isLackedBy(node)) {
-            problems.add(node + ": if a peer failed, it would lack the memory to load the ledger copies that it only stores; add nodes");
+            problems.add(
+                    node
+                            + ": if a peer failed, it would lack the memory to load the ledger copies that it only stores; add nodes");
         }
         for (LedgerCopy copy : heard.get().ledgers()) {
             if (copy.trouble() != null) {

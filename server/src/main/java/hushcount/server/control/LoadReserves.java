@@ -18,11 +18,16 @@ final class LoadReserves {
         for (LedgerShard shard : shards) {
             String node = shard.storing();
             if (node != null && shard.placement().target().contains(node)) {
-                long bytes = nodeReports.copiesOf(shard).stream().mapToLong(LedgerCopy::bytes).max().orElse(0)
+                long bytes = nodeReports.copiesOf(shard).stream()
+                                .mapToLong(LedgerCopy::bytes)
+                                .max()
+                                .orElse(0)
                         - nodeReports.ledgerBytes(node, shard);
                 shard.placement().target().stream()
                         .filter(peer -> !peer.equals(node))
-                        .forEach(peer -> byNodeAndPeer.computeIfAbsent(node, _ -> new HashMap<>()).merge(peer, bytes, Long::sum));
+                        .forEach(peer -> byNodeAndPeer
+                                .computeIfAbsent(node, _ -> new HashMap<>())
+                                .merge(peer, bytes, Long::sum));
             }
         }
         byNodeAndPeer.forEach((node, byPeer) -> reserveBytes.put(node, Collections.max(byPeer.values())));
@@ -37,7 +42,9 @@ final class LoadReserves {
         return reserveBytes.containsKey(node)
                 && nodeReports
                         .report(node)
-                        .filter(report -> report.memory().afterFreeing(-reserveBytes.get(node)).nearlyFull())
+                        .filter(report -> report.memory()
+                                .afterFreeing(-reserveBytes.get(node))
+                                .nearlyFull())
                         .isPresent();
     }
 }

@@ -173,7 +173,9 @@ final class Planner {
     /** Moving a storing copy frees no memory, so one moves only if its node could not load it. */
     private LedgerShard relieve(LedgerShard shard, Mover mover, LoadReserves reserves) {
         return shard.placement().target().stream()
-                .filter(node -> shard.isOnlyStoredBy(node) ? reserves.isLackedBy(node) : pool.forecast().staysNearlyFull(node))
+                .filter(node -> shard.isOnlyStoredBy(node)
+                        ? reserves.isLackedBy(node)
+                        : pool.forecast().staysNearlyFull(node))
                 .min(Comparator.comparing(shard::isOnlyStoredBy))
                 .map(from -> shard.with(mover.relieve(shard.placement(), from, cargo(shard))))
                 .orElse(shard);

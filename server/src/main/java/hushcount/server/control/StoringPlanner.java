@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import org.jspecify.annotations.Nullable;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.NodeMemory;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the ledger copies that only store: they sync and vote, but take no memory and judge nothing. A shard has at most
@@ -107,7 +107,8 @@ final class StoringPlanner {
     /** When every copy is in trouble, as after a power cut, a third load would only slow the other two. */
     private boolean hasFailed(String node, LedgerShard shard, String storing) {
         return nodeReports.isSilent(node)
-                || (nodeReports.isBroken(node, shard) && others(shard, storing).anyMatch(other -> decides(other, shard)));
+                || (nodeReports.isBroken(node, shard)
+                        && others(shard, storing).anyMatch(other -> decides(other, shard)));
     }
 
     private boolean mustUnload(String node, LedgerShard shard) {
@@ -121,13 +122,15 @@ final class StoringPlanner {
                 && !shard.placement().moving()
                 && shard.splitChild() == 0
                 && nodeReports.isLed(shard)
-                && shard.placement().members().stream().allMatch(node -> shard.isOnlyStoredBy(node) || decides(node, shard));
+                && shard.placement().members().stream()
+                        .allMatch(node -> shard.isOnlyStoredBy(node) || decides(node, shard));
     }
 
     /** Whether the storing copy is where the leader should be, or its node decides clearly less than a follower's. */
     private boolean isUneven(LedgerShard shard) {
         return busiestFollower(shard)
-                .filter(follower -> shard.isOnlyStoredBy(shard.placement().target().getFirst())
+                .filter(follower -> shard.isOnlyStoredBy(
+                                shard.placement().target().getFirst())
                         || shareOf(follower) - shareOf(shard.storing()) > Placements.weight(shard) + Loads.TOLERANCE)
                 .isPresent();
     }
@@ -135,7 +138,10 @@ final class StoringPlanner {
     private Optional<String> busiestFollower(LedgerShard shard) {
         return shard.placement().target().stream()
                 .skip(1)
-                .filter(node -> nodeReports.ledger(node, shard.id()).filter(LedgerCopy::leader).isEmpty())
+                .filter(node -> nodeReports
+                        .ledger(node, shard.id())
+                        .filter(LedgerCopy::leader)
+                        .isEmpty())
                 .max(Comparator.comparingDouble(this::shareOf));
     }
 

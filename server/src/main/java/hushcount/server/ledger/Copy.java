@@ -1,6 +1,5 @@
 package hushcount.server.ledger;
 
-import hushcount.server.raft.ReplicaStatus.Role;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
@@ -12,6 +11,7 @@ import hushcount.server.ledger.state.Fence;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
+import hushcount.server.raft.ReplicaStatus.Role;
 import hushcount.server.shuffle.feed.FeedServer;
 import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.view.LedgerShard;
@@ -126,7 +126,7 @@ final class Copy implements FeedServer.Source {
                 shard.id(),
                 replica.isLeader(),
                 ready,
- decides,
+                decides,
                 status.membersSettled() ? status.members() : List.of(),
                 standing == null ? 0 : standing.openMinute() - 1,
                 standing == null ? List.of() : standing.children(),

@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Json;
@@ -25,6 +24,7 @@ import hushcount.server.view.Topology;
 import hushcount.wire.Program;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package hushcount.server.control;
 
-import static org.assertj.core.api.Assertions.within;
 import static hushcount.server.control.PaperCluster.SHARD_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.NodeAddress;
@@ -45,14 +45,17 @@ class StoringPlannerTest {
 
         assertThat(ledgers(cluster))
                 .containsExactlyElementsOf(before.stream()
-                        .map(shard -> shard.placement().heldBy("n1") && !shard.isOnlyStoredBy("n1") ? shard.withStoring(null) : shard)
+                        .map(shard -> shard.placement().heldBy("n1") && !shard.isOnlyStoredBy("n1")
+                                ? shard.withStoring(null)
+                                : shard)
                         .toList());
 
         cluster.down.clear();
         cluster.settle();
 
         assertEachShardHasAStoringFollower(cluster);
-        assertThat(decidedShares(cluster).getMax()).isCloseTo(decidedShares(cluster).getMin(), within(1e-9));
+        assertThat(decidedShares(cluster).getMax())
+                .isCloseTo(decidedShares(cluster).getMin(), within(1e-9));
     }
 
     @Test
@@ -83,7 +86,9 @@ class StoringPlannerTest {
         cluster.down.add("n1");
         passSeconds(cluster, 10);
 
-        assertThat(ledgers(cluster)).filteredOn(shard -> shard.isOnlyStoredBy("n2")).hasSize(1);
+        assertThat(ledgers(cluster))
+                .filteredOn(shard -> shard.isOnlyStoredBy("n2"))
+                .hasSize(1);
         assertThat(cluster.memory("n2").nearlyFull()).isFalse();
     }
 
@@ -95,7 +100,8 @@ class StoringPlannerTest {
         cluster.settle();
 
         assertEachShardHasAStoringFollower(cluster);
-        assertThat(decidedShares(cluster).getMax()).isLessThan(1.3 * decidedShares(cluster).getAverage());
+        assertThat(decidedShares(cluster).getMax())
+                .isLessThan(1.3 * decidedShares(cluster).getAverage());
     }
 
     private static void passSeconds(PaperCluster cluster, int seconds) {
@@ -104,7 +110,8 @@ class StoringPlannerTest {
 
     private static void assertEachShardHasAStoringFollower(PaperCluster cluster) {
         assertThat(ledgers(cluster))
-                .allSatisfy(shard -> assertThat(shard.placement().members().subList(1, 3)).contains(shard.storing()));
+                .allSatisfy(shard ->
+                        assertThat(shard.placement().members().subList(1, 3)).contains(shard.storing()));
     }
 
     private static DoubleSummaryStatistics decidedShares(PaperCluster cluster) {
