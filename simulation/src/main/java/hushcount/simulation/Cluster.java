@@ -1,5 +1,7 @@
 package hushcount.simulation;
 
+import hushcount.server.control.DeadNodes;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
@@ -113,6 +115,15 @@ final class Cluster {
                 throw new Refusal(503, status.toString());
             }
             return status;
+        });
+    }
+
+    /** As the command does, until every group has a leader. */
+    void declareDead(SimulatedNode dead) throws InterruptedException {
+        insist("going on without " + dead.id(), () -> {
+            nodes.forEach(node -> node.tell(PeerMethod.DECLARE_DEAD, new DeadNodes(List.of(dead.id()))));
+            return status().filter(status -> status.leaderlessShards() == 0)
+                    .orElseThrow(() -> new Refusal(503, "some group has no leader"));
         });
     }
 

@@ -158,20 +158,67 @@ public enum Fault {
     FORGETFUL_MAJORITY {
         @Override
         void strike(Stage stage) throws InterruptedException {
+            stage.cluster().settle();
+            List<SimulatedNode> nodes = stage.shuffled();
+            leaveForgetfulMajority(stage.world(), nodes, nodes.get(1).copyData());
+        }
+    },
+    /** One node is dead, and another restarts: at once if it is told to stop, or else once the groups have shrunk. */
+    RESTART_BESIDE_DEAD {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
             World world = stage.world();
             stage.cluster().settle();
             List<SimulatedNode> nodes = stage.shuffled();
-            Disk.Image image = nodes.get(1).copyData();
-            nodes.get(0).setPaused(true);
-            world.network.cut(Cluster.ids(nodes), List.of(nodes.get(0).id()));
-            world.sleep(Duration.ofSeconds(4));
-            nodes.get(2).setPaused(true);
-            nodes.get(1).replaceData(image);
+            world.note("  on " + Cluster.ids(nodes.subList(0, 2)));
+            nodes.get(0).losePower();
+            if (world.random.nextBoolean()) {
+                world.sleepUpTo(Duration.ofSeconds(3));
+                nodes.get(1).stop();
+            } else {
+                world.sleep(Duration.ofSeconds(20));
+                nodes.get(1).replaceData(world.random.nextBoolean() ? null : nodes.get(1).copyData());
+            }
             nodes.get(1).start();
-            nodes.get(0).setPaused(false);
-            world.network.heal();
-            world.sleep(Duration.ofSeconds(4));
-            nodes.get(2).setPaused(false);
+            stage.producers().sendAndAwait(200);
+            nodes.get(0).start();
+        }
+
+        @Override
+        List<Fault> mishaps() {
+            return List.of(SPIKE);
+        }
+    },
+    /** One node does not survive a blackout, and the operator says so. */
+    DECLARED_DEAD {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.cluster().settle();
+            List<SimulatedNode> nodes = stage.shuffled();
+            nodes.getFirst().losePower();
+            stage.interrupt(nodes.subList(1, nodes.size()), SimulatedNode::losePower);
+            stage.cluster().declareDead(nodes.getFirst());
+            stage.producers().sendAndAwait(200);
+            nodes.getFirst().start();
+        }
+
+        @Override
+        List<Fault> mishaps() {
+            return List.of(SPIKE);
+        }
+    },
+    /** The same as a forgetful majority, but the old disk is from a time when the third was left out. */
+    OLD_VOTERS {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            stage.cluster().settle();
+            List<SimulatedNode> nodes = stage.shuffled();
+            nodes.get(2).kill();
+            nodes.get(1).stop();
+            Disk.Image image = nodes.get(1).copyData();
+            nodes.forEach(SimulatedNode::start);
+            stage.cluster().settle();
+            leaveForgetfulMajority(stage.world(), nodes, image);
         }
     },
     DAMAGED_DISK {
@@ -234,7 +281,7 @@ public enum Fault {
             stage.cluster().remove(victim);
         }
 
-        // With one node gone for good, the restart of another stops their groups: the first limit in docs/faults.md.
+        // A crash before the groups have shrunk would need the operator, as in DECLARED_DEAD.
         @Override
         List<Fault> mishaps() {
             return super.mishaps().stream()
@@ -261,6 +308,21 @@ public enum Fault {
                             api.services().ingest.totals(api.services().ingest.today()));
         }
     };
+
+    /** The first node lags, the second gets the old disk, and the third is away. */
+    private static void leaveForgetfulMajority(World world, List<SimulatedNode> nodes, Disk.Image image)
+            throws InterruptedException {
+        nodes.get(0).setPaused(true);
+        world.network.cut(Cluster.ids(nodes), List.of(nodes.get(0).id()));
+        world.sleep(Duration.ofSeconds(4));
+        nodes.get(2).setPaused(true);
+        nodes.get(1).replaceData(image);
+        nodes.get(1).start();
+        nodes.get(0).setPaused(false);
+        world.network.heal();
+        world.sleep(Duration.ofSeconds(8));
+        nodes.get(2).setPaused(false);
+    }
 
     /** Picks a node of a settled cluster, and adds another if the cluster is small. */
     private static SimulatedNode spareNode(Cluster cluster) throws InterruptedException {

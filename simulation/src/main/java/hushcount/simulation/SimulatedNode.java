@@ -1,5 +1,7 @@
 package hushcount.simulation;
 
+import hushcount.formats.Json;
+import hushcount.server.peer.Peers;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import hushcount.server.admin.Refusal;
@@ -163,6 +165,13 @@ final class SimulatedNode {
 
     void declareControllerLost() {
         offline(directory -> RosterKeeper.declareControllerLost(config, directory.roster()));
+    }
+
+    /** Calls one of the node's own peer methods, if it runs, and ignores the answer. */
+    void tell(int method, Object request) {
+        tryAsk(_ -> Objects.requireNonNull(life)
+                .endpoint
+                .call(Peers.Lane.CONTROL, id(), method, Json.write(request), Duration.ofSeconds(3)));
     }
 
     void setPaused(boolean paused) {

@@ -27,6 +27,10 @@ enum Fault {
     FORGETFUL_MAJORITY,
     /** The same while a test clock stands, so that only the ledgers have anything to forget. */
     FORGETFUL_LEDGERS,
+    /** The same, with a disk from a time when the silent node's groups had left it out. */
+    OLD_VOTERS,
+    /** One node is dead while another is stopped and started, and the cluster must go on before the first returns. */
+    RESTART_BESIDE_DEAD,
     /** A node goes on alone for a moment, and then loses its disk. */
     LONE_NODE_LOSES_DISK,
     SPIKE,

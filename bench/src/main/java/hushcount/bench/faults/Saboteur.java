@@ -93,7 +93,13 @@ final class Saboteur {
             trial.expect("a minute ends", () -> trial.time.openMinute() > minute);
         }
         sleep(random.nextInt(200));
-        if (fault == Fault.FORGETFUL_LEDGERS) {
+        if (fault == Fault.OLD_VOTERS) {
+            nodes.get(2).kill();
+            nodes.getFirst().stop();
+            disks.save(nodes.getFirst());
+            startStopped();
+        }
+        if (fault == Fault.FORGETFUL_LEDGERS || fault == Fault.OLD_VOTERS) {
             trial.time.setHeld(true);
             fleet.awaitSettled();
         }
@@ -143,7 +149,22 @@ final class Saboteur {
                 victim.kill();
             }
             case FORGETFUL_MAJORITY, FORGETFUL_LEDGERS -> {
-                return leaveForgetfulMajority(victim, others.getFirst(), others.subList(1, others.size()));
+                others.getFirst().kill();
+                saveDisks(List.of(victim));
+                return leaveForgetfulMajority(victim, others);
+            }
+            case OLD_VOTERS -> {
+                // Paused, since a replica that restarts would itself wait for the silent node.
+                others.getFirst().pause();
+                return leaveForgetfulMajority(victim, others);
+            }
+            case RESTART_BESIDE_DEAD -> {
+                victim.kill();
+                sleep(random.nextInt(OUTAGE_MILLIS));
+                others.getFirst().stop();
+                others.getFirst().start();
+                int minute = trial.time.openMinute();
+                trial.expect("a release without the dead node", () -> trial.time.now().published() >= minute);
             }
             case LONE_NODE_LOSES_DISK -> {
                 killAtOnce(others);
@@ -231,15 +252,16 @@ final class Saboteur {
         }
     }
 
-    private Runnable leaveForgetfulMajority(LocalNode forgetful, LocalNode behind, List<LocalNode> silent)
-            throws IOException {
-        behind.kill();
-        saveDisks(List.of(forgetful));
+    /** The first of the others is out already, and so falls behind. */
+    private Runnable leaveForgetfulMajority(LocalNode forgetful, List<LocalNode> others) throws IOException {
+        LocalNode behind = others.getFirst();
+        List<LocalNode> silent = others.subList(1, others.size());
         sleep(OUTAGE_MILLIS);
         silent.forEach(LocalNode::pause);
         forgetful.kill();
         disks.restore(forgetful);
         startStopped();
+        behind.resume();
         fleet.awaitListening(List.of(forgetful, behind));
         sleep(3 * OUTAGE_MILLIS);
         return () -> silent.forEach(LocalNode::resume);

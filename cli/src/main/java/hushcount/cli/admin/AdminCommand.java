@@ -15,6 +15,7 @@ import hushcount.server.identity.Role;
 import hushcount.server.tls.Certificates;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -86,6 +87,26 @@ public final class AdminCommand {
                     List<String> nodes)
             throws IOException {
         new Membership(connection).renewCertificates(nodes == null ? List.of() : nodes);
+    }
+
+    @Command(
+            name = "declare-dead",
+            header = "Go on without nodes that the others wait for.",
+            description = "For when a node died just before or while another restarted. Run it on any running node's"
+                    + " machine; it needs no controller and no token. Nothing is lost, provided that the named nodes"
+                    + " are stopped and that no other node's disk was put back from a copy or snapshot.")
+    void declareDead(
+            @Parameters(paramLabel = "FOLDER", description = "A running node's folder.") Path folder,
+            @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", hideParamSyntax = true, description = "The dead nodes, such as n3.")
+                    List<String> dead,
+            @Option(names = "--wait", paramLabel = "TIME", defaultValue = "2m", description = "How long to try (default: 2m).")
+                    Duration patience)
+            throws IOException {
+        try (DeclareDead order = new DeclareDead(new NodeDirectory(folder))) {
+            order.run(dead, patience);
+        }
+        System.out.println("Every shard has a leader. Replace " + String.join(", ", dead)
+                + " with 'hushcount admin replace', or start it again with an empty data folder.");
     }
 
     @Command(

@@ -67,7 +67,7 @@ public final class StatusCommand implements Callable<Integer> {
                     ? e
                     : new Failure(
                             e.getMessage()
-                                    + "\nThe nodes' logs say what they wait for. If most of the controller's nodes or their disks are gone for good, see 'hushcount admin declare-controller-lost --help'.");
+                                    + "\nIf nodes wait to hear from one that cannot come back, see 'hushcount admin declare-dead --help'. If most of the controller's nodes or their disks are gone for good, see 'hushcount admin declare-controller-lost --help'.");
         }
     }
 

@@ -38,7 +38,19 @@ public record Status(
     }
 
     public Status withProblem(String problem) {
-        List<String> all = Stream.concat(problems.stream(), Stream.of(problem)).toList();
+        return with(nodes, Stream.concat(problems.stream(), Stream.of(problem)).toList());
+    }
+
+    /** Shows that node as starting, if it is shown as up. */
+    public Status withStarting(String id) {
+        return with(
+                nodes.stream()
+                        .map(node -> node.id().equals(id) && node.state().equals("up") ? node.in("starting") : node)
+                        .toList(),
+                problems);
+    }
+
+    private Status with(List<NodeStatus> newNodes, List<String> newProblems) {
         return new Status(
                 cluster,
                 controller,
@@ -47,10 +59,10 @@ public record Status(
                 lagSeconds,
                 lastReleaseLagSeconds,
                 withheld,
-                nodes,
+                newNodes,
                 movingShards,
                 leaderlessShards,
-                all);
+                newProblems);
     }
 
     /** Shards are named like "ledger 4" and "counter 17". */
@@ -67,5 +79,9 @@ public record Status(
             @Nullable String version,
             int ledgerCopies,
             int ledgersLed,
-            int counterCopies) {}
+            int counterCopies) {
+        private NodeStatus in(String newState) {
+            return new NodeStatus(id, host, port, zone, newState, version, ledgerCopies, ledgersLed, counterCopies);
+        }
+    }
 }

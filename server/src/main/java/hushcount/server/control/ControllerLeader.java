@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -151,7 +150,7 @@ final class ControllerLeader {
         Diagnosis diagnosis = new Diagnosis(state, nodeReports);
         Publication published = state.progress().published();
         OptionalLong now = now();
-        return new Status(
+        Status status = new Status(
                 office.genesis().clusterId(),
                 office.peers().self(),
                 now.isPresent() ? Instant.ofEpochMilli(now.getAsLong()) : null,
@@ -164,6 +163,7 @@ final class ControllerLeader {
                 diagnosis.movingShards(),
                 diagnosis.leaderlessShards(),
                 diagnosis.problems());
+        return new ShrunkGroups(state.topology(), nodeReports, office.replica().status().members()).addTo(status);
     }
 
     /** Carries out what the decider makes of the present state, unless it throws {@link Refusal}. */
@@ -234,10 +234,7 @@ final class ControllerLeader {
                 NodeReports.heartbeat(state.topology().roster().nodes().size()).dividedBy(PLANS_PER_HEARTBEAT);
         planAtMillis = end + Math.max(gap.toMillis(), PLANNING_TIME_DIVISOR * (end - start));
         commit(next);
-        List<String> target = state.topology().roster().controller().target();
-        if (!Set.copyOf(group.members()).equals(Set.copyOf(target))) {
-            office.replica().changeMembers(target);
-        }
+        office.replica().changeMembers(state.topology().roster().controller().target());
     }
 
     private boolean commit(Optional<ControllerState> next)

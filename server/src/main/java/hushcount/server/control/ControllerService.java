@@ -21,6 +21,7 @@ import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -173,7 +174,7 @@ public final class ControllerService implements AutoCloseable {
     }
 
     /**
-     * Whether a replica has nothing beyond a view. Its members must be the view's too: a move that was called off can still
+     * Whether a replica has nothing beyond a view. Its voters must be the view's members too: a move that was called off can still
      * commit, and then a majority of the view's members need not see the next change.
      */
     static boolean isNewest(long version, Supplier<@Nullable ControllerState> states, Supplier<ReplicaStatus> logs) {
@@ -187,9 +188,12 @@ public final class ControllerService implements AutoCloseable {
                 && after.version() == version
                 && WORKING.contains(log.role())
                 && log.appliedIndex() >= log.lastIndex()
-                && Set.copyOf(log.members())
-                        .equals(Set.copyOf(
-                                state.topology().roster().controller().members()));
+                && isAllButOne(log.members(), state.topology().roster().controller().members());
+    }
+
+    /** Any majority of such voters meets any majority of the members. */
+    private static boolean isAllButOne(List<String> voters, List<String> members) {
+        return members.containsAll(voters) && voters.size() >= members.size() - 1;
     }
 
     /** A leader that has just lost its majority must not report that all is well. */

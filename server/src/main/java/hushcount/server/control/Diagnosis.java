@@ -64,7 +64,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
             return withheld(
                     "These ledger shards have not sealed the minute: most of their copies are down or waiting for the others, or their nodes' clocks disagree.",
                     unsealed,
-                    "Bring their nodes back. If two copies are gone for good, run `hushcount admin declare-lost` with the survivor; if all are, run "
+                    "Bring their nodes back. If one cannot come back, run `hushcount admin declare-dead`. If two copies are gone for good, run `hushcount admin declare-lost` with the survivor; if all are, run "
                             + ABANDON + ".");
         }
         List<String> disputed = counters(shard -> disputed(shard, minute));

@@ -217,13 +217,18 @@ final class Planner {
                         shard.splitChild(), ranges.getLast(), shard.placement(), shard.id(), 0, null, shard.storing()));
     }
 
-    /** Ends a Raft group's move if the group has committed it, or calls it off if it cannot be and was not. */
+    /**
+     * Ends a Raft group's move if the group has committed it, or calls it off if it cannot be and was not. Either way, the
+     * group may have left out a silent member.
+     */
     private static Placement settleGroup(Placement placement, List<String> committed, Mover mover, Cargo cargo) {
-        Set<String> members = Set.copyOf(committed);
-        if (placement.moving() && members.equals(Set.copyOf(placement.target()))) {
+        if (committed.isEmpty()) {
+            return placement;
+        }
+        if (placement.moving() && placement.target().containsAll(committed) && committed.containsAll(placement.arriving())) {
             return Placement.on(placement.target());
         }
-        return mover.stuck(placement, cargo) && members.equals(Set.copyOf(placement.members()))
+        return mover.stuck(placement, cargo) && placement.members().containsAll(committed)
                 ? Placement.on(placement.members())
                 : placement;
     }

@@ -103,7 +103,8 @@ public final class RosterKeeper {
         return rosterFile.resolveSibling("controller-lost");
     }
 
-    private static Roster load(NodeConfig config, Path file) throws IOException {
+    /** The roster in that file, or else the first. */
+    public static Roster load(NodeConfig config, Path file) throws IOException {
         try {
             if (Files.exists(file)) {
                 return Json.read(AtomicFile.read(file, FORMAT), Roster.class);

@@ -5,6 +5,7 @@ import hushcount.server.admin.NodeReport;
 import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.control.ControllerLink;
 import hushcount.server.control.ControllerService;
+import hushcount.server.control.DeadNodes;
 import hushcount.server.control.LastKnownTokens;
 import hushcount.server.control.RosterKeeper;
 import hushcount.server.control.SampledClock;
@@ -84,6 +85,7 @@ public final class Services implements AutoCloseable {
             raft = running.keep(replicas.open(data.resolve("raft"), copier));
             rosters = new RosterKeeper(config, directory.roster(), peers, addressBook);
             Peers anyCell = new RelayedPeers(env, peers, rosters::cells);
+            DeadNodes.serve(peers, raft);
             link = running.keep(new ControllerLink(env, peers, rosters, directory));
             wallClock = new SampledClock(env, peers);
             ClusterClock clock = TestClock.orElse(
@@ -138,7 +140,7 @@ public final class Services implements AutoCloseable {
                 counter.report()));
     }
 
-    /** Each group that this node still leads when it stops would wait for an election. */
+    /** Spares the groups an election, and this node a wait for a dead peer when it returns. */
     public void resign() {
         ledger.declineToLead();
         raft.resign();

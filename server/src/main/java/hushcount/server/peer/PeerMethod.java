@@ -17,6 +17,11 @@ public final class PeerMethod {
     public static final int RAFT_OFFER_SNAPSHOT = 15;
     public static final int RAFT_DESCRIBE_SNAPSHOT = 19;
 
+    /** To a group's leader, from a member that is about to stop while another is silent. */
+    public static final int RAFT_SHRINK = 18;
+    /** The operator's word that some nodes are dead. It needs no controller. */
+    public static final int DECLARE_DEAD = 17;
+
     public static final int OPEN_FILES = 20;
     public static final int READ_FILE = 21;
     public static final int RELEASE_FILES = 22;

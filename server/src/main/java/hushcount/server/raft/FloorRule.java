@@ -1,7 +1,5 @@
 package hushcount.server.raft;
 
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +32,12 @@ final class FloorRule {
 
     private FloorRule() {}
 
-    /** The answers include this replica's own. */
-    static Outcome assess(String self, Map<String, ReplicaStanding> answers, GroupView view) {
-        ReplicaStanding newest = Collections.max(answers.values(), Comparator.comparing(ReplicaStanding::last));
+    /**
+     * @param answers including this replica's own
+     * @param dead nodes that the operator has declared dead, and so vouched for the others' disks
+     */
+    static Outcome assess(String self, Map<String, ReplicaStanding> answers, GroupView view, Set<String> dead) {
+        ReplicaStanding newest = ReplicaStanding.newest(answers.values());
         long term =
                 answers.values().stream().mapToLong(ReplicaStanding::term).max().orElseThrow();
         var floor = new Floor(term, newest.last());
@@ -48,7 +49,7 @@ final class FloorRule {
         if (!Membership.of(view.members()).hasMajorityIn(answers.keySet())) {
             return waitingFor(view.members(), answers);
         }
-        if (!members.everyMajorityMeets(witnesses(self, members, answers))) {
+        if (!members.everyMajorityMeets(witnesses(self, members, answers, dead))) {
             return waitingFor(members.all(), answers);
         }
         if (!members.everyMajorityMeets(nodesThat(ReplicaStanding::intact, answers))) {
@@ -60,12 +61,13 @@ final class FloorRule {
         return leaderHeard || answers.keySet().containsAll(members.all()) ? floor : new Unfenced(floor);
     }
 
-    /** A replica is no witness of its own past, except of what it decided as the only member. */
-    private static Set<String> witnesses(String self, Membership members, Map<String, ReplicaStanding> answers) {
+    /** A replica is no witness of its own past, except of what it decided as the only member, or at the operator's word. */
+    private static Set<String> witnesses(String self, Membership members, Map<String, ReplicaStanding> answers, Set<String> dead) {
         var witnesses = new HashSet<>(answers.keySet());
         var alone = List.of(self);
         boolean wasAlone = members.current().equals(alone) || members.previous().equals(alone);
-        if (!wasAlone || !witnesses.containsAll(members.all())) {
+        List<String> silent = members.all().stream().filter(id -> !answers.containsKey(id)).toList();
+        if (silent.isEmpty() ? !wasAlone : !dead.containsAll(silent)) {
             witnesses.remove(self);
         }
         return witnesses;
@@ -82,7 +84,7 @@ final class FloorRule {
                 : new Waiting("no member holds the group's state");
     }
 
-    private static Set<String> nodesThat(Predicate<ReplicaStanding> test, Map<String, ReplicaStanding> answers) {
+    static Set<String> nodesThat(Predicate<ReplicaStanding> test, Map<String, ReplicaStanding> answers) {
         return answers.entrySet().stream()
                 .filter(answer -> test.test(answer.getValue()))
                 .map(Map.Entry::getKey)

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,8 @@ final class Gate {
         CompletableFuture<Optional<ReplicaStanding>> ask(String node, long leastTerm);
     }
 
+    private record Deaths(Set<String> nodes, long untilNanos) {}
+
     private final Clock clock;
     private final String self;
     private final Tuning tuning;
@@ -51,7 +54,9 @@ final class Gate {
     private volatile @Nullable Floor floor;
     private volatile boolean open;
     private volatile String reason = "";
+    private volatile Deaths declared = new Deaths(Set.of(), 0);
     private long nextSurveyNanos;
+    private @Nullable Long unfencedSinceNanos;
 
     Gate(Clock clock, String self, Tuning tuning, ReplicaFiles files, Survey others) {
         this.clock = clock;
@@ -108,6 +113,11 @@ final class Gate {
         floor = new Floor(0, ReplicaStanding.NOTHING);
     }
 
+    /** The operator's word lapses at once, so that it covers no later fault. */
+    void trustDiskWithout(Set<String> dead) {
+        declared = new Deaths(dead, clock.nanoTime() + tuning.patience().toNanos());
+    }
+
     /** For a replica without a past. It must still not elect, or be, a leader that lacks the group's first state. */
     void awaitOnlySeed() {
         floor = new Floor(0, SnapshotLabel.SEED.position());
@@ -142,9 +152,11 @@ final class Gate {
     }
 
     private void seekFloor(Supplier<ReplicaStanding> own, GroupView view) throws IOException {
-        var outcome = FloorRule.assess(self, survey(own.get(), view, 0), view);
-        if (floor == null && outcome instanceof FloorRule.Unfenced(Floor unfenced)) {
-            outcome = FloorRule.assess(self, survey(own.get(), view, unfenced.term() + 1), view);
+        Deaths deaths = declared;
+        Set<String> dead = clock.nanoTime() - deaths.untilNanos() < 0 ? deaths.nodes() : Set.of();
+        var outcome = FloorRule.assess(self, survey(own.get(), view, 0), view, dead);
+        if (floor == null && outcome instanceof FloorRule.Unfenced(Floor unfenced) && hasWaitedForLeader()) {
+            outcome = FloorRule.assess(self, survey(own.get(), view, unfenced.term() + 1), view, dead);
             if (outcome instanceof FloorRule.Unfenced(Floor fenced)) {
                 outcome = fenced;
             }
@@ -156,12 +168,20 @@ final class Gate {
                 adopt(found);
             }
             case FloorRule.Waiting(String why) -> reason = why;
-            case FloorRule.Unfenced _ -> {}
+            case FloorRule.Unfenced _ -> reason = floor == null ? "waiting to hear from a leader" : reason;
         }
+    }
+
+    /** Fencing deposes a leader, and one is often unheard only because a starting node is slow to connect. */
+    private boolean hasWaitedForLeader() {
+        long since = Objects.requireNonNullElse(unfencedSinceNanos, clock.nanoTime());
+        unfencedSinceNanos = since;
+        return clock.nanoTime() - since >= tuning.voteTimeout().toNanos();
     }
 
     /** Any floor found since the restart is sound, so the lower one serves. */
     private void adopt(Floor found) {
+        unfencedSinceNanos = null;
         Floor known = floor;
         floor = known == null ? found : new Floor(known.term(), Collections.min(List.of(known.last(), found.last())));
         reason = "catching up to entry " + found.last().getIndex();

@@ -30,6 +30,7 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
         HEARTBEAT(PeerMethod.RAFT_HEARTBEAT),
         VOTE(PeerMethod.RAFT_VOTE),
         TAKE_OVER(PeerMethod.RAFT_TAKE_OVER),
+        SHRINK(PeerMethod.RAFT_SHRINK),
         STANDING(PeerMethod.RAFT_STANDING),
         OFFER_SNAPSHOT(PeerMethod.RAFT_OFFER_SNAPSHOT),
         DESCRIBE_SNAPSHOT(PeerMethod.RAFT_DESCRIBE_SNAPSHOT);
@@ -83,6 +84,10 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
     /** Tells a follower that the entries it needs are gone, and that it can copy this node's snapshot. */
     void offerSnapshot(String node, long index) {
         var _ = send(Method.OFFER_SNAPSHOT, node, withNumber(index));
+    }
+
+    void askToShrink(String leader) {
+        var _ = send(Method.SHRINK, leader, withNumber(0));
     }
 
     static long groupOf(byte[] request) {

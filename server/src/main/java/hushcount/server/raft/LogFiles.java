@@ -25,7 +25,7 @@ final class LogFiles {
     private static final String VOTE_FILE = "raft-meta";
     private static final String DRAFT_FILE = "segment.tmp";
     private static final String MEMBERS_FILE = "raft-meta.conf";
-    /** Puts a lone survivor's log ahead of any that the lost members may come back with. */
+    /** Puts a survivor's log ahead of any that the lost members may come back with. */
     private static final long TERM_LEAP = 1 << 20;
 
     private static final LogSegment.Visitor UNSEEN = (_, _, _) -> {};
@@ -64,12 +64,12 @@ final class LogFiles {
         return last;
     }
 
-    /** Extends a recovered log with a change to one member, as if the group had agreed on it. */
-    void appendSoleMember(TermIndex last, String member) throws IOException {
+    /** Extends a recovered log with a change of members, as if the group had agreed on it. */
+    void appendMembers(TermIndex last, List<String> voters) throws IOException {
         long term = readTerm() + TERM_LEAP;
         long index = last.getIndex() + 1;
-        var members = RaftConfigurationProto.newBuilder()
-                .addPeers(Membership.peers(List.of(member)).getFirst().getRaftPeerProto());
+        var members = RaftConfigurationProto.newBuilder();
+        Membership.peers(voters).forEach(peer -> members.addPeers(peer.getRaftPeerProto()));
         var entry = LogEntryProto.newBuilder()
                 .setTerm(term)
                 .setIndex(index)

@@ -36,8 +36,17 @@ public interface RaftHost extends AutoCloseable {
     /** The groups that have files here, open or not. */
     Set<Long> storedGroups() throws IOException;
 
-    /** Offers each group that this node leads to its other members, and waits a moment for them to take over. */
+    /**
+     * Prepares a stop, in some seconds at most. A group with a silent member shrinks first, so that this node's replica can
+     * pass the gate when it returns. Then each group that this node leads is offered to its other members.
+     */
     void resign();
+
+    /**
+     * The operator's word that these nodes are dead, and that no disk of the others is an old copy. Open groups that wait
+     * for them go on if that loses nothing. It holds for a few seconds, so repeat it until they have leaders.
+     */
+    void goOnWithout(Set<String> dead);
 
     @Override
     void close();

@@ -8,6 +8,7 @@ import hushcount.server.store.FileCopier;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The Raft replicas of one node, each in a subdirectory named for its group. */
 public final class RatisHost implements RaftHost {
@@ -116,14 +118,18 @@ public final class RatisHost implements RaftHost {
 
     @Override
     public void resign() {
-        var handOvers = replicas.values().stream()
-                .flatMap(replica -> replica.supervisor().run().stream())
-                .map(run -> CompletableFuture.runAsync(
-                        () -> run.resignTo(run.members().current()), pool))
-                .toArray(CompletableFuture<?>[]::new);
-        CompletableFuture.allOf(handOvers)
-                .completeOnTimeout(null, 2 * tuning.electionTimeout().toNanos(), TimeUnit.NANOSECONDS)
-                .join();
+        awaitAll(replicas.values().stream().map(replica -> replica.voters().prepareToStop()), tuning.patience());
+        awaitAll(
+                replicas.values().stream()
+                        .flatMap(replica -> replica.supervisor().run().stream())
+                        .map(run -> CompletableFuture.runAsync(
+                                () -> run.resignTo(run.members().current()), pool)),
+                tuning.electionTimeout().multipliedBy(2));
+    }
+
+    @Override
+    public void goOnWithout(Set<String> dead) {
+        replicas.values().forEach(replica -> pool.execute(() -> replica.goOnWithout(dead)));
     }
 
     @Override
@@ -133,6 +139,12 @@ public final class RatisHost implements RaftHost {
         }
         replicas.values().forEach(replica -> replica.supervisor().beginClosing());
         replicas.values().forEach(replica -> replica.supervisor().awaitClosed());
+    }
+
+    private static void awaitAll(Stream<CompletableFuture<Void>> work, Duration longest) {
+        CompletableFuture.allOf(work.toArray(CompletableFuture<?>[]::new))
+                .completeOnTimeout(null, longest.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
     }
 
     private RatisReplica replica(long groupId) {

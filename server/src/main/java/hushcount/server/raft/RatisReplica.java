@@ -27,6 +27,7 @@ final class RatisReplica implements Replica {
     private final ReplicaParts parts;
     private final SnapshotFetcher fetcher;
     private final Supervisor supervisor;
+    private final Voters voters;
     private final RaftMetrics metrics;
     private final Semaphore requests = new Semaphore(MOST_REQUESTS);
     private final AtomicReference<@Nullable Path> lentSnapshot = new AtomicReference<>();
@@ -38,6 +39,17 @@ final class RatisReplica implements Replica {
         this.fetcher = new SnapshotFetcher(
                 copier, parts.link().groupId(), parts.files().incoming());
         this.supervisor = new Supervisor(parts, machine, view, new SnapshotIntake(parts, fetcher), metrics);
+        GroupLink link = parts.link();
+        this.voters = new Voters(Environment.SYSTEM, link.self(), link.groupId(), link.tuning(), link::standing, new Voter());
+    }
+
+    Voters voters() {
+        return voters;
+    }
+
+    void goOnWithout(Set<String> dead) {
+        parts.gate().trustDiskWithout(dead);
+        voters.goOnWithout(dead);
     }
 
     ReplicaFiles files() {
@@ -84,7 +96,7 @@ final class RatisReplica implements Replica {
         if (members.isEmpty() || Set.copyOf(members).size() < members.size()) {
             throw new IllegalArgumentException("a group needs distinct members, not " + members);
         }
-        supervisor.run().ifPresent(run -> run.changeMembers(members));
+        voters.steerTowards(members);
     }
 
     @Override
@@ -99,7 +111,7 @@ final class RatisReplica implements Replica {
 
     @Override
     public CompletableFuture<Void> continueAlone() {
-        return supervisor.continueAlone();
+        return supervisor.impose(List.of(parts.link().self()));
     }
 
     @Override
@@ -166,6 +178,10 @@ final class RatisReplica implements Replica {
                     CompletableFuture.completedFuture(
                             inbox.takeOver(body(StartLeaderElectionRequestProto.parser(), request))
                                     .toByteArray());
+                case SHRINK -> {
+                    voters.shrinkNow();
+                    yield CompletableFuture.completedFuture(new byte[0]);
+                }
                 case STANDING ->
                     CompletableFuture.completedFuture(
                             run.standingFrom(GroupLink.numberOf(request)).encode());
@@ -211,5 +227,32 @@ final class RatisReplica implements Replica {
                 run.driver().appliedIndex(),
                 snapshotIndex,
                 gated ? parts.gate().reason() : "");
+    }
+
+    private final class Voter implements Voters.Local {
+        @Override
+        public Optional<ReplicaStanding> standing() {
+            return supervisor.run().flatMap(RatisRun::readableStanding);
+        }
+
+        @Override
+        public List<String> members() {
+            return supervisor.view().members();
+        }
+
+        @Override
+        public void propose(List<String> next) {
+            supervisor.run().ifPresent(run -> run.changeMembers(next));
+        }
+
+        @Override
+        public CompletableFuture<Void> impose(List<String> next) {
+            return supervisor.impose(next);
+        }
+
+        @Override
+        public void askToShrink(String leader) {
+            parts.link().askToShrink(leader);
+        }
     }
 }

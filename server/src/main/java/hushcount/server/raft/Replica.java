@@ -34,8 +34,8 @@ public interface Replica {
     void transferLeadership(String nodeId);
 
     /**
-     * On the leader, starts a change to exactly these members, unless one is under way. Newcomers must have opened the
-     * group. Call it until {@link #status} shows them, settled, on the leader.
+     * On the leader, takes a step towards these members, unless one is under way. Newcomers must have opened the group.
+     * One member that stays silent is left out until it answers again, so keep calling this, about once a second.
      */
     void changeMembers(List<String> members);
 

@@ -2,6 +2,9 @@ package hushcount.server.raft;
 
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -23,6 +26,11 @@ record ReplicaStanding(
         long appliedIndex,
         long snapshotIndex) {
     static final TermIndex NOTHING = TermIndex.valueOf(0, -1);
+
+    /** The one whose log is furthest on. */
+    static ReplicaStanding newest(Collection<ReplicaStanding> standings) {
+        return Collections.max(standings, Comparator.comparing(ReplicaStanding::last));
+    }
 
     byte[] encode() {
         var out = new ByteWriter().writeVarint(term).writeVarint(last.getTerm()).writeSignedVarint(last.getIndex());

@@ -26,6 +26,8 @@ final class Supervisor {
     private static final Logger LOGGER = LoggerFactory.getLogger(Supervisor.class);
     private static final long SEED_POLL_MILLIS = 10;
 
+    private record Imposition(List<String> voters, CompletableFuture<Void> done) {}
+
     private final ReplicaParts parts;
     private final ReplicaFiles files;
     private final ReplicatedMachine machine;
@@ -33,7 +35,7 @@ final class Supervisor {
     private final RaftMetrics metrics;
     private final Thread thread;
     private final CountDownLatch closing = new CountDownLatch(1);
-    private final AtomicReference<@Nullable CompletableFuture<Void>> override = new AtomicReference<>();
+    private final AtomicReference<@Nullable Imposition> override = new AtomicReference<>();
     private volatile GroupView view;
     private volatile @Nullable RatisRun run;
     private volatile String problem = "starting";
@@ -69,10 +71,18 @@ final class Supervisor {
         return problem;
     }
 
-    CompletableFuture<Void> continueAlone() {
-        var done = new CompletableFuture<Void>();
-        var earlier = override.compareAndExchange(null, done);
-        return earlier == null ? done : earlier;
+    GroupView view() {
+        return view;
+    }
+
+    /** The operator's override: goes on from this replica's log, with these voters. */
+    CompletableFuture<Void> impose(List<String> voters) {
+        var order = new Imposition(voters, new CompletableFuture<>());
+        var earlier = override.compareAndExchange(null, order);
+        if (earlier == null) {
+            return order.done();
+        }
+        return earlier.voters().equals(voters) ? earlier.done() : CompletableFuture.failedFuture(new IOException("another order is under way"));
     }
 
     void beginClosing() {
@@ -126,8 +136,9 @@ final class Supervisor {
     }
 
     private void step() throws IOException, InterruptedException {
-        if (override.get() != null) {
-            becomeSoleMember();
+        Imposition order = override.get();
+        if (order != null) {
+            obey(order);
         }
         RatisRun current = run == null ? startRun() : run;
         if (current.closedAsRemoved()) {
@@ -213,12 +224,12 @@ final class Supervisor {
         metrics.snapshotsInstalled().inc();
     }
 
-    private void becomeSoleMember() throws IOException, InterruptedException {
+    private void obey(Imposition order) throws IOException, InterruptedException {
         LOGGER.warn(
-                "Group {} goes on from this copy alone, at the operator's word",
-                parts.link().groupId());
+                "Group {} goes on from this copy with the voters {}, at the operator's word",
+                parts.link().groupId(), order.voters());
         stopRun();
-        files.log().appendSoleMember(files.recover(), parts.link().self());
+        files.log().appendMembers(files.recover(), order.voters());
         files.markIntact();
         parts.gate().waive();
         finishOverride(done -> done.complete(null));
@@ -237,6 +248,6 @@ final class Supervisor {
     }
 
     private void finishOverride(Consumer<CompletableFuture<Void>> finish) {
-        Optional.ofNullable(override.getAndSet(null)).ifPresent(finish);
+        Optional.ofNullable(override.getAndSet(null)).map(Imposition::done).ifPresent(finish);
     }
 }

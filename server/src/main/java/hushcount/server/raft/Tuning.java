@@ -35,6 +35,16 @@ record Tuning(Duration electionTimeout, long leastLogBytes) {
         return electionTimeout.multipliedBy(12);
     }
 
+    /** How often a leader asks whether all its voters are alive. */
+    Duration rollCall() {
+        return electionTimeout.multipliedBy(3);
+    }
+
+    /** A member that is silent for longer is not merely restarting. */
+    Duration longSilence() {
+        return electionTimeout.multipliedBy(20);
+    }
+
     /** Entries outlive their snapshot by this much, so that a follower a moment behind need not copy the snapshot. */
     Duration purgeDelay() {
         return electionTimeout.multipliedBy(3);

@@ -101,6 +101,9 @@ class ControllerServiceTest {
         public void resign() {}
 
         @Override
+        public void goOnWithout(Set<String> dead) {}
+
+        @Override
         public void close() {}
     }
 }

@@ -9,6 +9,7 @@ import hushcount.server.raft.FloorRule.Waiting;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
@@ -71,7 +72,7 @@ class FloorRuleTest {
     }
 
     private static FloorRule.Outcome assess(String self, Map<String, ReplicaStanding> answers, String callersMembers) {
-        return FloorRule.assess(self, answers, new GroupView(ids(callersMembers), true));
+        return FloorRule.assess(self, answers, new GroupView(ids(callersMembers), true), Set.of());
     }
 
     private static Floor floor(long index) {

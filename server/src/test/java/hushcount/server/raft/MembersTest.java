@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.server.peer.Peers;
 import static hushcount.server.raft.TestGroup.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,8 +15,14 @@ class MembersTest extends RaftContract {
             group.assertNothingLost();
             String leader = group.leader();
             String staying = group.others(leader).getFirst();
-            Replica replica = group.node(leader).replica();
-            replica.changeMembers(List.of(leader, staying, "never"));
+            group.start("never");
+            group.network.dropLane(Peers.Lane.REPLICATION);
+            group.await("the move to begin", () -> {
+                group.running().forEach(id -> group.node(id).replica().changeMembers(List.of(leader, staying, "never")));
+                return group.node("never").replica().leaderHint().isPresent();
+            });
+            group.stop("never");
+            group.network.heal();
             group.start("d");
             group.await("the next move", () -> {
                 group.tryWrite(SMALL);

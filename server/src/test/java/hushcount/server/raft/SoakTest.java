@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import java.util.EnumSet;
 import hushcount.fixtures.Lengthy;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Random faults under load. For a longer run: {@code ./mvnw -pl server -am test -Dtest=SoakTest -Dsoak.rounds=200}. The seed
  * fixes the faults, but not the threads' timing. One disk at a time forgets, which is the most that the gate can cover.
- * In half of the rounds, one member only stores.
+ * In half of the rounds one member only stores, and in half another is away, so that old disks name other voters.
  */
 @Lengthy
 @Execution(ExecutionMode.CONCURRENT)
@@ -40,6 +41,12 @@ class SoakTest {
         MOVE,
         MOVE_CALLED_OFF,
         ERASE
+    }
+
+    private enum Absence {
+        LONG_SILENCE,
+        CLEAN_RESTART,
+        POWER_CUT
     }
 
     @TempDir
@@ -68,7 +75,11 @@ class SoakTest {
                     NumberList unloaded =
                             group.node(pick(group.members(), unloads)).machine();
                     unloaded.storesOnly = unloads.nextBoolean();
-                    round(group, random);
+                    if (size > 2 && random.nextBoolean()) {
+                        roundWithADeadMember(group, random);
+                    } else {
+                        round(group, random);
+                    }
                     unloaded.storesOnly = false;
                 }
             } catch (AssertionError e) {
@@ -91,52 +102,107 @@ class SoakTest {
         for (int step = 0; step < 3 && !moving; step++) {
             Fault fault = pick(List.of(Fault.values()), random);
             String node = pick(group.members(), random);
-            System.out.printf(
-                    "%tT group %d: %s on %s, forgetful %s%n",
-                    System.currentTimeMillis(), group.id, fault, node, forgetful);
-            switch (fault) {
-                case RESTART -> restart(group, node, () -> group.backUp(node));
-                case RESTART_ALL -> {
-                    group.stopAll();
-                    group.startAll();
-                }
-                case EMPTY_DISK -> restart(group, forgetful, () -> group.wipe(forgetful));
-                case OLD_DISK ->
-                    restart(group, forgetful, () -> {
-                        if (Files.exists(group.disk(forgetful + "-old"))) {
-                            group.rollBack(forgetful);
-                        }
-                    });
-                case DAMAGE ->
-                    restart(group, forgetful, () -> {
-                        var files = group.files(forgetful, "log_.*|numbers|raft-meta.*|\\.label");
-                        files = files.stream()
-                                .filter(file -> file.toFile().length() > 0)
-                                .toList();
-                        if (!files.isEmpty()) {
-                            DamageTest.flipAByte(pick(files, random));
-                        }
-                    });
-                case FAILED_APPLY -> group.node(node).machine().failNextApply.set(true);
-                case PARTITION -> group.network.isolate(node);
-                case ONE_WAY -> group.network.cut((from, to) -> from.equals(node) && to.hashCode() % 2 == 0);
-                case HANDOVER ->
-                    group.members().forEach(id -> group.node(id).replica().transferLeadership(node));
-                case ERASE ->
-                    group.members().forEach(id -> group.node(id).replica().snapshotSoon());
-                case MOVE, MOVE_CALLED_OFF -> {
-                    moving = true;
-                    if (fault == Fault.MOVE_CALLED_OFF) {
-                        callOffAMove(group, node, random);
-                    }
-                    move(group, node, random);
-                }
-            }
+            moving = fault == Fault.MOVE || fault == Fault.MOVE_CALLED_OFF;
+            strike(group, fault, node, forgetful, random);
             Thread.sleep(random.nextInt(700));
         }
         group.network.heal();
         group.write(1, TestGroup.SMALL);
         group.members().forEach(group::awaitOpen);
+    }
+
+    /** The group must work throughout the absence, and the faults go on while the member is taken back. */
+    private void roundWithADeadMember(TestGroup group, Random random) throws Exception {
+        String away = pick(group.members(), random);
+        List<String> present = group.others(away);
+        String forgetful = pick(present, random);
+        Absence absence = pick(List.of(Absence.values()), random);
+        System.out.printf("%tT group %d: %s of %s%n", System.currentTimeMillis(), group.id, absence, away);
+        switch (absence) {
+            case LONG_SILENCE -> group.stop(away);
+            case CLEAN_RESTART -> {
+                group.stop(away);
+                group.stopCleanly(forgetful);
+                group.backUp(forgetful);
+                group.start(forgetful);
+            }
+            case POWER_CUT -> {
+                group.stopAll();
+                present.forEach(group::start);
+                group.declareDead(away);
+            }
+        }
+        group.awaitVoters(present);
+        strikeTwice(group, present, forgetful, random);
+        group.write(1, TestGroup.SMALL);
+        present.forEach(group::awaitOpen);
+
+        if (random.nextInt(4) == 0) {
+            // As many of the voters die as the left-out member can make up for.
+            List<String> dead = present.subList(0, present.size() / 2);
+            System.out.printf("%tT group %d: %s die as %s returns%n", System.currentTimeMillis(), group.id, dead, away);
+            group.stop(dead.toArray(String[]::new));
+            group.start(away);
+            group.declareDead(dead.toArray(String[]::new));
+            dead.forEach(group::start);
+        } else {
+            group.start(away);
+            strikeTwice(group, group.members(), pick(group.members(), random), random);
+        }
+        group.awaitVoters(group.members());
+        group.members().forEach(group::awaitOpen);
+    }
+
+    private void strikeTwice(TestGroup group, List<String> nodes, String forgetful, Random random) throws Exception {
+        for (int step = 0; step < 2; step++) {
+            Fault fault = pick(List.copyOf(EnumSet.complementOf(EnumSet.of(Fault.MOVE, Fault.MOVE_CALLED_OFF))), random);
+            strike(group, fault, pick(nodes, random), forgetful, random);
+            for (int i = random.nextInt(70); i > 0; i--) {
+                group.running().forEach(id -> group.node(id).replica().changeMembers(group.members()));
+                Thread.sleep(10);
+            }
+        }
+        group.network.heal();
+    }
+
+    private void strike(TestGroup group, Fault fault, String node, String forgetful, Random random) throws Exception {
+        System.out.printf(
+                "%tT group %d: %s on %s, forgetful %s%n", System.currentTimeMillis(), group.id, fault, node, forgetful);
+        switch (fault) {
+            case RESTART -> restart(group, node, () -> group.backUp(node));
+            case RESTART_ALL -> {
+                var running = group.running();
+                group.stopAll();
+                running.forEach(group::start);
+            }
+            case EMPTY_DISK -> restart(group, forgetful, () -> group.wipe(forgetful));
+            case OLD_DISK ->
+                restart(group, forgetful, () -> {
+                    if (Files.exists(group.disk(forgetful + "-old"))) {
+                        group.rollBack(forgetful);
+                    }
+                });
+            case DAMAGE ->
+                restart(group, forgetful, () -> {
+                    var files = group.files(forgetful, "log_.*|numbers|raft-meta.*|\\.label");
+                    files = files.stream()
+                            .filter(file -> file.toFile().length() > 0)
+                            .toList();
+                    if (!files.isEmpty()) {
+                        DamageTest.flipAByte(pick(files, random));
+                    }
+                });
+            case FAILED_APPLY -> group.node(node).machine().failNextApply.set(true);
+            case PARTITION -> group.network.isolate(node);
+            case ONE_WAY -> group.network.cut((from, to) -> from.equals(node) && to.hashCode() % 2 == 0);
+            case HANDOVER -> group.running().forEach(id -> group.node(id).replica().transferLeadership(node));
+            case ERASE -> group.running().forEach(id -> group.node(id).replica().snapshotSoon());
+            case MOVE -> move(group, node, random);
+            case MOVE_CALLED_OFF -> {
+                callOffAMove(group, node, random);
+                move(group, node, random);
+            }
+        }
     }
 
     /** The newcomer removes its copy at any point of the move, and may be given it again by the next. */

@@ -100,6 +100,18 @@ final class TestGroup implements AutoCloseable {
                 .forEach(CompletableFuture::join);
     }
 
+    /** As on SIGTERM. A stop that found the group busy may have given up, so it is repeated until the gate would open. */
+    void stopCleanly(String name) {
+        await("the shrink", () -> {
+            node(name).host().resign();
+            var others = running().stream().filter(other -> !other.equals(name)).collect(Collectors.toSet());
+            return others.stream()
+                    .map(this::status)
+                    .anyMatch(status -> status.membersSettled() && Membership.of(status.members()).everyMajorityMeets(others));
+        });
+        stop(name);
+    }
+
     void stopAll() {
         stop(nodes.keySet().toArray(String[]::new));
     }
@@ -213,19 +225,40 @@ final class TestGroup implements AutoCloseable {
 
     /** Does as the controller does: repeats the wish to the leader, then tells every node the outcome. */
     void changeMembers(String... target) {
-        var sorted = Stream.of(target).sorted().toList();
+        steer(List.of(target), List.of(target));
+        announce(target);
+    }
+
+    /** Repeats the present members to the leader, as its owner does, until these vote. */
+    void awaitVoters(List<String> voters) {
+        steer(members, voters);
+    }
+
+    /** As the operator's command does, until the group has a leader. */
+    void declareDead(String... dead) {
+        await("a leader without " + List.of(dead), () -> {
+            tellOfDeaths(dead);
+            return tryWrite(SMALL);
+        });
+    }
+
+    void tellOfDeaths(String... dead) {
+        running().forEach(name -> node(name).host().goOnWithout(Set.of(dead)));
+    }
+
+    private void steer(List<String> target, List<String> voters) {
+        var sorted = voters.stream().sorted().toList();
         await(
-                "members " + sorted,
+                "voters " + sorted,
                 () -> currentLeader()
                         .map(nodes::get)
                         .map(leader -> {
-                            leader.replica().changeMembers(sorted);
+                            leader.replica().changeMembers(target);
                             return leader.replica().status();
                         })
                         .filter(status ->
                                 status.membersSettled() && status.members().equals(sorted))
                         .isPresent());
-        announce(target);
     }
 
     void announce(String... settled) {

@@ -98,7 +98,13 @@ public final class ModelHost implements RaftHost {
     }
 
     @Override
+    public void goOnWithout(Set<String> dead) {
+        replicas.values().forEach(replica -> replica.goOnWithout(dead));
+    }
+
+    @Override
     public void resign() {
+        replicas.values().stream().map(replica -> replica.voters().prepareToStop()).toList().forEach(CompletableFuture::join);
         replicas.values().forEach(ModelReplica::resign);
         long deadlineNanos = process.nanoTime() + 2 * tuning.electionTimeout().toNanos();
         while (process.nanoTime() < deadlineNanos && replicas.values().stream().anyMatch(Replica::isLeader)) {

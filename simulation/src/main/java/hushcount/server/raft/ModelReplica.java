@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -34,12 +35,14 @@ final class ModelReplica implements Replica {
     private final ReplicatedMachine machine;
     private final Gate gate;
     private final ModelSnapshots snapshots;
+    private final Voters voters;
     private final Signal wakeUp;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private GroupView view;
     private @Nullable ModelVoter run;
     private @Nullable ModelLoader loader;
     private @Nullable CompletableFuture<Void> override;
+    private List<String> imposed = List.of();
     private String problem = "starting";
     private boolean closing;
     private long nextQuestionNanos;
@@ -58,6 +61,7 @@ final class ModelReplica implements Replica {
         this.machine = machine;
         this.view = view;
         gate = new Gate(process, link.self(), link.tuning(), files, this::standingOf);
+        voters = new Voters(process, link.self(), link.groupId(), link.tuning(), this::standingOf, new Voter());
         wakeUp = new Signal(process);
         snapshots = new ModelSnapshots(link, files, copier, snapshotTurn, wakeUp::raise);
     }
@@ -90,6 +94,15 @@ final class ModelReplica implements Replica {
         return closed;
     }
 
+    Voters voters() {
+        return voters;
+    }
+
+    void goOnWithout(Set<String> dead) {
+        gate.trustDiskWithout(dead);
+        voters.goOnWithout(dead);
+    }
+
     void resign() {
         running().flatMap(ModelVoter::asLeader).ifPresent(leader -> leader.resignTo(status().members()));
     }
@@ -113,6 +126,7 @@ final class ModelReplica implements Replica {
             case DESCRIBE_SNAPSHOT -> {
                 return CompletableFuture.completedFuture(snapshots.describe().encode());
             }
+            case SHRINK -> voters.shrinkNow();
             case TAKE_OVER -> voter.takeOver(term);
             case OFFER_SNAPSHOT -> {
                 if (in.readVarlong() > voter.commitIndex()) {
@@ -153,7 +167,7 @@ final class ModelReplica implements Replica {
 
     @Override
     public void changeMembers(List<String> members) {
-        leading().ifPresent(leader -> leader.changeMembers(members));
+        voters.steerTowards(members);
     }
 
     @Override
@@ -168,9 +182,7 @@ final class ModelReplica implements Replica {
 
     @Override
     public CompletableFuture<Void> continueAlone() {
-        override = override == null ? new CompletableFuture<>() : override;
-        wake();
-        return override;
+        return new Voter().impose(List.of(link.self()));
     }
 
     @Override
@@ -257,7 +269,7 @@ final class ModelReplica implements Replica {
 
     private void step() throws IOException {
         if (override != null) {
-            becomeSoleMember();
+            obeyOverride();
         }
         ModelVoter voter = run == null ? startRun() : run;
         voter.health.check();
@@ -379,11 +391,11 @@ final class ModelReplica implements Replica {
         wake();
     }
 
-    private void becomeSoleMember() throws IOException {
+    private void obeyOverride() throws IOException {
         stopRun();
         ModelLog log = recover();
         log.vote(log.term() + 1, "");
-        log.put(log.lastIndex() + 1, ModelEntry.of(log.term(), Membership.of(List.of(link.self()))));
+        log.put(log.lastIndex() + 1, ModelEntry.of(log.term(), Membership.of(imposed)));
         log.sync().join();
         files.markIntact();
         gate.waive();
@@ -404,5 +416,35 @@ final class ModelReplica implements Replica {
         CompletableFuture<Void> done = override;
         override = null;
         Optional.ofNullable(done).ifPresent(finish);
+    }
+
+    private final class Voter implements Voters.Local {
+        @Override
+        public Optional<ReplicaStanding> standing() {
+            return running().map(ModelReplica.this::standing);
+        }
+
+        @Override
+        public List<String> members() {
+            return view.members();
+        }
+
+        @Override
+        public void propose(List<String> next) {
+            leading().ifPresent(leader -> leader.changeMembers(next));
+        }
+
+        @Override
+        public CompletableFuture<Void> impose(List<String> next) {
+            override = override == null ? new CompletableFuture<>() : override;
+            imposed = next;
+            wake();
+            return override;
+        }
+
+        @Override
+        public void askToShrink(String leader) {
+            var _ = link.call(leader, GroupLink.Method.SHRINK, link.request(0));
+        }
     }
 }

@@ -26,6 +26,9 @@ class ModelContractTest {
     class RestartGate extends GateTest {}
 
     @Nested
+    class Shrink extends ShrinkTest {}
+
+    @Nested
     class Storing extends StoringTest {}
 
     @Nested

@@ -7,7 +7,6 @@ import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.view.LedgerShard;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -52,17 +51,18 @@ public final class PlacementReconciler {
         if (strained) {
             fitness.strained();
         }
+        List<String> target = shard.placement().target();
+        // Only a leader that leaves has to hand over.
+        if (calm || target.contains(fitness.self())) {
+            replica.changeMembers(target);
+        }
         ReplicaStatus status = replica.status();
-
-        if (!calm || !status.membersSettled()) {
+        if (!calm || !status.membersSettled() || !target.containsAll(status.members())) {
             return;
         }
-        List<String> target = shard.placement().target();
         List<String> others =
                 target.stream().filter(node -> !node.equals(fitness.self())).toList();
-        if (!Set.copyOf(status.members()).equals(Set.copyOf(target))) {
-            replica.changeMembers(target);
-        } else if (strained && !others.isEmpty()) {
+        if (strained && !others.isEmpty()) {
             offerLead(shard, others.get(Math.floorMod(reliefTries++, others.size())), SHORT_REST);
         } else if (!target.getFirst().equals(fitness.self())) {
             offerLead(shard, target.getFirst(), FULL_REST);

@@ -1,0 +1,115 @@
+package hushcount.cli.admin;
+
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.cli.setup.ClusterDirectory;
+import hushcount.formats.Json;
+import hushcount.rpc.RpcConnection;
+import hushcount.server.admin.Status;
+import hushcount.server.control.DeadNodes;
+import hushcount.server.control.RosterKeeper;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.identity.NodeDirectory;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.settings.Durations;
+import hushcount.server.tls.TlsFiles;
+import hushcount.server.view.Roster;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+
+/** Repeats the operator's word to every node, under one node's certificate, until every group has a leader. */
+final class DeclareDead implements AutoCloseable {
+    private static final Duration FOR_ANSWER = Duration.ofSeconds(3);
+    private static final Duration PAUSE = Duration.ofMillis(500);
+
+    private final Roster roster;
+    private final Map<String, RpcConnection> nodes = new LinkedHashMap<>();
+
+    DeclareDead(NodeDirectory folder) throws IOException {
+        roster = RosterKeeper.load(ClusterDirectory.readConfig(folder.config()), folder.roster());
+        SSLContext tls = TlsFiles.load(folder.tls());
+        for (NodeAddress node : roster.nodes()) {
+            nodes.put(
+                    node.id(),
+                    new RpcConnection(InetSocketAddress.createUnresolved(node.host(), node.peerPort()), tls));
+        }
+    }
+
+    void run(List<String> dead, Duration patience) {
+        for (String node : dead) {
+            if (!nodes.containsKey(node)) {
+                throw new Failure("there is no node " + node + "; the nodes are " + String.join(", ", nodes.keySet()));
+            }
+        }
+        List<String> others =
+                nodes.keySet().stream().filter(node -> !dead.contains(node)).toList();
+        Deadline deadline = Deadline.after(patience);
+        while (true) {
+            Set<String> alive = ask(dead, PeerMethod.ROSTER, roster.version()).keySet();
+            if (!alive.isEmpty()) {
+                throw new Failure(String.join(", ", alive) + " answers, and so is not dead");
+            }
+            Set<String> told =
+                    ask(others, PeerMethod.DECLARE_DEAD, new DeadNodes(dead)).keySet();
+            if (told.isEmpty()) {
+                throw new Failure("no other node answers: start them first, on their own disks");
+            }
+            Optional<Status> status = status(told);
+            if (status.filter(now -> now.leaderlessShards() == 0).isPresent()) {
+                return;
+            }
+            if (deadline.passed()) {
+                List<String> silent =
+                        others.stream().filter(node -> !told.contains(node)).toList();
+                throw new Failure("after " + Durations.format(patience) + ", " + remedy(status, silent));
+            }
+            Deadline.sleep(PAUSE);
+        }
+    }
+
+    @Override
+    public void close() {
+        nodes.values().forEach(RpcConnection::close);
+    }
+
+    private static String remedy(Optional<Status> status, List<String> silent) {
+        if (!silent.isEmpty()) {
+            return String.join(", ", silent) + " did not answer either: start it, or name it too";
+        }
+        return status.isEmpty()
+                ? "the controller has no leader, since too few of its copies are left; see 'hushcount admin declare-controller-lost --help'"
+                : "some ledger shards have no leader, since too few of their copies are left; 'hushcount status' names them";
+    }
+
+    /** Only the controller's leader answers. */
+    private Optional<Status> status(Set<String> running) {
+        List<String> asked = roster.controller().holders().stream().filter(running::contains).toList();
+        return ask(asked, PeerMethod.STATUS, "").values().stream()
+                .findFirst()
+                .map(answer -> Json.read(answer, Status.class));
+    }
+
+    /** The answers that came. */
+    private Map<String, byte[]> ask(Collection<String> asked, int method, Object request) {
+        Map<String, CompletableFuture<Optional<byte[]>>> calls = new LinkedHashMap<>();
+        nodes.forEach((node, connection) -> {
+            if (asked.contains(node)) {
+                calls.put(
+                        node,
+                        connection.call(method, Json.write(request), FOR_ANSWER).handle((answer, _) -> Optional.ofNullable(answer)));
+            }
+        });
+        Map<String, byte[]> answers = new LinkedHashMap<>();
+        calls.forEach((node, call) -> call.join().ifPresent(answer -> answers.put(node, answer)));
+        return answers;
+    }
+}

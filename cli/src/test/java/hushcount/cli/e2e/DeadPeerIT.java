@@ -1,0 +1,104 @@
+package hushcount.cli.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.local.LocalNode;
+import hushcount.fixtures.Lengthy;
+import hushcount.server.admin.Status;
+import hushcount.server.identity.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One of three nodes is dead, and others restart. */
+class DeadPeerIT {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path work;
+
+    private Drill drill;
+
+    @BeforeEach
+    void publishAMinute() throws IOException {
+        drill = new Drill(work, 3, Drill.EXACT, Instant.parse("2026-03-06T05:00:00Z"));
+        drill.playMinute();
+        drill.awaitSettled();
+    }
+
+    @AfterEach
+    void stop() {
+        drill.close();
+    }
+
+    @Test
+    void aCleanRestartNeedsNoOperator() {
+        drill.node("n3").kill();
+        List<Play> counted = drill.send(200);
+        drill.node("n2").stop();
+        drill.node("n2").start();
+        assertGoesOnWith(counted);
+        assertThat(drill.api(Role.OPERATOR).status().problems())
+                .anyMatch(problem -> problem.startsWith("n3 is left out of the controller, ledger"));
+    }
+
+    @Test
+    @Lengthy
+    void aLongSilenceLetsBothOthersCrashAndTheReturnLetsAnotherDie() throws IOException {
+        drill.node("n3").kill();
+        drill.awaitStatus("every group to shrink", DeadPeerIT::hasShrunkEveryGroup);
+        List<Play> counted = drill.send(200);
+        drill.restartAll(node -> {
+            if (node.id().equals("n2")) {
+                node.wipe();
+            }
+        });
+        assertGoesOnWith(counted);
+
+        drill.node("n3").start();
+        drill.awaitSettled();
+        drill.node("n1").kill();
+        assertGoesOnWith(counted);
+    }
+
+    @Test
+    @Lengthy
+    void afterAPowerCutThatOneDoesNotSurviveTheOperatorDeclaresItDead() {
+        List<Play> counted = drill.send(200);
+        drill.running().forEach(LocalNode::kill);
+        drill.node("n1").start();
+        drill.node("n2").start();
+        drill.await(
+                "status to name the way out",
+                () -> drill.run("status").err().matches("(?s).*waiting to hear from n3.*declare-dead.*"));
+        assertThat(declareDead("n4").err()).contains("there is no node n4");
+        assertThat(declareDead("n2").err()).contains("n2 answers");
+        declareDead("n3").ok();
+        assertGoesOnWith(counted);
+
+        drill.join("replace", "n3");
+        drill.playUntilSettled(3);
+        drill.assertUnchanged();
+    }
+
+    private static boolean hasShrunkEveryGroup(Status status) {
+        long groups = 1 + status.nodes().getFirst().ledgerCopies();
+        return status.problems().stream()
+                .filter(problem -> problem.startsWith("n3 is left out"))
+                .anyMatch(problem -> problem.split(", ", -1).length == groups);
+    }
+
+    private Cli.Run declareDead(String node) {
+        return Cli.in(work).run("admin", "declare-dead", drill.node("n1").directory().root(), node);
+    }
+
+    private void assertGoesOnWith(List<Play> counted) {
+        drill.playMinute();
+        assertThat(drill.tally.post(drill.api(Role.INGEST), counted)).containsOnly("duplicate");
+        drill.assertUnchanged();
+    }
+}
