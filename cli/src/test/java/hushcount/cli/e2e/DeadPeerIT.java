@@ -97,6 +97,10 @@ class DeadPeerIT {
     }
 
     private void assertGoesOnWith(List<Play> counted) {
+        drill.awaitStatus(
+                "leaders among the two that run",
+                status -> status.leaderlessShards() == 0
+                        && status.nodes().stream().filter(node -> node.version() != null).count() == 2);
         drill.playMinute();
         assertThat(drill.tally.post(drill.api(Role.INGEST), counted)).containsOnly("duplicate");
         drill.assertUnchanged();
