@@ -30,4 +30,4 @@ tests:
           - exp_labels: { severity: warning, job: hushcount, instance: a }
             exp_annotations:
               summary: a does not answer.
-              remedy: Start it, or 'hushcount admin replace' it. Restart no other node meanwhile.
+              remedy: Start it, or 'hushcount admin replace' it. Its shards have no spare copy meanwhile.

@@ -20,7 +20,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          remedy: Start it, or 'hushcount admin replace' it. Restart no other node meanwhile.
+          remedy: Start it, or 'hushcount admin replace' it. Its shards have no spare copy meanwhile.
       - alert: ReplicaNotWorking
         expr: hushcount_raft_replicas{role=~"gated|stopped"} > 0
         for: 10m

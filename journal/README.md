@@ -20,6 +20,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | | [bounded-state.md](bounded-state.md) | Flat slots, ids that expire, and a filter against count-min for plays by key |
 | | [raft.md](raft.md) | Choosing Ratis, and replacing its transport |
 | | [restart-gate.md](restart-gate.md) | Keeping Raft safe when a disk forgets |
+| | [dead-member.md](dead-member.md) | Restarting beside a dead node, without trusting a disk |
 | | [moves.md](moves.md) | Moving and splitting shards: growth, repair, the pause at a split, and a move that never finished |
 | | [paused-leader.md](paused-leader.md) | Why a paused leader cost more than a killed one, and the cure |
 | Counters | [counter-storage.md](counter-storage.md) | A day's counts and history, in memory and on disk |

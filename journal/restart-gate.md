@@ -64,8 +64,7 @@ To check the tests, three bugs were planted in turn: no gate, votes below the fl
 
 ## What is still open
 
-- In a group of three with one member dead, a second restart stops the group until an operator acts. That is the cost of
-  distrusting every disk.
+- In a group of three with one member dead, a second restart stopped the group, until groups learnt to [shrink](dead-member.md).
 - A vote that only the candidate knows of could be given twice, if the voter's disk is rolled back, and the candidate is
   both silent and still counting votes after the voter has restarted. It needs a group of five.
 - A damaged last entry of the log, or a blank sector in its last write, cannot be told from a torn write. Other copies cover it; a one-node cluster loses it.

@@ -1,15 +1,15 @@
 package hushcount.simulation;
 
-import hushcount.server.control.DeadNodes;
-import hushcount.server.peer.PeerMethod;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
+import hushcount.server.control.DeadNodes;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.settings.SettingsToml;
 import hushcount.server.view.View;
 import java.time.Duration;

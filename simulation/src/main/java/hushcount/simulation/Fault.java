@@ -177,7 +177,9 @@ public enum Fault {
                 nodes.get(1).stop();
             } else {
                 world.sleep(Duration.ofSeconds(20));
-                nodes.get(1).replaceData(world.random.nextBoolean() ? null : nodes.get(1).copyData());
+                nodes.get(1)
+                        .replaceData(
+                                world.random.nextBoolean() ? null : nodes.get(1).copyData());
             }
             nodes.get(1).start();
             stage.producers().sendAndAwait(200);

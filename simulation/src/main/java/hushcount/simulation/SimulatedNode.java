@@ -1,14 +1,14 @@
 package hushcount.simulation;
 
-import hushcount.formats.Json;
-import hushcount.server.peer.Peers;
 import hushcount.env.Environment;
+import hushcount.formats.Json;
 import hushcount.rpc.RpcException;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.RosterKeeper;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.node.Services;
+import hushcount.server.peer.Peers;
 import hushcount.server.raft.ModelHost;
 import hushcount.server.read.Releases;
 import hushcount.server.store.Directories;

@@ -164,7 +164,9 @@ final class Saboteur {
                 others.getFirst().stop();
                 others.getFirst().start();
                 int minute = trial.time.openMinute();
-                trial.expect("a release without the dead node", () -> trial.time.now().published() >= minute);
+                trial.expect(
+                        "a release without the dead node",
+                        () -> trial.time.now().published() >= minute);
             }
             case LONE_NODE_LOSES_DISK -> {
                 killAtOnce(others);

@@ -97,9 +97,18 @@ public final class AdminCommand {
                     + " are stopped and that no other node's disk was put back from a copy or snapshot.")
     void declareDead(
             @Parameters(paramLabel = "FOLDER", description = "A running node's folder.") Path folder,
-            @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", hideParamSyntax = true, description = "The dead nodes, such as n3.")
+            @Parameters(
+                            paramLabel = "NODE",
+                            arity = "1..*",
+                            split = ",",
+                            hideParamSyntax = true,
+                            description = "The dead nodes, such as n3.")
                     List<String> dead,
-            @Option(names = "--wait", paramLabel = "TIME", defaultValue = "2m", description = "How long to try (default: 2m).")
+            @Option(
+                            names = "--wait",
+                            paramLabel = "TIME",
+                            defaultValue = "2m",
+                            description = "How long to try (default: 2m).")
                     Duration patience)
             throws IOException {
         try (DeclareDead order = new DeclareDead(new NodeDirectory(folder))) {

@@ -92,7 +92,8 @@ final class DeclareDead implements AutoCloseable {
 
     /** Only the controller's leader answers. */
     private Optional<Status> status(Set<String> running) {
-        List<String> asked = roster.controller().holders().stream().filter(running::contains).toList();
+        List<String> asked =
+                roster.controller().holders().stream().filter(running::contains).toList();
         return ask(asked, PeerMethod.STATUS, "").values().stream()
                 .findFirst()
                 .map(answer -> Json.read(answer, Status.class));
@@ -105,7 +106,9 @@ final class DeclareDead implements AutoCloseable {
             if (asked.contains(node)) {
                 calls.put(
                         node,
-                        connection.call(method, Json.write(request), FOR_ANSWER).handle((answer, _) -> Optional.ofNullable(answer)));
+                        connection
+                                .call(method, Json.write(request), FOR_ANSWER)
+                                .handle((answer, _) -> Optional.ofNullable(answer)));
             }
         });
         Map<String, byte[]> answers = new LinkedHashMap<>();

@@ -93,14 +93,18 @@ class DeadPeerIT {
     }
 
     private Cli.Run declareDead(String node) {
-        return Cli.in(work).run("admin", "declare-dead", drill.node("n1").directory().root(), node);
+        return Cli.in(work)
+                .run("admin", "declare-dead", drill.node("n1").directory().root(), node);
     }
 
     private void assertGoesOnWith(List<Play> counted) {
         drill.awaitStatus(
                 "leaders among the two that run",
                 status -> status.leaderlessShards() == 0
-                        && status.nodes().stream().filter(node -> node.version() != null).count() == 2);
+                        && status.nodes().stream()
+                                        .filter(node -> node.version() != null)
+                                        .count()
+                                == 2);
         drill.playMinute();
         assertThat(drill.tally.post(drill.api(Role.INGEST), counted)).containsOnly("duplicate");
         drill.assertUnchanged();

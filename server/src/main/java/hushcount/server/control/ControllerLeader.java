@@ -163,7 +163,9 @@ final class ControllerLeader {
                 diagnosis.movingShards(),
                 diagnosis.leaderlessShards(),
                 diagnosis.problems());
-        return new ShrunkGroups(state.topology(), nodeReports, office.replica().status().members()).addTo(status);
+        return new ShrunkGroups(
+                        state.topology(), nodeReports, office.replica().status().members())
+                .addTo(status);
     }
 
     /** Carries out what the decider makes of the present state, unless it throws {@link Refusal}. */

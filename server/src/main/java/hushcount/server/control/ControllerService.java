@@ -188,7 +188,8 @@ public final class ControllerService implements AutoCloseable {
                 && after.version() == version
                 && WORKING.contains(log.role())
                 && log.appliedIndex() >= log.lastIndex()
-                && isAllButOne(log.members(), state.topology().roster().controller().members());
+                && isAllButOne(
+                        log.members(), state.topology().roster().controller().members());
     }
 
     /** Any majority of such voters meets any majority of the members. */

@@ -225,7 +225,9 @@ final class Planner {
         if (committed.isEmpty()) {
             return placement;
         }
-        if (placement.moving() && placement.target().containsAll(committed) && committed.containsAll(placement.arriving())) {
+        if (placement.moving()
+                && placement.target().containsAll(committed)
+                && committed.containsAll(placement.arriving())) {
             return Placement.on(placement.target());
         }
         return mover.stuck(placement, cargo) && placement.members().containsAll(committed)

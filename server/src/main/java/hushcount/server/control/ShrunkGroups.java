@@ -37,7 +37,9 @@ final class ShrunkGroups {
     /** The voters are empty while they change. */
     private void note(String group, Placement placement, List<String> voters) {
         for (String node : placement.members()) {
-            if (!voters.isEmpty() && !voters.contains(node) && placement.target().contains(node)) {
+            if (!voters.isEmpty()
+                    && !voters.contains(node)
+                    && placement.target().contains(node)) {
                 groupsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(group);
             }
         }

@@ -62,11 +62,13 @@ final class FloorRule {
     }
 
     /** A replica is no witness of its own past, except of what it decided as the only member, or at the operator's word. */
-    private static Set<String> witnesses(String self, Membership members, Map<String, ReplicaStanding> answers, Set<String> dead) {
+    private static Set<String> witnesses(
+            String self, Membership members, Map<String, ReplicaStanding> answers, Set<String> dead) {
         var witnesses = new HashSet<>(answers.keySet());
         var alone = List.of(self);
         boolean wasAlone = members.current().equals(alone) || members.previous().equals(alone);
-        List<String> silent = members.all().stream().filter(id -> !answers.containsKey(id)).toList();
+        List<String> silent =
+                members.all().stream().filter(id -> !answers.containsKey(id)).toList();
         if (silent.isEmpty() ? !wasAlone : !dead.containsAll(silent)) {
             witnesses.remove(self);
         }

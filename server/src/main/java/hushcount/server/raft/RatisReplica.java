@@ -40,7 +40,8 @@ final class RatisReplica implements Replica {
                 copier, parts.link().groupId(), parts.files().incoming());
         this.supervisor = new Supervisor(parts, machine, view, new SnapshotIntake(parts, fetcher), metrics);
         GroupLink link = parts.link();
-        this.voters = new Voters(Environment.SYSTEM, link.self(), link.groupId(), link.tuning(), link::standing, new Voter());
+        this.voters =
+                new Voters(Environment.SYSTEM, link.self(), link.groupId(), link.tuning(), link::standing, new Voter());
     }
 
     Voters voters() {

@@ -82,7 +82,9 @@ final class Supervisor {
         if (earlier == null) {
             return order.done();
         }
-        return earlier.voters().equals(voters) ? earlier.done() : CompletableFuture.failedFuture(new IOException("another order is under way"));
+        return earlier.voters().equals(voters)
+                ? earlier.done()
+                : CompletableFuture.failedFuture(new IOException("another order is under way"));
     }
 
     void beginClosing() {
@@ -227,7 +229,8 @@ final class Supervisor {
     private void obey(Imposition order) throws IOException, InterruptedException {
         LOGGER.warn(
                 "Group {} goes on from this copy with the voters {}, at the operator's word",
-                parts.link().groupId(), order.voters());
+                parts.link().groupId(),
+                order.voters());
         stopRun();
         files.log().appendMembers(files.recover(), order.voters());
         files.markIntact();

@@ -36,9 +36,8 @@ final class VoterRule {
                         goal.stream().filter(absent),
                         goal.stream().filter(node -> goal.size() % 2 == 1 && longSilent.contains(node)))
                 .findFirst();
-        List<String> next = goal.stream()
-                .filter(node -> !leftOut.equals(Optional.of(node)))
-                .toList();
+        List<String> next =
+                goal.stream().filter(node -> !leftOut.equals(Optional.of(node))).toList();
         boolean possible = next.stream().noneMatch(absent)
                 && 2 * next.size() > goal.size()
                 && Membership.of(next).hasMajorityIn(working);
@@ -62,12 +61,17 @@ final class VoterRule {
                         .allMatch(node -> answers.containsKey(node) != dead.contains(node))
                 && voters.everyMajorityMeets(intact);
         Optional<String> longest = answers.entrySet().stream()
-                .filter(answer -> intact.contains(answer.getKey()) && voters.all().contains(answer.getKey()))
+                .filter(answer ->
+                        intact.contains(answer.getKey()) && voters.all().contains(answer.getKey()))
                 .max(Comparator.comparing((Map.Entry<String, ReplicaStanding> answer) ->
                                 answer.getValue().last())
                         .thenComparing(Map.Entry::getKey))
                 .map(Map.Entry::getKey);
-        return needed && safe && 2 * alive.size() > members.size() && alive.contains(self) && longest.equals(Optional.of(self))
+        return needed
+                        && safe
+                        && 2 * alive.size() > members.size()
+                        && alive.contains(self)
+                        && longest.equals(Optional.of(self))
                 ? Optional.of(Stream.concat(alive.stream(), members.stream().filter(dead::contains))
                         .limit(Math.max(alive.size(), members.size() - 1))
                         .toList())

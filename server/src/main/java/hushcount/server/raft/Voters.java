@@ -168,11 +168,13 @@ final class Voters {
         long now = env.nanoTime();
         silences.entrySet()
                 .removeIf(silence -> working.contains(silence.getKey())
-                        || now - silence.getValue().confirmedNanos() > tuning.patience().toNanos());
+                        || now - silence.getValue().confirmedNanos()
+                                > tuning.patience().toNanos());
         Set<String> longSilent = new TreeSet<>();
         for (String node : voters) {
             if (!working.contains(node)) {
-                long since = silences.getOrDefault(node, new Silence(surveyedNanos, now)).sinceNanos();
+                long since = silences.getOrDefault(node, new Silence(surveyedNanos, now))
+                        .sinceNanos();
                 silences.put(node, new Silence(since, now));
                 if (now - since >= tuning.longSilence().toNanos()) {
                     longSilent.add(node);

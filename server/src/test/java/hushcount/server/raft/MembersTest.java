@@ -1,9 +1,9 @@
 package hushcount.server.raft;
 
-import hushcount.server.peer.Peers;
 import static hushcount.server.raft.TestGroup.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.peer.Peers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,8 @@ class MembersTest extends RaftContract {
             group.start("never");
             group.network.dropLane(Peers.Lane.REPLICATION);
             group.await("the move to begin", () -> {
-                group.running().forEach(id -> group.node(id).replica().changeMembers(List.of(leader, staying, "never")));
+                group.running()
+                        .forEach(id -> group.node(id).replica().changeMembers(List.of(leader, staying, "never")));
                 return group.node("never").replica().leaderHint().isPresent();
             });
             group.stop("never");

@@ -1,10 +1,10 @@
 package hushcount.server.raft;
 
-import java.util.EnumSet;
 import hushcount.fixtures.Lengthy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executors;
@@ -155,7 +155,8 @@ class SoakTest {
 
     private void strikeTwice(TestGroup group, List<String> nodes, String forgetful, Random random) throws Exception {
         for (int step = 0; step < 2; step++) {
-            Fault fault = pick(List.copyOf(EnumSet.complementOf(EnumSet.of(Fault.MOVE, Fault.MOVE_CALLED_OFF))), random);
+            Fault fault =
+                    pick(List.copyOf(EnumSet.complementOf(EnumSet.of(Fault.MOVE, Fault.MOVE_CALLED_OFF))), random);
             strike(group, fault, pick(nodes, random), forgetful, random);
             for (int i = random.nextInt(70); i > 0; i--) {
                 group.running().forEach(id -> group.node(id).replica().changeMembers(group.members()));
@@ -195,7 +196,8 @@ class SoakTest {
             case FAILED_APPLY -> group.node(node).machine().failNextApply.set(true);
             case PARTITION -> group.network.isolate(node);
             case ONE_WAY -> group.network.cut((from, to) -> from.equals(node) && to.hashCode() % 2 == 0);
-            case HANDOVER -> group.running().forEach(id -> group.node(id).replica().transferLeadership(node));
+            case HANDOVER ->
+                group.running().forEach(id -> group.node(id).replica().transferLeadership(node));
             case ERASE -> group.running().forEach(id -> group.node(id).replica().snapshotSoon());
             case MOVE -> move(group, node, random);
             case MOVE_CALLED_OFF -> {

@@ -107,7 +107,8 @@ final class TestGroup implements AutoCloseable {
             var others = running().stream().filter(other -> !other.equals(name)).collect(Collectors.toSet());
             return others.stream()
                     .map(this::status)
-                    .anyMatch(status -> status.membersSettled() && Membership.of(status.members()).everyMajorityMeets(others));
+                    .anyMatch(status -> status.membersSettled()
+                            && Membership.of(status.members()).everyMajorityMeets(others));
         });
         stop(name);
     }

@@ -104,7 +104,10 @@ public final class ModelHost implements RaftHost {
 
     @Override
     public void resign() {
-        replicas.values().stream().map(replica -> replica.voters().prepareToStop()).toList().forEach(CompletableFuture::join);
+        replicas.values().stream()
+                .map(replica -> replica.voters().prepareToStop())
+                .toList()
+                .forEach(CompletableFuture::join);
         replicas.values().forEach(ModelReplica::resign);
         long deadlineNanos = process.nanoTime() + 2 * tuning.electionTimeout().toNanos();
         while (process.nanoTime() < deadlineNanos && replicas.values().stream().anyMatch(Replica::isLeader)) {
