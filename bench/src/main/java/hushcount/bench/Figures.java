@@ -29,6 +29,11 @@ public final class Figures {
         return this;
     }
 
+    public Figures putAll(Figures others) {
+        values.putAll(others.values);
+        return this;
+    }
+
     public JsonNode json() {
         return JSON.readTree(JSON.writeValueAsString(values));
     }

@@ -1,5 +1,6 @@
 package hushcount.bench.faults;
 
+import hushcount.generator.Pace;
 import hushcount.cli.generate.Amounts;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +31,25 @@ final class FaultOptions {
 
     @Option(names = "--rate", description = "New events a second. All stay on the heap until the end.")
     int rate = 1000;
+
+    @Option(
+            names = "--bulk",
+            split = ",",
+            paramLabel = "RATE:TIME",
+            converter = Amounts.Stage.class,
+            description = "With --dir: a heavy load besides, such as 500k:20m,1.5M:2m, in place of --duration. Its counts"
+                    + " are checked on a sample of keys. A test clock then keeps step with the real one.")
+    List<Pace.Stage> bulk = List.of();
+
+    @Option(names = "--bulk-listeners", converter = Amounts.Quantity.class, description = "They share it evenly.")
+    double bulkListeners = 1e6;
+
+    @Option(
+            names = "--fault-log",
+            description = "With --dir: a file with a time and a name for each fault, such as '2026-03-05T14:00:58Z kill',"
+                    + " which is read at the end to say what each kind cost.")
+    @Nullable
+    Path faultLog;
 
     @Option(names = "--seed", description = "Chooses the events and the faults.")
     long seed = 1;

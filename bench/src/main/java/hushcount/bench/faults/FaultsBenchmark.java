@@ -1,5 +1,10 @@
 package hushcount.bench.faults;
 
+import hushcount.cli.api.Failure;
+import hushcount.bench.faults.History.Span;
+import hushcount.bench.faults.Findings.Promise;
+import hushcount.bench.fleet.BulkLoad;
+import hushcount.bench.Figures;
 import hushcount.bench.faults.FaultOptions.Mode;
 import hushcount.bench.faults.Judge.Ruling;
 import hushcount.bench.faults.Saboteur.Outage;
@@ -26,25 +31,59 @@ public final class FaultsBenchmark implements Callable<Integer> {
     private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
     private static final int MOST_MINUTES_TO_MIDNIGHT = 12;
     private static final Duration LOAD_AFTER_SAVING = Duration.ofSeconds(3);
+    private static final Duration PROGRESS_GAP = Duration.ofSeconds(15);
 
     @Mixin
     FaultOptions options = new FaultOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (options.dir == null && (!options.bulk.isEmpty() || options.faultLog != null)) {
+            throw new Failure("--bulk and --fault-log need --dir");
+        }
         return (options.dir == null ? checkLocalCluster() : checkExistingCluster(options.dir)) ? 0 : 1;
     }
 
     private boolean checkExistingCluster(Path dir) throws IOException, InterruptedException {
         try (Nodes nodes = new Nodes(dir)) {
             Trial trial = new Trial(nodes, options);
+            BulkLoad.Outcome bulk = null;
             try (trial) {
-                Deadline.sleep(options.duration);
-                trial.finish();
+                if (options.bulk.isEmpty()) {
+                    Deadline.sleep(options.duration);
+                    trial.finish();
+                } else {
+                    bulk = runBulkLoad(dir, trial);
+                }
             }
-            new Scorecard(trial).printDisturbances();
-            new Scorecard(trial).printLags();
-            return report(trial, List.of()).counts().isEmpty();
+            Scorecard scorecard = new Scorecard(trial);
+            scorecard.printDisturbances();
+            scorecard.printLags();
+            Ruling ruling = Judge.judge(trial.history, trial.rules, trial.keys);
+            Figures more = new Figures();
+            if (bulk != null) {
+                bulk.problems().forEach(problem -> ruling.findings().add(Promise.P2_EXACTLY_ONCE, "bulk: " + problem));
+                more.put("bulk", bulk.figures());
+            }
+            if (options.faultLog != null) {
+                more.put("logged_faults", scorecard.byKind(FaultLog.read(options.faultLog)));
+            }
+            return report(trial, ruling, List.of(), more).counts().isEmpty();
+        }
+    }
+
+    private BulkLoad.Outcome runBulkLoad(Path dir, Trial trial) throws IOException, InterruptedException {
+        try (BulkLoad bulk = new BulkLoad(
+                dir,
+                options.bulk,
+                options.bulkListeners,
+                trial.clockAhead,
+                (due, answered) -> trial.bulkWaits.add(new Span(due, answered)))) {
+            while (!bulk.awaitEnd(options.patience, PROGRESS_GAP)) {
+                trial.say(bulk.progress());
+            }
+            trial.finish();
+            return bulk.judge();
         }
     }
 
@@ -63,7 +102,7 @@ public final class FaultsBenchmark implements Callable<Integer> {
                     trial) {
                 sabotage(trial, fleet, saboteur);
             }
-            Findings findings = report(trial, saboteur.outages());
+            Findings findings = report(trial, Judge.judge(trial.history, trial.rules, trial.keys), saboteur.outages(), new Figures());
             passed = findings.counts().isEmpty();
             metTargets = findings.misses().isEmpty() && new Scorecard(trial).meetsTargets(saboteur.outages());
         }
@@ -104,10 +143,9 @@ public final class FaultsBenchmark implements Callable<Integer> {
         }
     }
 
-    private Findings report(Trial trial, List<Outage> outages) {
-        Ruling ruling = Judge.judge(trial.history, trial.rules, trial.keys);
+    private Findings report(Trial trial, Ruling ruling, List<Outage> outages, Figures more) {
         ruling.findings().examples().forEach(System.err::println);
-        new Scorecard(trial).figures(options, ruling, outages).print();
+        new Scorecard(trial).figures(options, ruling, outages).putAll(more).print();
         return ruling.findings();
     }
 }

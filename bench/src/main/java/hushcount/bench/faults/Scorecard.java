@@ -1,5 +1,6 @@
 package hushcount.bench.faults;
 
+import java.util.LinkedHashMap;
 import hushcount.bench.Figures;
 import hushcount.bench.faults.History.Exchange;
 import hushcount.bench.faults.History.Span;
@@ -169,6 +170,19 @@ final class Scorecard {
         stalls().forEach(stall -> impact(stall.fromNanos(), stall.toNanos()).print(stall + ":"));
     }
 
+    /** What each logged fault cost, and the worst of each kind. */
+    Figures byKind(List<FaultLog.Entry> faults) {
+        Map<String, List<Impact>> impacts = new LinkedHashMap<>();
+        for (FaultLog.Entry fault : faults) {
+            Impact impact = impact(fault.span().fromNanos(), fault.span().toNanos());
+            impact.print(fault.name() + ":");
+            impacts.computeIfAbsent(fault.name(), _ -> new ArrayList<>()).add(impact);
+        }
+        Figures figures = new Figures();
+        impacts.forEach((name, samples) -> figures.put(name, worstOf(samples)));
+        return figures;
+    }
+
     private List<Span> stalls() {
         List<Span> slow = byClient()
                 .filter(span -> seconds(span) > 1)
@@ -183,9 +197,9 @@ final class Scorecard {
     }
 
     private Stream<Span> byClient() {
-        return trial.history.exchanges.stream()
+        return Stream.concat(trial.bulkWaits.stream(), trial.history.exchanges.stream()
                 .filter(exchange -> exchange.via().equals(Senders.JAVA_CLIENT))
-                .map(Exchange::span);
+                .map(Exchange::span));
     }
 
     private static double seconds(Span span) {
@@ -200,6 +214,10 @@ final class Scorecard {
                 impacts.getLast().print(outage.fault() + ":");
             }
         }
+        return worstOf(impacts).put("targets_met", meetsTargets(outages));
+    }
+
+    private static Figures worstOf(List<Impact> impacts) {
         return new Figures()
                 .put("faults", impacts.size())
                 .put(
@@ -210,8 +228,7 @@ final class Scorecard {
                         impacts.stream().mapToDouble(Impact::lag).max().orElse(0))
                 .put(
                         "unmended_reads",
-                        impacts.stream().mapToLong(Impact::unmendedReads).sum())
-                .put("targets_met", meetsTargets(outages));
+                        impacts.stream().mapToLong(Impact::unmendedReads).sum());
     }
 
     boolean meetsTargets(List<Outage> outages) {
@@ -231,13 +248,10 @@ final class Scorecard {
 
     /** The Java client's batches span the shards, so the slowest shows when the last shard came back. */
     private double stallSeconds(long fromNanos, long toNanos) {
-        long worst = 0;
-        for (Exchange exchange : trial.history.exchanges) {
-            long sent = exchange.sent().nanos();
-            if (exchange.via().equals(Senders.JAVA_CLIENT) && sent <= toNanos) {
-                worst = Math.max(worst, exchange.answered().nanos() - Math.max(sent, fromNanos));
-            }
-        }
-        return worst / SECOND;
+        return byClient()
+                        .filter(wait -> wait.fromNanos() <= toNanos)
+                        .mapToLong(wait -> wait.toNanos() - Math.max(wait.fromNanos(), fromNanos))
+                        .reduce(0, Math::max)
+                / SECOND;
     }
 }

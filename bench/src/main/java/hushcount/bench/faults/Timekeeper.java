@@ -48,6 +48,22 @@ final class Timekeeper {
         }
     }
 
+    /** Has a test clock's minutes end when the real ones do. Returns how far it is ahead of this machine's. */
+    Duration startAtRealPace(Chores chores) {
+        if (!testClock) {
+            return Duration.ZERO;
+        }
+        long ahead = Math.ceilDiv(requested.get() - System.currentTimeMillis(), MINUTE_MILLIS) * MINUTE_MILLIS;
+        chores.every(Duration.ofMillis(10), 1, () -> {
+            long due = (System.currentTimeMillis() + ahead) / STEP_MILLIS * STEP_MILLIS;
+            if (!held && due > requested.get()) {
+                moveTo(due);
+            }
+        });
+        chores.every(Duration.ofMillis(100), 20, this::announce);
+        return Duration.ofMillis(ahead);
+    }
+
     boolean isTestClock() {
         return testClock;
     }

@@ -1,5 +1,7 @@
 package hushcount.bench.faults;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import hushcount.bench.faults.History.Rollback;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
@@ -36,6 +38,12 @@ final class Trial implements AutoCloseable {
     final Backlog backlog;
     final Readers readers;
     final Watch watch;
+
+    /** Of a clock that runs at the real pace. */
+    final Duration clockAhead;
+
+    /** From when each batch of a bulk load was due until its last verdict. */
+    final Queue<History.Span> bulkWaits = new ConcurrentLinkedQueue<>();
 
     /** The cluster's size, as its status last showed it while each minute was open. */
     private final NavigableMap<Integer, Size> sizes = new ConcurrentSkipListMap<>();
@@ -80,7 +88,12 @@ final class Trial implements AutoCloseable {
             topics.start(chores);
             senders.start(chores, topics);
         }
-        time.start(chores, options.testMinute);
+        if (options.bulk.isEmpty()) {
+            time.start(chores, options.testMinute);
+            clockAhead = Duration.ZERO;
+        } else {
+            clockAhead = time.startAtRealPace(chores);
+        }
         watch.start(chores);
         senders.start(chores, watch);
         readers.start(chores);

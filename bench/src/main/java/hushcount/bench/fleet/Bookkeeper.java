@@ -1,5 +1,7 @@
 package hushcount.bench.fleet;
 
+import java.util.HashSet;
+import java.util.Set;
 import hushcount.generator.Event;
 import hushcount.generator.load.Sender;
 import hushcount.wire.Verdict;
@@ -13,16 +15,21 @@ import java.util.concurrent.CompletableFuture;
 
 /** Keeps one producer's {@link Books}, from the verdicts on all that goes through its senders. */
 final class Bookkeeper {
-    /** In place of the key of a resent copy, whose original is the one to enter. */
+    /** In place of the key of a resent copy, whose original is the one to enter, or of an event that is entered. */
     private static final long COPY = -1;
+
+    /** Its keys are struck out as their events get verdicts. */
+    @SuppressWarnings("ArrayRecordComponent") // Compared by identity.
+    private record Batch(long[] keys, int[] listeners, int[] minutes) {}
 
     private final Sample sample;
     private final long firstMinute;
     private final int mainMinute;
     private final int[] from;
     private final int[] through;
-    private final long[][] checkpoints;
-    private final long[] headByMinute;
+    private final int minutes;
+    private final SampleCounts acknowledged;
+    private final Set<Batch> unsettled = new HashSet<>();
     private final long[] byVerdict = new long[Verdict.values().length];
     private final Distinct listeners = new Distinct();
     private final Distinct keys = new Distinct();
@@ -35,39 +42,43 @@ final class Bookkeeper {
         mainMinute = span.main();
         through = span.checkpoints().stream().mapToInt(Integer::intValue).toArray();
         from = Arrays.stream(through).map(span::firstIncludedIn).toArray();
-        checkpoints = new long[through.length][sample.keys().size()];
-        headByMinute = new long[span.minutes()];
+        minutes = span.minutes();
+        acknowledged = noCounts();
     }
 
     Sender around(Sender sender) {
         return new Sender() {
             private final long[] batchKeys = new long[MOST_EVENTS];
             private final int[] batchListeners = new int[MOST_EVENTS];
+            private final int[] batchMinutes = new int[MOST_EVENTS];
             private int size;
 
             @Override
             public void add(Event event) {
                 batchKeys[size] = event.resent() ? COPY : Sample.keyOf(event);
+                batchMinutes[size] = (int) (event.timeMillis() / 60_000 - firstMinute);
                 batchListeners[size++] = event.listener();
                 sender.add(event);
             }
 
             @Override
             public CompletableFuture<Verdicts> send() throws InterruptedException {
-                long[] sentKeys = Arrays.copyOf(batchKeys, size);
-                int[] sentListeners = Arrays.copyOf(batchListeners, size);
-                enterSent(size);
+                Batch batch = new Batch(Arrays.copyOf(batchKeys, size), Arrays.copyOf(batchListeners, size), Arrays.copyOf(batchMinutes, size));
+                enterSent(batch);
                 size = 0;
-                return sender.send().thenApply(verdicts -> enter(sentKeys, sentListeners, verdicts));
+                return sender.send().thenApply(verdicts -> enter(batch, verdicts));
             }
         };
     }
 
-    private synchronized void enterSent(int events) {
-        sent += events;
+    private synchronized void enterSent(Batch batch) {
+        sent += batch.keys.length;
+        unsettled.add(batch);
     }
 
-    private synchronized Verdicts enter(long[] sentKeys, int[] sentListeners, Verdicts verdicts) {
+    private synchronized Verdicts enter(Batch batch, Verdicts verdicts) {
+        long[] sentKeys = batch.keys;
+        boolean settled = true;
         for (int event = 0; event < sentKeys.length; event++) {
             Verdict verdict = verdicts.verdict(event);
             byVerdict[verdict.code()]++;
@@ -76,27 +87,52 @@ final class Bookkeeper {
                 long minute = Math.max(0, verdicts.minute(event) - firstMinute);
                 if (minute <= mainMinute) {
                     counted++;
-                    listeners.add(sentListeners[event]);
+                    listeners.add(batch.listeners[event]);
                     keys.add(sentKeys[event]);
                 }
-                int number = sample.numberOf(sentKeys[event]);
-                if (number != Sample.NONE) {
-                    enterSampled(number, minute);
-                }
+                enterSampled(acknowledged, sentKeys[event], minute);
             }
+            if (verdict == Verdict.RETRY) {
+                settled = false;
+            } else {
+                sentKeys[event] = COPY;
+            }
+        }
+        if (settled) {
+            unsettled.remove(batch);
         }
         return verdicts;
     }
 
-    private void enterSampled(int number, long minute) {
-        if (number < Sample.HEAD && minute < headByMinute.length) {
-            headByMinute[(int) minute]++;
+    private void enterSampled(SampleCounts counts, long key, long minute) {
+        int number = sample.numberOf(key);
+        if (number == Sample.NONE) {
+            return;
+        }
+        if (number < Sample.HEAD && minute < minutes) {
+            counts.headByMinute()[(int) minute]++;
         }
         for (int checkpoint = 0; checkpoint < through.length; checkpoint++) {
             if (minute >= from[checkpoint] && minute <= through[checkpoint]) {
-                checkpoints[checkpoint][number]++;
+                counts.checkpoints().get(checkpoint)[number]++;
             }
         }
+    }
+
+    private SampleCounts noCounts() {
+        return new SampleCounts(new long[minutes], List.of(new long[through.length][sample.keys().size()]));
+    }
+
+    private SampleCounts doubtful() {
+        SampleCounts counts = noCounts();
+        for (Batch batch : unsettled) {
+            for (int event = 0; event < batch.keys.length; event++) {
+                if (batch.keys[event] != COPY) {
+                    enterSampled(counts, batch.keys[event], Math.max(0, batch.minutes[event]));
+                }
+            }
+        }
+        return counts;
     }
 
     synchronized long unanswered() {
@@ -110,8 +146,7 @@ final class Bookkeeper {
                 verdicts.put(verdict.name().toLowerCase(Locale.ROOT), byVerdict[verdict.code()]);
             }
         }
-        List<long[]> copies = Arrays.stream(checkpoints).map(long[]::clone).toList();
         return new Books(
-                verdicts, unanswered(), headByMinute.clone(), copies, counted, listeners.registers(), keys.registers());
+                verdicts, unanswered(), acknowledged.copy(), doubtful(), counted, listeners.registers(), keys.registers());
     }
 }

@@ -20,6 +20,7 @@ final class Reconciliation {
     private final Published published;
     private final List<String> problems = new ArrayList<>();
     private int values;
+    private long countedWithoutVerdict;
     private double resolution = 1;
 
     Reconciliation(Span span, int producers, List<Books> books, Published published) {
@@ -58,13 +59,15 @@ final class Reconciliation {
     private void judge(List<Reading> readings) {
         resolution = Math.min(resolution, CountCheck.judge(readings));
         values += readings.size();
+        countedWithoutVerdict = Math.max(countedWithoutVerdict, readings.stream().filter(reading -> reading.doubtful() > 0).mapToLong(reading -> reading.published() - reading.acknowledged()).sum());
     }
 
     private Reading head(int minute) {
         int from = span.firstIncludedIn(minute);
         return new Reading(
                 "the sum of the sample's largest keys at " + span.minute(minute),
-                sum(own -> Arrays.stream(own.headByMinute(), from, minute + 1).sum()),
+                sum(own -> Arrays.stream(own.acknowledged().headByMinute(), from, minute + 1).sum()),
+                sum(own -> Arrays.stream(own.doubtful().headByMinute(), from, minute + 1).sum()),
                 published.headSums()[minute],
                 published.stddevs()[minute] * Math.sqrt(Sample.HEAD));
     }
@@ -75,7 +78,8 @@ final class Reconciliation {
         return IntStream.range(0, read.length)
                 .mapToObj(key -> new Reading(
                         "sampled key " + key + " at " + span.minute(minute),
-                        sum(own -> own.checkpoints().get(checkpoint)[key]),
+                        sum(own -> own.acknowledged().checkpoints().get(checkpoint)[key]),
+                        sum(own -> own.doubtful().checkpoints().get(checkpoint)[key]),
                         read[key],
                         published.stddevs()[minute]))
                 .toList();
@@ -93,6 +97,16 @@ final class Reconciliation {
 
     /** Prints the run's figures with these added, and returns the exit code. */
     int print(Figures figures) {
+        addTo(figures);
+        figures.print();
+        return problems.isEmpty() ? 0 : 1;
+    }
+
+    List<String> problems() {
+        return problems;
+    }
+
+    void addTo(Figures figures) {
         Map<String, Long> verdicts = new TreeMap<>();
         books.forEach(own -> own.verdicts().forEach((verdict, count) -> verdicts.merge(verdict, count, Long::sum)));
         figures.put("producers", books.size())
@@ -104,8 +118,7 @@ final class Reconciliation {
                 .put("values_checked", values)
                 .put("least_share_detected", resolution)
                 .put("values_reread", published.reread())
-                .put("problems", problems)
-                .print();
-        return problems.isEmpty() ? 0 : 1;
+                .put("sampled_without_verdict_yet_counted", countedWithoutVerdict)
+                .put("problems", problems);
     }
 }

@@ -27,8 +27,16 @@ public final class CountCheck {
 
     private record Key(String track, String region) {}
 
-    /** One published value beside its tally. */
-    public record Reading(String name, long acknowledged, long published, double stddev) {
+    /**
+     * One published value beside its tally.
+     *
+     * @param doubtful events without a verdict, which it may hold as well
+     */
+    public record Reading(String name, long acknowledged, long doubtful, long published, double stddev) {
+        public Reading(String name, long acknowledged, long published, double stddev) {
+            this(name, acknowledged, 0, published, stddev);
+        }
+
         double tolerance() {
             return Math.floor(DEVIATIONS * stddev + ROUNDING);
         }
@@ -37,15 +45,16 @@ public final class CountCheck {
             return new Reading(
                     sumName,
                     acknowledged + other.acknowledged,
+                    doubtful + other.doubtful,
                     published + other.published,
                     Math.hypot(stddev, other.stddev));
         }
 
         void require() {
-            if (Math.abs(published - acknowledged) > tolerance()) {
+            if (published < acknowledged - tolerance() || published > acknowledged + doubtful + tolerance()) {
                 throw new Failure(
-                        "wrong count: %s is published as %,d with stddev %.1f, but %,d events were acknowledged"
-                                .formatted(name, published, stddev, acknowledged));
+                        "wrong count: %s is published as %,d with stddev %.1f, but %,d events were acknowledged%s"
+                                .formatted(name, published, stddev, acknowledged, doubtful == 0 ? "" : " and " + doubtful + " had no verdict"));
             }
         }
     }
@@ -79,7 +88,7 @@ public final class CountCheck {
             sum = sum.plus(largestFirst.get(keys - 1), "the sum of the " + keys + " largest keys");
             if (keys == checkAt || keys == largestFirst.size()) {
                 sum.require();
-                resolution = Math.min(resolution, sum.tolerance() / Math.max(1, sum.acknowledged));
+                resolution = Math.min(resolution, (sum.tolerance() + sum.doubtful) / Math.max(1, sum.acknowledged));
                 checkAt *= 10;
             }
         }

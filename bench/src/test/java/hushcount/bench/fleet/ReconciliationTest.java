@@ -105,6 +105,39 @@ class ReconciliationTest {
     }
 
     @Test
+    void anEventWithoutAVerdictMayBeInItsOwnMinuteOrLaterButOnlyOnce() throws InterruptedException {
+        Bookkeeper stalled = new Bookkeeper(SAMPLE, SPAN);
+        Sender sender = stalled.around(new Sender() {
+            @Override
+            public void add(Event event) {}
+
+            @Override
+            public CompletableFuture<Verdicts> send() {
+                return new CompletableFuture<>();
+            }
+        });
+        Event event = new Event();
+        long index = TRAFFIC.pace().events();
+        do {
+            TRAFFIC.read(--index, event);
+        } while (event.resent() || SAMPLE.numberOf(Sample.keyOf(event)) != 0);
+        sender.add(event);
+        var _ = sender.send();
+        List<Books> books = List.of(BOOKS.getFirst(), BOOKS.getLast(), stalled.books());
+
+        Published once = published();
+        once.headSums()[3]++;
+        once.checkpoints().getLast()[0]++;
+        Published twice = published();
+        twice.headSums()[3] += 2;
+        Published early = published();
+        early.headSums()[2]++;
+        assertThat(new Reconciliation(SPAN, 3, books, once).problems()).containsExactly("1 events got no verdict, and may have been counted");
+        assertThat(new Reconciliation(SPAN, 3, books, twice).problems().getLast()).startsWith("wrong count");
+        assertThat(new Reconciliation(SPAN, 3, books, early).problems().getLast()).startsWith("wrong count");
+    }
+
+    @Test
     void aMissingProducerIsNoPass() {
         assertThat(reconcile(BOOKS.subList(0, 1), published()).required("problems"))
                 .singleElement()

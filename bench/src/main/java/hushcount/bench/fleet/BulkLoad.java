@@ -1,0 +1,128 @@
+package hushcount.bench.fleet;
+
+import hushcount.generator.load.Score;
+import hushcount.bench.Figures;
+import hushcount.cli.api.Connection;
+import hushcount.cli.api.Failure;
+import hushcount.client.HushcountClient;
+import hushcount.generator.Event;
+import hushcount.generator.Pace;
+import hushcount.generator.load.Share;
+import hushcount.generator.Traffic;
+import hushcount.generator.load.ClientSender;
+import hushcount.generator.load.LoadDriver;
+import hushcount.generator.load.Sender;
+import hushcount.server.identity.Role;
+import hushcount.wire.Verdicts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine;
+
+/**
+ * A fleet's load from one process, for the fault checker. It keeps counts of a sample of keys and no record of single
+ * events, so it can be as heavy as the cluster bears.
+ */
+public final class BulkLoad implements AutoCloseable {
+    /** Few enough for caps to refuse little, and enough for every lost entry to show in one count. */
+    private static final double HOT_SHARE = 0.01;
+
+    /** Is told of each batch: when its first event was due, and when its last had a verdict. */
+    public interface Waits {
+        void note(long dueNanos, long answeredNanos);
+    }
+
+    public record Outcome(List<String> problems, Figures figures) {}
+
+    private final Connection connection;
+    private final Traffic traffic;
+    private final Span span;
+    private final Sample sample;
+    private final Bookkeeper keeper;
+    private final HushcountClient client;
+    private final LoadDriver driver;
+    private Score reported;
+
+    /** @param clockAhead how far the cluster's clock, which must run at the real pace, is ahead of this machine's */
+    public BulkLoad(Path dir, List<Pace.Stage> schedule, double listeners, Duration clockAhead, Waits waits)
+            throws IOException, InterruptedException {
+        connection = CommandLine.populateCommand(new Connection(), "--dir", dir.toString());
+        client = Clients.connect(connection, Share.ALL);
+        FleetLoad load = new FleetLoad(schedule, listeners, 0, HOT_SHARE);
+        // Time enough to draw the sample.
+        Instant begin = Instant.now().plusSeconds(3);
+        traffic = load.traffic(begin.plus(clockAhead));
+        span = load.span(begin.plus(clockAhead));
+        sample = new Sample(traffic);
+        keeper = new Bookkeeper(sample, span);
+        driver = LoadDriver.start(
+                traffic,
+                Share.ALL,
+                LoadDriver.threadsFor(2 * traffic.pace().peakRate()),
+                begin,
+                () -> timed(keeper.around(new ClientSender(client, traffic.model())), clockAhead, waits));
+        reported = driver.score();
+    }
+
+    /** Since the last call. */
+    public String progress() {
+        Score before = reported;
+        reported = driver.score();
+        return reported.since(before).describe();
+    }
+
+    /** Waits for a while. Tells whether all has been sent and answered, or the patience after the schedule has run out. */
+    public boolean awaitEnd(Duration patience, Duration wait) {
+        return driver.awaitUntil(driver.age().plus(wait))
+                || driver.age().compareTo(traffic.pace().length().plus(patience)) > 0;
+    }
+
+    /** Holds the releases against the verdicts. The load's last minute must have ended. */
+    public Outcome judge() throws IOException {
+        close();
+        Nodes nodes = new Nodes(connection, Role.ANALYST, 0);
+        Analyst analyst = new Analyst(nodes, sample, span);
+        try {
+            for (int number = 0; number < span.minutes(); number++) {
+                Analyst.await(nodes, span.minute(number));
+                analyst.readNext();
+            }
+            analyst.readAllAgain();
+        } catch (Failure unread) {
+            System.err.println(unread.getMessage());
+        }
+        Figures figures = new Figures().put("offered", traffic.pace().events());
+        Reconciliation books = new Reconciliation(span, 1, List.of(keeper.books()), analyst.published());
+        books.addTo(figures);
+        return new Outcome(books.problems(), figures);
+    }
+
+    @Override
+    public void close() {
+        driver.close();
+        client.abort();
+    }
+
+    private static Sender timed(Sender sender, Duration clockAhead, Waits waits) {
+        return new Sender() {
+            private long dueMillis = Long.MAX_VALUE;
+
+            @Override
+            public void add(Event event) {
+                dueMillis = Math.min(dueMillis, event.timeMillis());
+                sender.add(event);
+            }
+
+            @Override
+            public CompletableFuture<Verdicts> send() throws InterruptedException {
+                Duration overdue = clockAhead.plusMillis(System.currentTimeMillis() - dueMillis);
+                long dueNanos = System.nanoTime() - overdue.toNanos();
+                dueMillis = Long.MAX_VALUE;
+                return sender.send().whenComplete((_, _) -> waits.note(dueNanos, System.nanoTime()));
+            }
+        };
+    }
+}
