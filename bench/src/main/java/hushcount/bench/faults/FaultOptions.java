@@ -1,7 +1,7 @@
 package hushcount.bench.faults;
 
-import hushcount.generator.Pace;
 import hushcount.cli.generate.Amounts;
+import hushcount.generator.Pace;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,8 +37,9 @@ final class FaultOptions {
             split = ",",
             paramLabel = "RATE:TIME",
             converter = Amounts.Stage.class,
-            description = "With --dir: a heavy load besides, such as 500k:20m,1.5M:2m, in place of --duration. Its counts"
-                    + " are checked on a sample of keys. A test clock then keeps step with the real one.")
+            description =
+                    "With --dir: a heavy load besides, such as 500k:20m,1.5M:2m, in place of --duration. Its counts"
+                            + " are checked on a sample of keys. A test clock then keeps step with the real one.")
     List<Pace.Stage> bulk = List.of();
 
     @Option(names = "--bulk-listeners", converter = Amounts.Quantity.class, description = "They share it evenly.")
@@ -46,8 +47,9 @@ final class FaultOptions {
 
     @Option(
             names = "--fault-log",
-            description = "With --dir: a file with a time and a name for each fault, such as '2026-03-05T14:00:58Z kill',"
-                    + " which is read at the end to say what each kind cost.")
+            description =
+                    "With --dir: a file with a time and a name for each fault, such as '2026-03-05T14:00:58Z kill',"
+                            + " which is read at the end to say what each kind cost.")
     @Nullable
     Path faultLog;
 

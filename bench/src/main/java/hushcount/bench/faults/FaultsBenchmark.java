@@ -1,14 +1,14 @@
 package hushcount.bench.faults;
 
-import hushcount.cli.api.Failure;
-import hushcount.bench.faults.History.Span;
-import hushcount.bench.faults.Findings.Promise;
-import hushcount.bench.fleet.BulkLoad;
 import hushcount.bench.Figures;
 import hushcount.bench.faults.FaultOptions.Mode;
+import hushcount.bench.faults.Findings.Promise;
+import hushcount.bench.faults.History.Span;
 import hushcount.bench.faults.Judge.Ruling;
 import hushcount.bench.faults.Saboteur.Outage;
+import hushcount.bench.fleet.BulkLoad;
 import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
 import hushcount.server.settings.SettingsToml;
 import hushcount.server.store.Directories;
@@ -102,7 +102,8 @@ public final class FaultsBenchmark implements Callable<Integer> {
                     trial) {
                 sabotage(trial, fleet, saboteur);
             }
-            Findings findings = report(trial, Judge.judge(trial.history, trial.rules, trial.keys), saboteur.outages(), new Figures());
+            Findings findings = report(
+                    trial, Judge.judge(trial.history, trial.rules, trial.keys), saboteur.outages(), new Figures());
             passed = findings.counts().isEmpty();
             metTargets = findings.misses().isEmpty() && new Scorecard(trial).meetsTargets(saboteur.outages());
         }

@@ -1,6 +1,5 @@
 package hushcount.bench.faults;
 
-import java.util.LinkedHashMap;
 import hushcount.bench.Figures;
 import hushcount.bench.faults.History.Exchange;
 import hushcount.bench.faults.History.Span;
@@ -10,6 +9,7 @@ import hushcount.bench.faults.Saboteur.Outage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -197,9 +197,11 @@ final class Scorecard {
     }
 
     private Stream<Span> byClient() {
-        return Stream.concat(trial.bulkWaits.stream(), trial.history.exchanges.stream()
-                .filter(exchange -> exchange.via().equals(Senders.JAVA_CLIENT))
-                .map(Exchange::span));
+        return Stream.concat(
+                trial.bulkWaits.stream(),
+                trial.history.exchanges.stream()
+                        .filter(exchange -> exchange.via().equals(Senders.JAVA_CLIENT))
+                        .map(Exchange::span));
     }
 
     private static double seconds(Span span) {

@@ -1,7 +1,5 @@
 package hushcount.bench.faults;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import hushcount.bench.faults.History.Rollback;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
@@ -18,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;

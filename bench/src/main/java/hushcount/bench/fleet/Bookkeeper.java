@@ -1,15 +1,15 @@
 package hushcount.bench.fleet;
 
-import java.util.HashSet;
-import java.util.Set;
 import hushcount.generator.Event;
 import hushcount.generator.load.Sender;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -63,7 +63,10 @@ final class Bookkeeper {
 
             @Override
             public CompletableFuture<Verdicts> send() throws InterruptedException {
-                Batch batch = new Batch(Arrays.copyOf(batchKeys, size), Arrays.copyOf(batchListeners, size), Arrays.copyOf(batchMinutes, size));
+                Batch batch = new Batch(
+                        Arrays.copyOf(batchKeys, size),
+                        Arrays.copyOf(batchListeners, size),
+                        Arrays.copyOf(batchMinutes, size));
                 enterSent(batch);
                 size = 0;
                 return sender.send().thenApply(verdicts -> enter(batch, verdicts));
@@ -120,7 +123,9 @@ final class Bookkeeper {
     }
 
     private SampleCounts noCounts() {
-        return new SampleCounts(new long[minutes], List.of(new long[through.length][sample.keys().size()]));
+        return new SampleCounts(
+                new long[minutes],
+                List.of(new long[through.length][sample.keys().size()]));
     }
 
     private SampleCounts doubtful() {
@@ -147,6 +152,12 @@ final class Bookkeeper {
             }
         }
         return new Books(
-                verdicts, unanswered(), acknowledged.copy(), doubtful(), counted, listeners.registers(), keys.registers());
+                verdicts,
+                unanswered(),
+                acknowledged.copy(),
+                doubtful(),
+                counted,
+                listeners.registers(),
+                keys.registers());
     }
 }

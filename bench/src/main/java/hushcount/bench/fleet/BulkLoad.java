@@ -1,17 +1,17 @@
 package hushcount.bench.fleet;
 
-import hushcount.generator.load.Score;
 import hushcount.bench.Figures;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.client.HushcountClient;
 import hushcount.generator.Event;
 import hushcount.generator.Pace;
-import hushcount.generator.load.Share;
 import hushcount.generator.Traffic;
 import hushcount.generator.load.ClientSender;
 import hushcount.generator.load.LoadDriver;
+import hushcount.generator.load.Score;
 import hushcount.generator.load.Sender;
+import hushcount.generator.load.Share;
 import hushcount.server.identity.Role;
 import hushcount.wire.Verdicts;
 import java.io.IOException;

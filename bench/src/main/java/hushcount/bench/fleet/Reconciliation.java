@@ -59,15 +59,22 @@ final class Reconciliation {
     private void judge(List<Reading> readings) {
         resolution = Math.min(resolution, CountCheck.judge(readings));
         values += readings.size();
-        countedWithoutVerdict = Math.max(countedWithoutVerdict, readings.stream().filter(reading -> reading.doubtful() > 0).mapToLong(reading -> reading.published() - reading.acknowledged()).sum());
+        countedWithoutVerdict = Math.max(
+                countedWithoutVerdict,
+                readings.stream()
+                        .filter(reading -> reading.doubtful() > 0)
+                        .mapToLong(reading -> reading.published() - reading.acknowledged())
+                        .sum());
     }
 
     private Reading head(int minute) {
         int from = span.firstIncludedIn(minute);
         return new Reading(
                 "the sum of the sample's largest keys at " + span.minute(minute),
-                sum(own -> Arrays.stream(own.acknowledged().headByMinute(), from, minute + 1).sum()),
-                sum(own -> Arrays.stream(own.doubtful().headByMinute(), from, minute + 1).sum()),
+                sum(own -> Arrays.stream(own.acknowledged().headByMinute(), from, minute + 1)
+                        .sum()),
+                sum(own -> Arrays.stream(own.doubtful().headByMinute(), from, minute + 1)
+                        .sum()),
                 published.headSums()[minute],
                 published.stddevs()[minute] * Math.sqrt(Sample.HEAD));
     }

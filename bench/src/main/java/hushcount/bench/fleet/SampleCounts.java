@@ -11,6 +11,7 @@ import java.util.List;
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record SampleCounts(long[] headByMinute, List<long[]> checkpoints) {
     SampleCounts copy() {
-        return new SampleCounts(headByMinute.clone(), checkpoints.stream().map(long[]::clone).toList());
+        return new SampleCounts(
+                headByMinute.clone(), checkpoints.stream().map(long[]::clone).toList());
     }
 }

@@ -54,7 +54,12 @@ public final class CountCheck {
             if (published < acknowledged - tolerance() || published > acknowledged + doubtful + tolerance()) {
                 throw new Failure(
                         "wrong count: %s is published as %,d with stddev %.1f, but %,d events were acknowledged%s"
-                                .formatted(name, published, stddev, acknowledged, doubtful == 0 ? "" : " and " + doubtful + " had no verdict"));
+                                .formatted(
+                                        name,
+                                        published,
+                                        stddev,
+                                        acknowledged,
+                                        doubtful == 0 ? "" : " and " + doubtful + " had no verdict"));
             }
         }
     }

@@ -132,9 +132,12 @@ class ReconciliationTest {
         twice.headSums()[3] += 2;
         Published early = published();
         early.headSums()[2]++;
-        assertThat(new Reconciliation(SPAN, 3, books, once).problems()).containsExactly("1 events got no verdict, and may have been counted");
-        assertThat(new Reconciliation(SPAN, 3, books, twice).problems().getLast()).startsWith("wrong count");
-        assertThat(new Reconciliation(SPAN, 3, books, early).problems().getLast()).startsWith("wrong count");
+        assertThat(new Reconciliation(SPAN, 3, books, once).problems())
+                .containsExactly("1 events got no verdict, and may have been counted");
+        assertThat(new Reconciliation(SPAN, 3, books, twice).problems().getLast())
+                .startsWith("wrong count");
+        assertThat(new Reconciliation(SPAN, 3, books, early).problems().getLast())
+                .startsWith("wrong count");
     }
 
     @Test

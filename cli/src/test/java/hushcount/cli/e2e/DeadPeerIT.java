@@ -86,7 +86,7 @@ class DeadPeerIT {
     }
 
     private static boolean hasShrunkEveryGroup(Status status) {
-        long groups = 1 + status.nodes().getFirst().ledgerCopies();
+        int groups = 1 + status.nodes().getFirst().ledgerCopies();
         return status.problems().stream()
                 .filter(problem -> problem.startsWith("n3 is left out"))
                 .anyMatch(problem -> problem.split(", ", -1).length == groups);
