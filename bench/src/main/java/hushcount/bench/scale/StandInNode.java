@@ -5,6 +5,8 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
+import hushcount.server.admin.NodeReport.Seal;
+import hushcount.server.admin.NodeReport.Seals;
 import hushcount.server.control.ControllerLink;
 import hushcount.server.control.RosterKeeper;
 import hushcount.server.identity.NodeAddress;
@@ -20,6 +22,7 @@ import hushcount.server.view.View;
 import hushcount.wire.Program;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -95,7 +98,7 @@ final class StandInNode implements AutoCloseable {
                 ROOM_BYTES,
                 topology.ledgers().stream()
                         .filter(shard -> shard.placement().heldBy(self))
-                        .map(shard -> ledger(shard, over))
+                        .map(shard -> ledger(shard, view.progress().nextMinute(), over))
                         .toList(),
                 IntStream.range(0, topology.counters().size())
                         .filter(shard -> topology.counters().get(shard).heldBy(self))
@@ -103,18 +106,11 @@ final class StandInNode implements AutoCloseable {
                         .toList());
     }
 
-    private LedgerCopy ledger(LedgerShard shard, int over) {
+    private LedgerCopy ledger(LedgerShard shard, int next, int over) {
         List<String> members = shard.placement().target();
+        Seals seals = new Seals(next, Collections.nCopies(Math.max(0, over + 1 - next), new Seal(0, List.of())));
         return new LedgerCopy(
-                shard.id(),
-                members.getFirst().equals(self),
-                true,
-                !shard.isOnlyStoredBy(self),
-                members,
-                over,
-                List.of(),
-                0,
-                null);
+                shard.id(), members.getFirst().equals(self), true, true, members, over, List.of(), seals, 0, null);
     }
 
     private static CounterCopy counter(View view, int shard, int over) {
@@ -125,6 +121,7 @@ final class StandInNode implements AutoCloseable {
                 next,
                 digests(shard + 1, next, over),
                 digests(0, next, over),
+                Collections.nCopies(Math.max(0, over + 1 - next), 0L),
                 next - 1,
                 true,
                 0,

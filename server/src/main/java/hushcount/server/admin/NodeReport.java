@@ -3,6 +3,7 @@ package hushcount.server.admin;
 import hushcount.server.view.ClockOffset;
 import hushcount.server.view.NodeMemory;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +40,27 @@ public record NodeReport(
             List<String> members,
             int sealedMinute,
             List<Integer> children,
+            Seals seals,
             long bytes,
             @Nullable String trouble) {}
+
+    /**
+     * One minute of a ledger shard.
+     *
+     * @param sum of its rows, to which the counters' must add up
+     * @param children the shards that were split from it before that minute
+     */
+    public record Seal(long sum, List<Integer> children) {}
+
+    /** The sealed minutes from the view's {@code nextMinute} on, at most {@link CounterCopy#MOST_DIGESTS}. */
+    public record Seals(int firstMinute, List<Seal> minutes) {
+        public static final Seals NONE = new Seals(0, List.of());
+
+        public Optional<Seal> of(int minute) {
+            int index = minute - firstMinute;
+            return index >= 0 && index < minutes.size() ? Optional.of(minutes.get(index)) : Optional.empty();
+        }
+    }
 
     /**
      * A copy of a counter shard.
@@ -51,6 +71,7 @@ public record NodeReport(
      *     digest differs from a published one reports none.
      * @param histories for the same minutes, a hash of the ledgers' chain heads. It is the same for every counter shard,
      *     so no release mixes two histories of one ledger.
+     * @param sums for the same minutes, the sum of the rows that it counted
      * @param durableMinute a restart would resume after this minute
      * @param current it matches the view's publication
      * @param lackedDays a hash of the retained closed days that it does not hold; 0 if it holds them all
@@ -62,6 +83,7 @@ public record NodeReport(
             int firstMinute,
             List<Long> digests,
             List<Long> histories,
+            List<Long> sums,
             int durableMinute,
             boolean current,
             long lackedDays,

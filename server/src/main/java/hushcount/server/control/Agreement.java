@@ -8,41 +8,59 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** Decides from the counters' reports which minute may be published. */
 final class Agreement {
     /** A copy's account of a minute. */
-    record Claim(long digest, long history) {}
+    record Claim(long digest, long history, long sum) {}
 
     private Agreement() {}
 
-    /** The furthest minute of the open day on which every shard has agreeing copies, all from one ledger history. */
+    /**
+     * The furthest minute of the open day up to which every shard has agreeing copies, all from one ledger history, that
+     * have counted just the rows that the ledgers made.
+     */
     static Optional<Publication> next(ControllerState state, NodeReports nodeReports) {
-        Topology topology = state.topology();
         int first = state.progress().nextMinute();
-        int minute = Math.min(Minutes.lastOf(Minutes.day(first)), first + CounterCopy.MOST_DIGESTS - 1);
-        List<List<CounterCopy>> shards = new ArrayList<>();
-        int counterShards = state.view().openCounterShards();
-        for (int shard = 0; shard < counterShards; shard++) {
-            List<CounterCopy> copies = nodeReports.counterCopies(topology, shard);
-            while (agreed(copies, quorum(topology, shard), minute).isEmpty()) {
-                if (--minute < first) {
-                    return Optional.empty();
-                }
+        int last = Math.min(Minutes.lastOf(Minutes.day(first)), first + CounterCopy.MOST_DIGESTS - 1);
+        Optional<Publication> furthest = Optional.empty();
+        for (int minute = first; minute <= last; minute++) {
+            List<Claim> claims = ofAllShards(state, nodeReports, minute);
+            if (claims.isEmpty()
+                    || mixHistories(claims)
+                    || !new LedgerSums(state.topology(), nodeReports)
+                            .of(minute)
+                            .equals(OptionalLong.of(sumOf(claims)))) {
+                break;
             }
-            shards.add(copies);
+            furthest = Optional.of(
+                    new Publication(minute, claims.stream().map(Claim::digest).toList()));
         }
+        return furthest;
+    }
+
+    /** Each counter shard's agreed claim; none unless all have one. */
+    static List<Claim> ofAllShards(ControllerState state, NodeReports nodeReports, int minute) {
+        Topology topology = state.topology();
         List<Claim> claims = new ArrayList<>();
-        for (int shard = 0; shard < shards.size(); shard++) {
-            agreed(shards.get(shard), quorum(topology, shard), minute).ifPresent(claims::add);
+        for (int shard = 0, shards = state.view().openCounterShards(); shard < shards; shard++) {
+            Optional<Claim> claim = agreed(nodeReports.counterCopies(topology, shard), quorum(topology, shard), minute);
+            if (claim.isEmpty()) {
+                return List.of();
+            }
+            claims.add(claim.get());
         }
-        if (claims.size() < shards.size()
-                || claims.stream().map(Claim::history).distinct().count() > 1) {
-            return Optional.empty();
-        }
-        return Optional.of(
-                new Publication(minute, claims.stream().map(Claim::digest).toList()));
+        return claims;
+    }
+
+    static boolean mixHistories(List<Claim> claims) {
+        return claims.stream().map(Claim::history).distinct().count() > 1;
+    }
+
+    private static long sumOf(List<Claim> claims) {
+        return claims.stream().mapToLong(Claim::sum).sum();
     }
 
     /** Two copies must agree, unless the cluster has one node. */
@@ -55,7 +73,10 @@ final class Agreement {
         for (CounterCopy copy : copies) {
             int index = minute - copy.firstMinute();
             if (index >= 0 && index < copy.digests().size()) {
-                claims.add(new Claim(copy.digests().get(index), copy.histories().get(index)));
+                claims.add(new Claim(
+                        copy.digests().get(index),
+                        copy.histories().get(index),
+                        copy.sums().get(index)));
             }
         }
         return claims;

@@ -84,10 +84,23 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     "Bring their nodes back or wait for the repair, and see the problems listed. If every copy of a shard is gone for good, or was counted under another secret, run "
                             + ABANDON + ".");
         }
+        if (Agreement.mixHistories(Agreement.ofAllShards(state, nodeReports, minute))) {
+            return withheld(
+                    "The counter shards followed different histories of a ledger shard.",
+                    List.of(),
+                    "They rebuild the minute by themselves. If this lasts, run " + ABANDON + ".");
+        }
+        if (new LedgerSums(state.topology(), nodeReports).of(minute).isEmpty()) {
+            return withheld(
+                    "Some ledger shards have not reported what the minute's rows add up to.",
+                    List.of(),
+                    "Bring their nodes back, and see the problems listed.");
+        }
         return withheld(
-                "The counter shards followed different histories of a ledger shard.",
+                "The rows that the counters counted do not add up to those that the ledgers made, although the copies agree.",
                 List.of(),
-                "They rebuild the minute by themselves. If this lasts, run " + ABANDON + ".");
+                "Restart the nodes one at a time, which rebuilds the minute from the ledgers. If this lasts, run "
+                        + ABANDON + ".");
     }
 
     private String resumption() {

@@ -3,6 +3,8 @@ package hushcount.server.ledger;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
+import hushcount.server.admin.NodeReport.Seal;
+import hushcount.server.admin.NodeReport.Seals;
 import hushcount.server.ledger.leader.LeaderFitness;
 import hushcount.server.ledger.leader.PlacementReconciler;
 import hushcount.server.ledger.leader.Proposer;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one ledger shard. */
@@ -116,7 +119,7 @@ final class Copy implements FeedServer.Source {
                 && !rescueProof.isOwed(shard);
     }
 
-    NodeReport.LedgerCopy report(boolean memoryHasRoom) {
+    NodeReport.LedgerCopy report(boolean memoryHasRoom, @Nullable View view) {
         ReplicaStatus status = replica.status();
         Standing standing = machine.standing();
         Role role = status.role();
@@ -130,8 +133,24 @@ final class Copy implements FeedServer.Source {
                 status.membersSettled() ? status.members() : List.of(),
                 standing == null ? 0 : standing.openMinute() - 1,
                 standing == null ? List.of() : standing.children(),
+                standing == null || view == null
+                        ? Seals.NONE
+                        : seals(standing, view.progress().nextMinute()),
                 machine.listenerBytes(),
                 trouble(status, memoryHasRoom));
+    }
+
+    private Seals seals(Standing standing, int firstMinute) {
+        int end = Math.min(standing.openMinute(), firstMinute + NodeReport.CounterCopy.MOST_DIGESTS);
+        return outbox().sumsThrough(standing.openMinute() - 1)
+                .filter(_ -> end > firstMinute)
+                .map(sums -> new Seals(
+                        firstMinute,
+                        IntStream.range(firstMinute, end)
+                                .mapToObj(minute ->
+                                        new Seal(sums.of(minute), sums.bornBefore(minute, standing.children())))
+                                .toList()))
+                .orElse(Seals.NONE);
     }
 
     private @Nullable String trouble(ReplicaStatus status, boolean memoryHasRoom) {

@@ -27,6 +27,9 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     interface Surroundings {
         void chunkAdded();
 
+        /** The standing shows a new seal, whose sum a release waits for. */
+        void sealed();
+
         /** The log and the last snapshot hold listeners whose day is over, or who went to a child. */
         void listenersDropped(int shard);
 
@@ -161,6 +164,9 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
                     surroundings.chunkAdded();
                 }
                 publish(current());
+                if (effects.chunks().stream().anyMatch(chunk -> chunk.header().isSeal())) {
+                    surroundings.sealed();
+                }
                 halves.follow(entry, effects);
                 filesHaveChildsListeners |= effects.split() != null;
             }

@@ -128,7 +128,7 @@ public final class LedgerService implements AutoCloseable {
 
     public List<NodeReport.LedgerCopy> report() {
         return copies.values().stream()
-                .map(copy -> copy.report(capacity.hasMemory()))
+                .map(copy -> copy.report(capacity.hasMemory(), cluster.current()))
                 .toList();
     }
 
@@ -291,6 +291,11 @@ public final class LedgerService implements AutoCloseable {
         @Override
         public void chunkAdded() {
             feedServer.wake();
+        }
+
+        @Override
+        public void sealed() {
+            cluster.reportSoon();
         }
 
         @Override

@@ -8,6 +8,7 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.NodeReport.Seal;
 import hushcount.server.admin.Status;
 import hushcount.server.control.Agreement.Claim;
 import hushcount.server.identity.NodeAddress;
@@ -20,9 +21,11 @@ import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CalendarTest {
@@ -68,6 +71,35 @@ class CalendarTest {
         cluster.report((_, shard) -> claims(1, shard, shard == 9 ? 1 : 0));
         assertThat(publish()).isFalse();
         assertThat(withheld().reason()).contains("different histories");
+    }
+
+    @Test
+    void stopsAtAMinuteWhoseRowsDoNotAddUpToTheLedgersAlthoughAllCopiesAgree() {
+        cluster.seals = shard -> Collections.nCopies(3, new Seal(shard.id() == 1 ? 12 : 0, List.of()));
+        cluster.report((_, shard) -> Stream.of(5, 4, 5)
+                .map(sum -> new Claim(shard, 0, shard == 0 ? 7 : shard == 1 ? sum : 0))
+                .toList());
+        assertThat(publish()).isTrue();
+        assertThat(cluster.state.progress().published().minute()).isEqualTo(FIRST_MINUTE);
+        cluster.report((_, shard) -> List.of(new Claim(shard, 0, shard == 0 ? 11 : 0)));
+        assertThat(publish()).isFalse();
+        assertThat(withheld().reason()).contains("do not add up");
+    }
+
+    @Test
+    void withholdsUntilShardsThatCoverAllListenersHaveReportedTheirSums() {
+        Seal alone = new Seal(0, List.of());
+        cluster.seals = shard -> shard.id() == 2 ? List.of() : List.of(alone);
+        cluster.report((_, shard) -> claims(1, shard, 0));
+        assertThat(publish()).isFalse();
+        assertThat(withheld().reason()).contains("have not reported");
+
+        cluster.seals = shard -> List.of(alone, shard.id() == 2 ? new Seal(0, List.of(99)) : alone);
+        cluster.report((_, shard) -> claims(2, shard, 0));
+        assertThat(publish()).isTrue();
+        assertThat(cluster.state.progress().published().minute())
+                .as("the minute before that of a child that nobody has heard from")
+                .isEqualTo(FIRST_MINUTE);
     }
 
     @Test
@@ -266,7 +298,7 @@ class CalendarTest {
 
     private static List<Claim> claims(int minutes, long content, long history) {
         return IntStream.range(0, minutes)
-                .mapToObj(minute -> new Claim(content * 1000 + minute, history))
+                .mapToObj(minute -> new Claim(content * 1000 + minute, history, 0))
                 .toList();
     }
 }

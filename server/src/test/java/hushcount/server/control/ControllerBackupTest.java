@@ -69,7 +69,7 @@ class ControllerBackupTest {
     void aDayThatTheLostClusterHadBegunIsWithheldAndCountsTwiceIfItWasPublishedAgain() {
         ControllerBackup backup = backUp();
         recreateAtNoonOf(0);
-        cluster.report((_, shard) -> List.of(new Agreement.Claim(shard, 0)));
+        cluster.report((_, shard) -> List.of(new Agreement.Claim(shard, 0, 0)));
         cluster.commit(Calendar.publish(cluster.state, cluster.nodeReports).orElseThrow());
         restore(backup);
         assertThat(cluster.state.progress().halted()).isTrue();

@@ -173,7 +173,7 @@ class ControllerLeaderTest implements Peers {
     /** Every counter reports that it has closed the next minute. */
     private void closeMinute() throws Exception {
         paper.state = replica.machine.state();
-        paper.report((_, shard) -> List.of(new Agreement.Claim(shard, 0)));
+        paper.report((_, shard) -> List.of(new Agreement.Claim(shard, 0, 0)));
         leadership.step(NODES.stream()
                 .map(node ->
                         new Heartbeat(paper.nodeReports.report(node).orElseThrow(), 0, paper.state.version(), 0, 0))

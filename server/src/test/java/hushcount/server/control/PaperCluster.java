@@ -11,6 +11,8 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
+import hushcount.server.admin.NodeReport.Seal;
+import hushcount.server.admin.NodeReport.Seals;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
@@ -24,6 +26,7 @@ import hushcount.server.view.Topology;
 import hushcount.wire.Program;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -55,6 +59,10 @@ final class PaperCluster {
     ControllerState state;
     /** The counter shards whose copies lack a closed day. */
     final Set<Integer> lacking = new HashSet<>();
+
+    /** What each copy of a ledger reports, from the next minute on. */
+    Function<LedgerShard, List<Seal>> seals =
+            _ -> Collections.nCopies(CounterCopy.MOST_DIGESTS, new Seal(0, List.of()));
 
     int unsavedMinutes;
     private long millis;
@@ -189,6 +197,7 @@ final class PaperCluster {
                 members,
                 state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1),
                 shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),
+                new Seals(state.progress().nextMinute(), seals.apply(shard)),
                 shard.isOnlyStoredBy(node) ? 0 : SHARD_BYTES,
                 gated.contains(node) ? "waiting" : null);
     }
@@ -201,6 +210,7 @@ final class PaperCluster {
                 next,
                 claims.stream().map(Agreement.Claim::digest).toList(),
                 claims.stream().map(Agreement.Claim::history).toList(),
+                claims.stream().map(Agreement.Claim::sum).toList(),
                 next - 1 - unsavedMinutes,
                 true,
                 lacking.contains(shard) ? 1 : 0,

@@ -216,6 +216,9 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     public void chunkAdded() {}
 
     @Override
+    public void sealed() {}
+
+    @Override
     public void listenersDropped(int shard) {
         dropped = true;
     }

@@ -153,6 +153,7 @@ public final class ShardCopy {
                 next,
                 stamps.stream().map(MinuteStamp::digest).toList(),
                 stamps.stream().map(MinuteStamp::history).toList(),
+                counting == null ? List.of() : counting.get(tally -> tally.rowSums(next, stamps.size())),
                 durableMinute(),
                 current,
                 store.missingDays(view).stream().mapToLong(day -> day).reduce(0, (hash, day) -> hash * 1_000_003 + day),

@@ -16,12 +16,14 @@ import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
 import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.shuffle.outbox.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -44,6 +46,9 @@ public final class DayTally implements AutoCloseable {
     private final OpenMinute open;
     private final Streams streams;
     private final MinuteStamp[] stamps = new MinuteStamp[Minutes.PER_DAY];
+    /** Of each minute's rows, for the controller to hold against the ledgers'. Only published minutes are saved, without it. */
+    private final long[] rowSums = new long[Minutes.PER_DAY];
+
     private final List<Unsaved> unsaved = new ArrayList<>();
     private final RunBuffers buffers = new RunBuffers();
     private volatile History history;
@@ -129,7 +134,9 @@ public final class DayTally implements AutoCloseable {
     public void accept(Cursor from, Deltas deltas) {
         if (isCounting() && streams.unsealed().contains(from)) {
             writeRun();
-            open.add(deltas.slicesOf(identity.shard()));
+            List<Slice> slices = deltas.slicesOf(identity.shard());
+            slices.forEach(slice -> rowSums[open.minute()] += slice.sum());
+            open.add(slices);
             streams.advance(from, deltas.next(), deltas.child());
         }
     }
@@ -183,6 +190,13 @@ public final class DayTally implements AutoCloseable {
         return index < 0 || index >= count
                 ? List.of()
                 : List.of(Arrays.copyOfRange(stamps, index, Math.min(count, index + most)));
+    }
+
+    /** Of so many closed minutes from one on. */
+    public List<Long> rowSums(int from, int count) {
+        return IntStream.range(from, from + count)
+                .mapToObj(minute -> rowSums[minute - midnight])
+                .toList();
     }
 
     /** The {@link Position} at the end of a closed minute, unless a later one is saved. */

@@ -200,7 +200,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         pull.ways.removeIf(way -> way.stream().ask.source().equals(ask.source()));
         switch (reply) {
             case Rows rows
-            when !routes.isRelayed(ask.source()) || rows.addUpFor(ask) -> {
+            when ask.source().equals(peers.self()) || rows.addUpFor(ask) -> {
                 sources.delivered(pull.from.shard(), ask.source(), rows.leader());
                 newestSeal = Math.max(newestSeal, rows.next().sealedMinute());
                 pull.outcome.complete(rows.toDeltas(ask.counterShards()));
@@ -214,13 +214,10 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         route(pull);
     }
 
-    private void blame(String relayNode, int ledger) {
+    private void blame(String sender, int ledger) {
         if (blamedOver != lastOver) {
             blamedOver = lastOver;
-            LOG.error(
-                    "Rows of ledger {} were changed on their way through {}, and are fetched again.",
-                    ledger,
-                    relayNode);
+            LOG.error("Rows of ledger {} were changed on their way through {}, and are fetched again.", ledger, sender);
         }
     }
 

@@ -40,10 +40,6 @@ final class Routes {
         bySource.clear();
     }
 
-    boolean isRelayed(String source) {
-        return cells != null && cells.relayed() && cells.cellOf(self) != Cells.NONE && !source.equals(self);
-    }
-
     /** One that is up, if there is any. */
     Link to(String source) {
         return bySource.computeIfAbsent(source, this::choose);
@@ -54,7 +50,7 @@ final class Routes {
     }
 
     private Link choose(String source) {
-        if (cells == null || !isRelayed(source)) {
+        if (cells == null || !cells.relayed() || cells.cellOf(self) == Cells.NONE || source.equals(self)) {
             return direct.to(source);
         }
         // A source in this cell is its own relay, so that all streams between two nodes share a link.

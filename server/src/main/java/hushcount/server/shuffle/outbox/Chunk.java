@@ -23,7 +23,7 @@ public final class Chunk {
         return header;
     }
 
-    /** The slices, one after another. */
+    /** The slices, one after another. Counters read this very array, so it must never change. */
     public byte[] body() {
         return body;
     }
@@ -79,8 +79,17 @@ public final class Chunk {
             return SliceSums.ofSlice(counterShard, length(counterShard), checksums[counterShard]);
         }
 
-        boolean vouchesFor(int counterShard, byte[] bytes, int offset) {
-            return Crc.of(bytes, offset, length(counterShard)) == checksums[counterShard];
+        /** Of all slices. */
+        long sum() {
+            long sum = 0;
+            for (int shard = 0; shard < checksums.length; shard++) {
+                sum += length(shard) > 0 ? sumOf(shard) : 0;
+            }
+            return sum;
+        }
+
+        boolean vouchesFor(int counterShard, byte[] slice) {
+            return Crc.of(slice, 0, slice.length) == checksums[counterShard];
         }
 
         void writeTo(ByteWriter out) {

@@ -15,6 +15,7 @@ import hushcount.wire.LittleEndian;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
@@ -44,8 +45,13 @@ final class ChunkSegment implements AutoCloseable {
     private static final int PREFIX_BYTES = 2 * Integer.BYTES;
     private static final int CACHED_HEADERS = 16;
 
-    /** A chunk's header, and where in the file its slices start. */
-    record Stored(Chunk.Header header, long bodyPosition) {}
+    /**
+     * A chunk's header, and where in the file its slices start.
+     *
+     * @param body the array that it was cut into. Most chunks are sent before the next collection, and so without a
+     *     copy. Holding it strongly would have the collector copy it instead.
+     */
+    record Stored(Chunk.Header header, long bodyPosition, WeakReference<byte[]> body) {}
 
     private final Path file;
     private @Nullable HugePages memory;
@@ -76,11 +82,14 @@ final class ChunkSegment implements AutoCloseable {
         return this;
     }
 
-    static ChunkSegment open(Path file) throws IOException {
+    /** Adds the file's chunks to the sums. */
+    static ChunkSegment open(Path file, MinuteSums sums) throws IOException {
         ChunkSegment segment = new ChunkSegment(file);
         try {
             for (long size = Files.size(file); segment.bytes < size; ) {
-                segment.index(segment.readAt(segment.bytes, size));
+                Stored chunk = segment.readAt(segment.bytes, size);
+                segment.index(chunk);
+                sums.add(chunk.header());
             }
         } catch (IOException e) {
             segment.close();
@@ -123,7 +132,11 @@ final class ChunkSegment implements AutoCloseable {
     void append(byte[] head, Chunk chunk) {
         MemorySegment.copy(head, 0, pages(), JAVA_BYTE, bytes, head.length);
         MemorySegment.copy(chunk.body(), 0, pages(), JAVA_BYTE, bytes + head.length, chunk.body().length);
-        index(new Stored(chunk.header(), bytes + head.length));
+        Stored stored = new Stored(chunk.header(), bytes + head.length, new WeakReference<>(chunk.body()));
+        synchronized (this) {
+            recent[count % CACHED_HEADERS] = stored;
+            index(stored);
+        }
     }
 
     Stored read(long seq) throws IOException {
@@ -143,15 +156,19 @@ final class ChunkSegment implements AutoCloseable {
         return chunk;
     }
 
-    /** Appends one slice's bytes. */
-    SliceBytes copySlice(Stored chunk, int counterShard, ByteWriter out) throws IOException {
+    SliceBytes slice(Stored chunk, int counterShard) throws IOException {
+        int start = chunk.header().start(counterShard);
         int length = chunk.header().length(counterShard);
-        int at = out.reserve(length);
-        read(chunk.bodyPosition() + chunk.header().start(counterShard), out.array(), at, length);
-        if (!chunk.header().vouchesFor(counterShard, out.array(), at)) {
+        byte[] body = chunk.body().get();
+        if (body != null) {
+            return new SliceBytes(body, start, length);
+        }
+        byte[] slice = new byte[length];
+        read(chunk.bodyPosition() + start, slice, 0, length);
+        if (!chunk.header().vouchesFor(counterShard, slice)) {
             throw new DamagedFileException(file, "a slice fails its checksum");
         }
-        return new SliceBytes(out.array(), at, length);
+        return new SliceBytes(slice, 0, length);
     }
 
     /** Ends the filling, and writes the file in the background. */
@@ -252,7 +269,7 @@ final class ChunkSegment implements AutoCloseable {
         }
         ByteReader in = new ByteReader(header);
         in.expectVersion(VERSION, file.toString());
-        return new Stored(Chunk.Header.readFrom(in), position + PREFIX_BYTES + length);
+        return new Stored(Chunk.Header.readFrom(in), position + PREFIX_BYTES + length, new WeakReference<>(null));
     }
 
     private void read(long position, byte[] target, int offset, int length) throws IOException {

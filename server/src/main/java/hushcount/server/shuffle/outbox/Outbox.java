@@ -5,7 +5,6 @@ import hushcount.env.Urgency;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.HugePages;
-import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -54,13 +54,14 @@ public final class Outbox implements AutoCloseable {
     /** The segments that still have their memory, oldest first. */
     private final Deque<ChunkSegment> inMemory = new ArrayDeque<>();
 
-    private volatile Chain chain = new Chain(new TreeMap<>(), null);
+    private volatile Chain chain = new Chain(new TreeMap<>(), null, new MinuteSums());
     private volatile @Nullable DamagedFileException damage;
 
     /** What a read works from, so that a trim or a restart meanwhile can fail it but not mislead it. Never changed. */
     private record Chain(
             NavigableMap<Long, ChunkSegment> segments,
-            @Nullable Cursor end) {
+            @Nullable Cursor end,
+            MinuteSums sums) {
         Relation relationOf(Cursor cursor) throws IOException {
             if (end == null || end.equals(cursor)) {
                 return end == null ? Relation.AHEAD : Relation.AT_END;
@@ -77,7 +78,7 @@ public final class Outbox implements AutoCloseable {
                     : Relation.DIVERGED;
         }
 
-        Reading copy(Cursor from, int[] counterShards, int enoughBytes) throws IOException {
+        Reading read(Cursor from, int[] counterShards, int enoughBytes) throws IOException {
             List<ChunkSegment.Stored> chunks = new ArrayList<>();
             int bytes = 0;
             Chunk.Header last;
@@ -90,14 +91,13 @@ public final class Outbox implements AutoCloseable {
                 }
             } while (!last.isSeal() && !last.next().equals(end) && bytes < enoughBytes);
 
-            ByteWriter out = new ByteWriter(bytes);
             List<Share> shares = new ArrayList<>(counterShards.length);
             for (int shard : counterShards) {
                 long sum = SliceSums.ofWay(shard, from, last.next(), last.child());
                 List<SliceBytes> slices = new ArrayList<>();
                 for (ChunkSegment.Stored chunk : chunks) {
                     if (chunk.header().length(shard) > 0) {
-                        slices.add(segmentOf(chunk.header().from().seq()).copySlice(chunk, shard, out));
+                        slices.add(segmentOf(chunk.header().from().seq()).slice(chunk, shard));
                         sum += chunk.header().sumOf(shard);
                     }
                 }
@@ -121,24 +121,33 @@ public final class Outbox implements AutoCloseable {
         close();
         Files.createDirectories(directory);
         NavigableMap<Long, ChunkSegment> segments = new TreeMap<>();
+        MinuteSums sums = new MinuteSums();
         try {
             for (Path file : snapshot == null ? List.<Path>of() : Directories.list(snapshot)) {
                 if (file.toString().endsWith(ChunkSegment.SUFFIX)) {
                     ChunkSegment segment =
-                            ChunkSegment.open(Files.createLink(directory.resolve(file.getFileName()), file));
+                            ChunkSegment.open(Files.createLink(directory.resolve(file.getFileName()), file), sums);
                     segments.put(segment.firstSeq(), segment);
                 }
             }
         } finally {
             // So that closing finds them after a failure too.
-            chain = new Chain(segments, null);
+            chain = new Chain(segments, null, sums);
         }
-        chain = new Chain(segments, at);
+        chain = new Chain(segments, at, sums);
     }
 
     /** The cursor after the last chunk; null while the outbox is closed. */
     public @Nullable Cursor end() {
         return chain.end();
+    }
+
+    /** Empty unless that minute is sealed here. */
+    public Optional<MinuteSums> sumsThrough(int minute) {
+        Chain known = chain;
+        return known.end() != null && known.end().sealedMinute() >= minute
+                ? Optional.of(known.sums())
+                : Optional.empty();
     }
 
     public long bytes() {
@@ -160,7 +169,8 @@ public final class Outbox implements AutoCloseable {
             segments.put(chunk.header().from().seq(), writing);
         }
         writing.append(head, chunk);
-        chain = new Chain(segments, chunk.header().next());
+        chain.sums().add(chunk.header());
+        chain = new Chain(segments, chunk.header().next(), chain.sums());
     }
 
     /** Hard-links every chunk into a snapshot. Those files never change again. */
@@ -174,12 +184,14 @@ public final class Outbox implements AutoCloseable {
 
     /** Deletes the files that hold no rows after that minute. */
     public synchronized void trimThrough(int minute) throws IOException {
+        chain.sums().trimThrough(minute);
         for (Map.Entry<Long, ChunkSegment> entry : chain.segments().entrySet()) {
             ChunkSegment oldest = entry.getValue();
             if (oldest.lastMinute() > minute || oldest.equals(writing)) {
                 return;
             }
-            chain = new Chain(new TreeMap<>(chain.segments().tailMap(entry.getKey(), false)), chain.end());
+            chain = new Chain(
+                    new TreeMap<>(chain.segments().tailMap(entry.getKey(), false)), chain.end(), chain.sums());
             inMemory.remove(oldest);
             oldest.delete();
         }
@@ -195,13 +207,13 @@ public final class Outbox implements AutoCloseable {
                 && !holder.getValue().isInMemory();
     }
 
-    /** Copies the wanted slices of the chunks after a cursor. Stops after a seal, at the end, or at {@code enoughBytes}. */
+    /** Gives the wanted slices of the chunks after a cursor. Stops after a seal, at the end, or at {@code enoughBytes}. */
     public Reading read(Cursor from, int[] counterShards, int enoughBytes) throws IOException {
         Chain known = chain;
         try {
             Relation relation = known.relationOf(from);
             return relation == Relation.BEHIND
-                    ? known.copy(from, counterShards, enoughBytes)
+                    ? known.read(from, counterShards, enoughBytes)
                     : new Reading(relation, from, 0, List.of());
         } catch (DamagedFileException e) {
             damage = e;
@@ -217,7 +229,7 @@ public final class Outbox implements AutoCloseable {
     @Override
     public synchronized void close() throws IOException {
         Chain closed = chain;
-        chain = new Chain(new TreeMap<>(), null);
+        chain = new Chain(new TreeMap<>(), null, new MinuteSums());
         writing = null;
         inMemory.clear();
         for (ChunkSegment segment : closed.segments().values()) {

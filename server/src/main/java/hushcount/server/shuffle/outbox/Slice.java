@@ -40,6 +40,11 @@ public final class Slice {
         return counterShard;
     }
 
+    /** Of the rows that are not read yet. See {@link SliceSums}. */
+    public long sum() {
+        return SliceSums.ofSlice(counterShard, new SliceBytes(rows.array(), rows.position(), rows.remaining()));
+    }
+
     public boolean hasRows() {
         return rows.hasRemaining();
     }

@@ -6,10 +6,10 @@ import hushcount.wire.Crc;
  * The terms of the sums that vouch for rows. They are added modulo 2⁶⁴, so sums merge in any order and grouping, and a
  * slice that comes twice does not cancel out. They guard against faults, not against a node that lies.
  */
-public final class SliceSums {
+final class SliceSums {
     private SliceSums() {}
 
-    public static long ofSlice(int counterShard, SliceBytes slice) {
+    static long ofSlice(int counterShard, SliceBytes slice) {
         return ofSlice(counterShard, slice.length(), Crc.of(slice.array(), slice.offset(), slice.length()));
     }
 

@@ -15,6 +15,7 @@ import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +79,35 @@ class OutboxTest {
         outbox.restart(then, snapshot);
         assertThat(read(read(START).next()).next()).isEqualTo(then);
         assertThat(read(then).relation()).isEqualTo(Relation.AT_END);
+    }
+
+    @Test
+    void aMinutesSumIsThatOfItsSlicesAlsoAfterARestart() throws IOException {
+        append(NOON - 1);
+        assertThat(outbox.sumsThrough(NOON)).isEmpty();
+        append(NOON);
+        Cursor end = append(NOON + 1);
+        List<Share> shares = read(START).shares();
+        long sum = 0;
+        for (int shard = 0; shard < shares.size(); shard++) {
+            for (SliceBytes slice : shares.get(shard).slices()) {
+                sum += new Slice(shard, slice.array(), slice.offset(), slice.length()).sum();
+            }
+        }
+        assertThat(outbox.sumsThrough(NOON).orElseThrow().of(NOON)).isNotZero().isEqualTo(sum);
+
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        outbox.linkInto(snapshot);
+        outbox.restart(end, snapshot);
+        assertThat(outbox.sumsThrough(NOON).orElseThrow().of(NOON)).isEqualTo(sum);
+    }
+
+    @Test
+    void aChildHasListenersOfItsOwnFromTheMinuteAfterItsSeal() throws IOException {
+        outbox.append(new RowSums().cut(START, 1, NOON + 1, 9).getFirst());
+        MinuteSums sums = outbox.sumsThrough(NOON).orElseThrow();
+        assertThat(sums.bornBefore(NOON + 1, List.of(8, 9))).containsExactly(8);
+        assertThat(sums.bornBefore(NOON + 2, List.of(8, 9))).containsExactly(8, 9);
     }
 
     @Test
