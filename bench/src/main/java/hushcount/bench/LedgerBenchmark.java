@@ -1,6 +1,12 @@
 package hushcount.bench;
 
 import hushcount.formats.Minutes;
+import hushcount.generator.Event;
+import hushcount.generator.Model;
+import hushcount.generator.Pace;
+import hushcount.generator.Quirks;
+import hushcount.generator.Shape;
+import hushcount.generator.Traffic;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
@@ -16,6 +22,7 @@ import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -32,11 +39,23 @@ final class LedgerBenchmark implements Runnable {
     private static final int DAY = 20_517;
     private static final double TRACKS = 1e7;
 
+    private interface Plays {
+        void write(EventBatch.Writer writer, int index, long timeMillis);
+    }
+
     @Option(names = "--events", description = "Events for each kind of listener.")
     private int events = 60_000_000;
 
     @Option(names = "--each", split = ",", description = "Counted events per listener, for each kind.")
     private int[] kinds = {8, 30, 3_000};
+
+    @Option(
+            names = "--sessions",
+            negatable = true,
+            defaultValue = "true",
+            fallbackValue = "true",
+            description = "Also take the events of the benchmark peer, whose listeners have one short session each.")
+    private boolean sessions;
 
     private final Genesis genesis = Genesis.create(List.of(), Settings.DEFAULT, List.of(), null);
     private final Origin.Shard shard = new Origin.Shard(1, HashRange.ALL);
@@ -46,8 +65,12 @@ final class LedgerBenchmark implements Runnable {
     public void run() {
         Figures figures = new Figures();
         for (int each : kinds) {
-            measure(WARM_UP_EVENTS, each);
-            figures.put("each_" + each, measure(events, each));
+            measure(parametersFor(each), WARM_UP_EVENTS, evenly(WARM_UP_EVENTS, each));
+            figures.put("each_" + each, measure(parametersFor(each), events, evenly(events, each)));
+        }
+        if (sessions) {
+            measure(parametersFor(1), WARM_UP_EVENTS, inSessions(WARM_UP_EVENTS));
+            figures.put("sessions", measure(parametersFor(1), events, inSessions(events)));
         }
         figures.print();
     }
@@ -59,18 +82,46 @@ final class LedgerBenchmark implements Runnable {
                 : Parameters.DEFAULT.withCaps(new Caps(Caps.MAX_POINTS, Caps.MAX_PER_KEY, 0));
     }
 
-    private Figures measure(int total, int each) {
+    /** Tracks follow Zipf's law. */
+    private Plays evenly(int total, int each) {
         int listeners = Math.ceilDiv(total, each);
+        return (writer, _, time) -> {
+            int listener = random.nextInt(listeners);
+            write(writer, listener, time, (int) Math.pow(TRACKS, random.nextDouble()), listener % 50);
+        };
+    }
+
+    private Plays inSessions(int total) {
+        Traffic traffic = new Traffic(
+                new Model(Shape.COUNTED.withListeners(Integer.MAX_VALUE), 1),
+                new Pace(List.of(new Pace.Stage(total, Duration.ofSeconds(1)))),
+                Quirks.NONE,
+                0);
+        Event event = new Event();
+        return (writer, index, time) -> {
+            traffic.read(index, event);
+            write(writer, event.listener(), time, event.track(), event.region());
+        };
+    }
+
+    /** Tracks have ids of 22 characters. */
+    private void write(EventBatch.Writer writer, int listener, long time, int track, int region) {
+        writer.add(new SplittableRandom(listener).nextLong(), listener, random.nextLong(), time)
+                .value("4uLU6hMCjMI75" + (100_000_000 + track))
+                .value("R" + region);
+    }
+
+    private Figures measure(Parameters parameters, int total, Plays plays) {
         long time = Minutes.startMillis(Minutes.firstOf(DAY));
         try (Ledger ledger = Ledger.empty(genesis, new Origin(Minutes.of(time), 0, List.of(shard)), shard)) {
-            DayRules rules = new DayRules(DAY, Calibration.of(parametersFor(each)), Minutes.MILLIS, Minutes.MILLIS);
+            DayRules rules = new DayRules(DAY, Calibration.of(parameters), Minutes.MILLIS, Minutes.MILLIS);
             ledger.apply(new Entry(List.of(rules), time, 0, List.of()));
             long nanos = 0;
             long slowest = 0;
             long counted = 0;
             long kernel = -kernelNanos();
             for (int sent = 0; sent < total; sent += EVENTS_PER_ENTRY, time += MILLIS_PER_ENTRY) {
-                byte[] entry = new Entry(List.of(), time, 0, List.of(batch(listeners, time))).encode();
+                byte[] entry = new Entry(List.of(), time, 0, List.of(batch(plays, sent, time))).encode();
                 long start = THREADS.getCurrentThreadCpuTime();
                 Ledger.Effects effects = ledger.apply(Entry.decode(entry));
                 long took = THREADS.getCurrentThreadCpuTime() - start;
@@ -80,7 +131,6 @@ final class LedgerBenchmark implements Runnable {
             }
             kernel += kernelNanos();
             return new Figures()
-                    .put("listeners", listeners)
                     .put("counted_share", (double) counted / total)
                     .put("ns_per_event", (double) nanos / counted)
                     .put("kernel_ns_per_event", (double) kernel / counted)
@@ -95,14 +145,10 @@ final class LedgerBenchmark implements Runnable {
         return THREADS.getCurrentThreadCpuTime() - THREADS.getCurrentThreadUserTime();
     }
 
-    /** Tracks follow Zipf's law, and have ids of 22 characters. */
-    private EventBatch batch(int listeners, long time) {
+    private static EventBatch batch(Plays plays, int first, long time) {
         EventBatch.Writer writer = new EventBatch.Writer(Parameters.DEFAULT.fields());
-        for (int event = 0; event < EVENTS_PER_ENTRY; event++) {
-            int listener = random.nextInt(listeners);
-            writer.add(new SplittableRandom(listener).nextLong(), listener, random.nextLong(), time)
-                    .value("4uLU6hMCjMI75M" + (10_000_000 + (int) Math.pow(TRACKS, random.nextDouble())))
-                    .value("R" + listener % 50);
+        for (int index = first; index < first + EVENTS_PER_ENTRY; index++) {
+            plays.write(writer, index, time);
         }
         return writer.finish();
     }

@@ -47,6 +47,8 @@ final class ListenersBenchmark implements Runnable {
 
     private static final Map<String, Kind> KINDS = new TreeMap<>(Map.of(
             "ordinary", new Kind(Shape.REALISTIC, 1, Integer.MAX_VALUE, Caps.DEFAULT.fixed()),
+            "tidewell_first_day", new Kind(Shape.TIDEWELL, 1, Integer.MAX_VALUE, Caps.DEFAULT),
+            "ordinary_paced", new Kind(Shape.REALISTIC, 1, Integer.MAX_VALUE, Caps.DEFAULT),
             "heavy_squared", new Kind(Shape.FULL_RATE, 2_500, 3_500, new Caps(4_000, 4, 0)),
             "heavy_spaced", new Kind(Shape.FULL_RATE, 2_500, 3_500, new Caps(3_500, 8, 0, Repeats.SPACED)),
             "tidewell", new Kind(Shape.TIDEWELL, 1, Integer.MAX_VALUE, new Caps(8_000, 8, 0, Repeats.SPACED))));

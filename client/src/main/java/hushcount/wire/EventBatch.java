@@ -186,6 +186,42 @@ public final class EventBatch {
             return true;
         }
 
+        /**
+         * Reads the next events of listeners in a range, as many as the columns hold, and says whether there were any. The
+         * batch must be valid. Afterwards the cursor is at no event.
+         */
+        public boolean fill(EventColumns columns, HashRange range) {
+            int at = in.position();
+            int event = index + 1;
+            int filled = 0;
+            long millis = timeMillis;
+            for (int fieldCount = fields.size(); event < count && filled < columns.indexes.length; event++) {
+                long hash = LittleEndian.getLong(bytes, at);
+                columns.indexes[filled] = event;
+                columns.listenerHashes[filled] = hash;
+                columns.listenerTags[filled] = LittleEndian.getInt(bytes, at + TAG_OFFSET);
+                columns.fingerprints[filled] = LittleEndian.getLong(bytes, at + FINGERPRINT_OFFSET);
+                at += HASH_BYTES;
+                long step = bytes[at] & 0x7f;
+                for (int shift = 7; bytes[at++] < 0; shift += 7) {
+                    step |= (bytes[at] & 0x7fL) << shift;
+                }
+                millis += Varint.unzigzag(step);
+                columns.timesMillis[filled] = millis;
+                columns.valuesOffsets[filled] = at;
+                for (int field = fieldCount; field != 0; field--) {
+                    at += bytes[at] < 0 ? 2 + ((bytes[at] & 0x7f) | bytes[at + 1] << 7) : 1 + bytes[at];
+                }
+                columns.valuesEnds[filled] = at;
+                filled += range.contains(hash) ? 1 : 0;
+            }
+            in.skip(at - in.position());
+            index = event - 1;
+            timeMillis = millis;
+            columns.size = filled;
+            return filled > 0;
+        }
+
         /** The event's place in the batch. */
         public int index() {
             return index;

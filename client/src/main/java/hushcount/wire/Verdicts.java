@@ -66,6 +66,13 @@ public final class Verdicts {
         set(index, verdict.code(), minute);
     }
 
+    /** Gives each of some events the verdict with a {@link Verdict#code}. */
+    public void setAll(int[] indexes, byte[] verdictCodes, int[] verdictMinutes, int count) {
+        for (int at = 0; at < count; at++) {
+            set(indexes[at], verdictCodes[at], verdictMinutes[at]);
+        }
+    }
+
     private void set(int index, byte code, int minute) {
         if (minutes == null && ((minute ^ commonMinute) & minuteMask(code)) != 0) {
             admit(minute);
@@ -121,7 +128,7 @@ public final class Verdicts {
     public void writeTo(ByteWriter out) {
         out.writeVarint(codes.length);
         int written = 0;
-        for (int i = 0, minute = 0; i < codes.length; i++) {
+        for (int i = 0, minute = 0; i < codes.length && (minutes != null || written == 0); i++) {
             if (((minute(i) ^ minute) & minuteMask(codes[i])) != 0) {
                 out.writeRaw(codes, written, i - written);
                 out.writeByte(codes[i] | MINUTE_MOVES).writeSignedVarint((long) minute(i) - minute);

@@ -81,15 +81,15 @@ public final class Admission {
             capStates[rollup] = rules[rollup].ask(capStates[rollup], keyStates, minute, 1);
             countedKeys |= fit == Fit.FITS ? charge(rollup, minute) : 0;
         }
-        for (int index = 0; index < tallyRules.length; index++) {
-            int tier = (countedKeys >>> index & 1) == 0
-                    ? tierOfCapped(index, fingerprint)
-                    : tallyRules[index].tierOfCounted(
-                            CapRule.tallied(capStates[index]),
-                            fingerprint,
-                            CapRule.spent(capStates[index]),
-                            listenerHash);
-            tally(index, tier, sink);
+        if (tallyRules.length > 0) {
+            tally(0, tierOfCounted(0, fingerprint, listenerHash), sink);
+        }
+        for (int rollup = 1; rollup < tallyRules.length; rollup++) {
+            boolean counted = (countedKeys >>> rollup & 1) != 0;
+            tally(
+                    rollup,
+                    counted ? tierOfCounted(rollup, fingerprint, listenerHash) : tierOfCapped(rollup, fingerprint),
+                    sink);
         }
         return countedKeys;
     }
@@ -126,6 +126,11 @@ public final class Admission {
     private int charge(int index, int minute) {
         capStates[index] = rules[index].charge(capStates[index], keyStates, minute);
         return rules[index].advanceKeys(keyStates, minute);
+    }
+
+    private int tierOfCounted(int index, long fingerprint, long listenerHash) {
+        long state = capStates[index];
+        return tallyRules[index].tierOfCounted(CapRule.tallied(state), fingerprint, CapRule.spent(state), listenerHash);
     }
 
     private int tierOfCapped(int index, long fingerprint) {

@@ -68,10 +68,14 @@ public final class CapRule {
     }
 
     public Fit fit(long listener, int[] keyStates, int minute) {
-        for (int key = 0; key < shares.length; key++) {
-            if (plays(keyStates[firstKey + key]) >= perKey) {
-                return Fit.PER_KEY;
-            }
+        // Here and below the first key stands apart. Most rules have no other, and setting up a loop costs more than
+        // the rule.
+        int mostPlays = plays(keyStates[firstKey]);
+        for (int key = 1; key < shares.length; key++) {
+            mostPlays = Math.max(mostPlays, plays(keyStates[firstKey + key]));
+        }
+        if (mostPlays >= perKey) {
+            return Fit.PER_KEY;
         }
         if ((listener & SPENT_MASK) + cost(keyStates, minute) > budget) {
             return Fit.POINTS;
@@ -131,8 +135,9 @@ public final class CapRule {
 
     /** Moves the states of the keys that the rule covers past an event that fits, and returns a bit for each. */
     int advanceKeys(int[] keyStates, int minute) {
-        for (int key = firstKey; key < firstKey + shares.length; key++) {
-            keyStates[key] = nextKeyState(keyStates[key], minute);
+        keyStates[firstKey] = nextKeyState(keyStates[firstKey], minute);
+        for (int key = 1; key < shares.length; key++) {
+            keyStates[firstKey + key] = nextKeyState(keyStates[firstKey + key], minute);
         }
         return ((1 << shares.length) - 1) << firstKey;
     }
@@ -157,15 +162,19 @@ public final class CapRule {
 
     /** At least what the event adds to the squared norm: 1, and twice its overlap with each earlier one on the key. */
     private long cost(int[] keyStates, int minute) {
-        long cost = KeySpec.UNITS;
-        for (int key = 0; key < shares.length; key++) {
-            int state = keyStates[firstKey + key];
-            if (state != 0) {
-                int level = spaced ? Tree.partingLevel(Math.min(state & MINUTE_MASK, minute), minute) : Tree.LEVELS;
-                cost += Math.ceilDiv(2L * plays(state) * overlaps[level] * shares[key], KeySpec.UNITS);
-            }
+        long cost = KeySpec.UNITS + repeatCost(keyStates[firstKey], shares[0], minute);
+        for (int key = 1; key < shares.length; key++) {
+            cost += repeatCost(keyStates[firstKey + key], shares[key], minute);
         }
         return cost;
+    }
+
+    private long repeatCost(int keyState, int share, int minute) {
+        if (keyState == 0) {
+            return 0;
+        }
+        int level = spaced ? Tree.partingLevel(Math.min(keyState & MINUTE_MASK, minute), minute) : Tree.LEVELS;
+        return Math.ceilDiv(2L * plays(keyState) * overlaps[level] * share, KeySpec.UNITS);
     }
 
     /** An hour that is no longer remembered counts as full. */

@@ -1,78 +1,91 @@
 package hushcount.server.ledger.state;
 
+import static hushcount.server.ledger.table.EventBlock.CAPACITY;
+
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.table.EventBlock;
 import hushcount.wire.ByteWriter;
-import hushcount.wire.EventBatch;
+import hushcount.wire.EventColumns;
+import hushcount.wire.SipHash;
 import hushcount.wire.SipLanes;
-import org.jspecify.annotations.Nullable;
 
-/** The keys of a block's events, encoded and hashed. Each step is a short loop over the block, which compiles best. */
+/** The keys of a block's events, encoded and hashed. */
 final class BlockKeys {
-    private static final int EVENTS = EventBlock.CAPACITY;
-
     private final Genesis.HashKey countKey;
-    private final SipLanes hasher = new SipLanes(EVENTS);
+    private final EventBlock block;
+    private final EventColumns events;
+    private final SipLanes hasher = new SipLanes(CAPACITY);
     /** Starts with a copy of the events. A main key is usually there already, but for its first byte. */
     private final ByteWriter bytes = new ByteWriter();
+    /** The batch's offset of the copy's first byte. */
+    private int origin;
 
-    // In the batch: the byte before each event's values, and their end.
-    private final int[] befores = new int[EVENTS];
-    private final int[] ends = new int[EVENTS];
+    // By key, and then by event.
+    private final int[][] starts = new int[Parameters.MAX_KEYS][CAPACITY];
+    private final int[][] lengths = new int[Parameters.MAX_KEYS][CAPACITY];
+    private final long[][] hashes = new long[Parameters.MAX_KEYS][CAPACITY];
 
-    // By key, and then by event. An event without the key has an empty one.
-    private final int[][] starts = new int[Parameters.MAX_KEYS][EVENTS];
-    private final int[][] lengths = new int[Parameters.MAX_KEYS][EVENTS];
-    private final long[][] hashes = new long[Parameters.MAX_KEYS][EVENTS];
-
-    BlockKeys(Genesis.HashKey countKey) {
+    BlockKeys(Genesis.HashKey countKey, EventBlock block) {
         this.countKey = countKey;
+        this.block = block;
+        this.events = block.events;
     }
 
-    void noteValues(int event, EventBatch.Cursor source) {
-        befores[event] = source.valuesOffset() - 1;
-        ends[event] = source.valuesEnd();
-    }
-
-    /** Makes the keys of the events that have a book, and tells the block of them. */
-    void make(EventBlock block, byte[] batch, @Nullable CompiledDayRules[] books) {
+    /** Takes the values of the block's new events from their batch. */
+    void copy(byte[] batch) {
+        origin = events.valuesOffsets[0] - 1;
         bytes.clear();
-        bytes.writeRaw(batch, befores[0], ends[block.size() - 1] - befores[0]);
-        for (int key = 0, mostKeys = 1; key < mostKeys; key++) {
-            mostKeys = encode(key, block.size(), batch, books);
-            hasher.hash64(
-                    countKey.k0(), countKey.k1(), bytes.array(), starts[key], lengths[key], block.size(), hashes[key]);
-            block.setKeys(key, hashes[key]);
-        }
+        bytes.writeRaw(batch, origin, events.valuesEnds[events.size() - 1] - origin);
     }
 
-    /** Returns the most keys that any event has. */
-    private int encode(int key, int events, byte[] batch, @Nullable CompiledDayRules[] books) {
-        int[] keyStarts = starts[key];
-        int[] keyLengths = lengths[key];
-        int mostKeys = 0;
-        for (int event = 0; event < events; event++) {
-            CompiledDayRules book = books[event];
-            int keyCount = book == null ? 0 : book.keyCount();
-            if (book != null && key == 0 && book.mainKeyIsAllValues()) {
-                keyStarts[event] = befores[event] - befores[0];
-                keyLengths[event] = ends[event] - befores[event];
-                bytes.array()[keyStarts[event]] = 0;
+    /** Makes every event's keys, and tells the block of them. */
+    void make(CompiledDayRules book) {
+        int size = events.size();
+        for (int key = 0; key < book.keyCount(); key++) {
+            if (key == 0 && book.mainKeyIsAllValues()) {
+                useValues(size);
             } else {
-                keyStarts[event] = bytes.size();
-                if (book != null && key < keyCount) {
-                    book.writeKey(key, batch, befores[event], bytes);
-                }
-                keyLengths[event] = bytes.size() - keyStarts[event];
+                encode(book, key, 0, size);
             }
-            mostKeys = Math.max(mostKeys, keyCount);
+            hasher.hash64(countKey.k0(), countKey.k1(), bytes.array(), starts[key], lengths[key], size, hashes[key]);
+            block.setKeys(key, hashes[key], 0, size);
         }
-        return mostKeys;
     }
 
-    void count(int event, int key, int minute, Outflow outflow) {
-        outflow.add(minute, hashes[key][event], bytes.array(), starts[key][event], lengths[key][event]);
+    /** The same for one event of another day. */
+    void makeAnew(CompiledDayRules book, int event) {
+        for (int key = 0; key < book.keyCount(); key++) {
+            encode(book, key, event, event + 1);
+            hashes[key][event] = SipHash.hash64(
+                    countKey.k0(), countKey.k1(), bytes.array(), starts[key][event], lengths[key][event]);
+            block.setKeys(key, hashes[key], event, event + 1);
+        }
+    }
+
+    private void useValues(int size) {
+        int[] keyStarts = starts[0];
+        int[] keyLengths = lengths[0];
+        byte[] copy = bytes.array();
+        for (int event = 0; event < size; event++) {
+            int before = events.valuesOffsets[event] - 1;
+            keyStarts[event] = before - origin;
+            keyLengths[event] = events.valuesEnds[event] - before;
+            copy[before - origin] = 0;
+        }
+    }
+
+    private void encode(CompiledDayRules book, int key, int from, int to) {
+        for (int event = from; event < to; event++) {
+            starts[key][event] = bytes.size();
+            book.writeKey(key, bytes.array(), events.valuesOffsets[event] - 1 - origin, bytes);
+            lengths[key][event] = bytes.size() - starts[key][event];
+        }
+    }
+
+    /** Counts one key of each of the listed events. */
+    void count(int key, int[] listed, int count, int minute, Outflow outflow) {
+        outflow.addAll(minute, hashes[key], bytes.array(), starts[key], lengths[key], listed, count);
     }
 
     void writeGroup(int event, CompiledDayRules book, ByteWriter out) {

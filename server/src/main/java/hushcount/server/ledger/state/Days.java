@@ -8,7 +8,8 @@ import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The days whose listeners a shard still remembers: today, and around midnight its neighbours. */
 final class Days {
@@ -38,19 +39,23 @@ final class Days {
     }
 
     ListenerDay get(int number) {
-        return find(number).orElseThrow();
+        return Objects.requireNonNull(find(number));
     }
 
     /** That day's table, which is made if there is none. */
     ListenerDay open(int number, Parameters parameters, HashRange range) {
-        return find(number).orElseGet(() -> add(number, ListenerDay.empty(salt, parameters, range)));
+        ListenerDay table = find(number);
+        return table == null ? add(number, ListenerDay.empty(salt, parameters, range)) : table;
     }
 
-    private Optional<ListenerDay> find(int number) {
-        return Arrays.stream(days)
-                .filter(day -> day.number() == number)
-                .map(Day::table)
-                .findFirst();
+    @Nullable
+    ListenerDay find(int number) {
+        for (Day day : days) {
+            if (day.number() == number) {
+                return day.table();
+            }
+        }
+        return null;
     }
 
     private ListenerDay add(int number, ListenerDay table) {

@@ -1,82 +1,68 @@
 package hushcount.server.ledger.state;
 
+import static hushcount.server.ledger.table.EventBlock.CAPACITY;
+
 import hushcount.formats.Minutes;
-import hushcount.privacy.Activity;
 import hushcount.privacy.Admission;
 import hushcount.privacy.CapRule;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.Tallies;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.table.EventBlock;
 import hushcount.server.ledger.table.ListenerDay;
-import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
-import hushcount.wire.HashRange;
-import hushcount.wire.SipHash;
+import hushcount.wire.EventColumns;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives events their verdicts, and counts those that pass. It reads a block of events, has the tables fetch what all of
- * them need, and then decides each in order.
+ * Gives events their verdicts, and counts those that pass, as if one by one. It looks a whole block of events up, and then
+ * decides and stores it in <i>runs</i>, whose events count in one minute and have different listeners. Most blocks are one run.
  */
-final class Judge implements Admission.Sink {
-    private final Genesis.HashKey countKey;
+final class Judge {
+    /** An event has this verdict until something speaks against it. */
+    private static final byte COUNTED = Verdict.COUNTED.code();
+
+    private static final int DUPLICATE = Verdict.DUPLICATE.code();
+
     private final Days days;
     private final Outflow outflow;
     private final List<CompiledDayRules> books = new ArrayList<>();
 
     private final EventBlock block = new EventBlock(Parameters.MAX_KEYS);
+    private final EventColumns events = block.events;
+    private final Runs runs = new Runs();
     private final BlockKeys keys;
-    private final int[] indexes = new int[EventBlock.CAPACITY];
-    private final long[] times = new long[EventBlock.CAPACITY];
-    private final int[] minutes = new int[EventBlock.CAPACITY];
-    /** The book of each event that only the caps are left to decide, unless it is a duplicate. */
-    private final @Nullable CompiledDayRules[] eventBooks = new CompiledDayRules[EventBlock.CAPACITY];
-    /** The verdict of each other event, unless it is a duplicate. */
-    private final Verdict[] refusals = new Verdict[EventBlock.CAPACITY];
-    /** The events that counted in the open minute. Their rows need no room, and are added together. */
-    private final int[] rowless = new int[EventBlock.CAPACITY];
-    /** For each of those, a bit for each key index on which it counted. */
-    private final int[] rowlessKeys = new int[EventBlock.CAPACITY];
-
-    private int rowlessCount;
-    private int openMinute;
-    private final ByteWriter tallyKey = new ByteWriter();
-    private final List<byte[]> activityKeys = Activity.keys();
-    private final long[] activityHashes;
-    /** The event that {@link #tally} or {@link #reach} is told about. */
-    private int charging;
+    private final BlockRows rows;
+    private final byte[] codes = new byte[CAPACITY];
+    private final int[] minutes = new int[CAPACITY];
+    /** The events that are late, or not of the open minute, or lack a field. */
+    private final int[] unusual = new int[CAPACITY];
 
     private boolean lackedRoom;
 
     Judge(Genesis.HashKey countKey, Days days, Outflow outflow) {
-        this.countKey = countKey;
         this.days = days;
         this.outflow = outflow;
-        this.keys = new BlockKeys(countKey);
-        this.activityHashes = activityKeys.stream()
-                .mapToLong(key -> SipHash.hash64(countKey.k0(), countKey.k1(), key, 0, key.length))
-                .toArray();
+        this.keys = new BlockKeys(countKey, block);
+        this.rows = new BlockRows(countKey, keys, outflow);
     }
 
     /** Events that this shard cannot judge now are left at {@link Verdict#RETRY}. */
     Verdicts judge(Standing now, EventBatch batch) {
         Verdicts verdicts = new Verdicts(batch.count());
         turnBooksTo(now, batch);
-        openMinute = now.openMinute();
-        CompiledDayRules today = bookOf(Minutes.day(openMinute));
+        CompiledDayRules today = bookOf(Minutes.day(now.openMinute()));
         if (today != null && now.hasBegun()) {
-            for (EventBatch.Cursor events = batch.cursor(); readBlock(events, now.range()); ) {
-                checkTimes(now, today);
-                keys.make(block, events.array(), eventBooks);
-                fetch();
-                decideBlock(now, verdicts);
-                addRows(today);
+            for (EventBatch.Cursor cursor = batch.cursor(); cursor.fill(events, now.range()); ) {
+                keys.copy(cursor.array());
+                judgeBlock(now, today);
+                verdicts.setAll(events.indexes, codes, minutes, events.size());
             }
         }
         return verdicts;
@@ -92,163 +78,138 @@ final class Judge implements Admission.Sink {
         books.forEach(book -> book.turnTo(batch));
     }
 
-    private boolean readBlock(EventBatch.Cursor events, HashRange range) {
-        block.clear();
-        while (block.size() < EventBlock.CAPACITY && events.next()) {
-            long listenerHash = events.listenerHash();
-            if (range.contains(listenerHash)) {
-                int event = block.add(listenerHash, events.listenerTag(), events.fingerprint());
-                indexes[event] = events.index();
-                times[event] = events.timeMillis();
-                keys.noteValues(event, events);
+    private void judgeBlock(Standing now, CompiledDayRules today) {
+        int size = events.size();
+        runs.cut(events.listenerHashes, size);
+        checkTimes(now, today);
+        if (today.hasAllFields()) {
+            keys.make(today);
+        }
+        find(today, 0, size);
+        for (int from = 0, to; from < size; from = to) {
+            to = runs.endOf(from);
+            if (codes[from] == COUNTED && minutes[from] != now.openMinute()) {
+                judgeAhead(now, today, from);
+            } else {
+                if (from > 0) {
+                    find(today, from, from + 1);
+                }
+                judgeRun(now, today, from, to, now.openMinute());
             }
         }
-        return block.size() > 0;
+        rows.addOpen(today, now.openMinute(), size);
     }
 
     private void checkTimes(Standing now, CompiledDayRules today) {
+        Arrays.fill(codes, COUNTED);
+        Arrays.fill(minutes, now.openMinute());
         long latestMillis = now.timeMillis() + today.rules.earlinessMillis();
-        for (int event = 0; event < block.size(); event++) {
-            minutes[event] = now.minuteFor(times[event]);
-            CompiledDayRules book = minutes[event] == openMinute ? today : bookOf(Minutes.day(minutes[event]));
-            if (times[event] < now.horizonMillis()) {
-                refuse(event, Verdict.LATE);
-            } else if (times[event] > latestMillis) {
-                refuse(event, Verdict.EARLY);
-            } else if (book == null || !book.hasAllFields()) {
-                refuse(event, Verdict.RETRY);
-            } else if (eventBooks[event] != book) {
-                // Storing a reference costs more than comparing one.
-                eventBooks[event] = book;
-            }
+        long usualEnd = Math.min(latestMillis + 1, Minutes.startMillis(now.openMinute() + 1));
+        int count = listOutside(now.horizonMillis(), today.hasAllFields() ? usualEnd : 0);
+        for (int at = 0; at < count; at++) {
+            checkTime(now, unusual[at], latestMillis);
         }
     }
 
-    private void refuse(int event, Verdict refusal) {
-        eventBooks[event] = null;
-        refusals[event] = refusal;
+    private int listOutside(long fromMillis, long toMillis) {
+        int count = 0;
+        for (int event = 0, size = events.size(); event < size; event++) {
+            long millis = events.timesMillis[event];
+            unusual[count] = event;
+            count += (int) (((millis - fromMillis) | (toMillis - 1 - millis)) >>> (Long.SIZE - 1));
+        }
+        return count;
     }
 
-    private void fetch() {
-        for (int index = 0; index < days.size(); index++) {
-            days.table(index).fetch(block);
-        }
-    }
-
-    private void decideBlock(Standing now, Verdicts verdicts) {
-        for (int event = 0; event < block.size(); event++) {
-            decide(now, event, verdicts);
-        }
-    }
-
-    private void decide(Standing now, int event, Verdicts verdicts) {
-        int day = Minutes.day(minutes[event]);
-        ListenerDay table = null;
-        for (int index = 0; index < days.size(); index++) {
-            int counted = days.table(index).turnTo(event);
-            if (counted >= 0) {
-                verdicts.set(indexes[event], Verdict.DUPLICATE, Minutes.firstOf(days.day(index)) + counted);
-                return;
-            }
-            table = days.day(index) == day ? days.table(index) : table;
-        }
-        CompiledDayRules book = eventBooks[event];
-        Verdict verdict =
-                book == null ? refusals[event] : charge(event, book, table == null ? begin(now, book, event) : table);
-        verdicts.set(indexes[event], verdict, minutes[event]);
-    }
-
-    private ListenerDay begin(Standing now, CompiledDayRules book, int event) {
-        ListenerDay table = days.open(book.rules.day(), book.rules.calibration().parameters(), now.range());
-        table.fetch(block);
-        table.turnTo(event);
-        return table;
-    }
-
-    private Verdict charge(int event, CompiledDayRules book, ListenerDay table) {
-        int minuteOfDay = Minutes.ofDay(minutes[event]);
-        Admission admission = book.admission;
-        charging = event;
-        table.readStates(admission);
-        int ownMinute = Minutes.of(times[event]) - (minutes[event] - minuteOfDay);
-        CapRule.Fit fit = admission.fit(minuteOfDay, ownMinute, block.id(event));
-        boolean fits = fit == CapRule.Fit.FITS;
-        if (!fits && (!admission.samplesRefusal(block.id(event)) || table.wasTallied())) {
-            return verdictFor(fit);
-        }
-        if (!hasRoom(event)) {
-            return Verdict.RETRY;
-        }
-        if (!fits) {
-            admission.sampleRefusal(minuteOfDay, block.id(event), this);
-            table.noteTallied(minuteOfDay);
-            table.writeStates(admission, 0, minuteOfDay);
-            return verdictFor(fit);
-        }
-        int countedKeys = admission.count(minuteOfDay, block.id(event), block.listenerHash(event), this);
-        if (minutes[event] == openMinute) {
-            rowlessKeys[rowlessCount] = countedKeys;
-            rowless[rowlessCount++] = event;
+    private void checkTime(Standing now, int event, long latestMillis) {
+        long millis = events.timesMillis[event];
+        minutes[event] = now.minuteFor(millis);
+        CompiledDayRules book = bookOf(Minutes.day(minutes[event]));
+        if (millis < now.horizonMillis()) {
+            codes[event] = Verdict.LATE.code();
+        } else if (millis > latestMillis) {
+            codes[event] = Verdict.EARLY.code();
+        } else if (book == null || !book.hasAllFields()) {
+            codes[event] = Verdict.RETRY.code();
         } else {
-            for (int left = countedKeys; left != 0; left &= left - 1) {
-                keys.count(event, Integer.numberOfTrailingZeros(left), minutes[event], outflow);
+            runs.isolate(event);
+        }
+    }
+
+    /** Seeks the events in the table that they would count in, and their ids in the other days' too. */
+    private void find(CompiledDayRules book, int from, int to) {
+        for (int index = 0; index < days.size(); index++) {
+            if (days.day(index) == book.rules.day()) {
+                days.table(index).find(block, from, to);
+            } else {
+                days.table(index).findIds(block, from, to);
             }
         }
-        table.writeStates(admission, countedKeys, minuteOfDay);
-        return Verdict.COUNTED;
     }
 
-    private void addRows(CompiledDayRules today) {
-        for (int key = 0; key < today.keyCount(); key++) {
-            for (int at = 0; at < rowlessCount; at++) {
-                if ((rowlessKeys[at] >>> key & 1) != 0) {
-                    keys.count(rowless[at], key, openMinute, outflow);
-                }
+    /** Judges an event of a later minute, which is a run by itself. */
+    private void judgeAhead(Standing now, CompiledDayRules today, int event) {
+        int minute = minutes[event];
+        CompiledDayRules book = Objects.requireNonNull(bookOf(Minutes.day(minute)));
+        if (book != today) {
+            keys.makeAnew(book, event);
+        }
+        find(book, event, event + 1);
+        judgeRun(now, book, event, event + 1, minute);
+        rows.addAhead(book, minute, event);
+    }
+
+    private void judgeRun(Standing now, CompiledDayRules book, int from, int to, int minute) {
+        for (int index = days.size() - 1; index >= 0; index--) {
+            markDuplicates(days.table(index), Minutes.firstOf(days.day(index)), from, to);
+        }
+        ListenerDay table = days.find(book.rules.day());
+        if (table == null && IntStream.range(from, to).anyMatch(event -> codes[event] == COUNTED)) {
+            table = days.open(book.rules.day(), book.rules.calibration().parameters(), now.range());
+            table.find(block, from, events.size());
+        }
+        if (table != null) {
+            charge(book.admission, table, from, to, minute, outflow.hasRoomFor(minute));
+            table.store(block);
+        }
+    }
+
+    private void markDuplicates(ListenerDay table, int firstMinute, int from, int to) {
+        for (int event = from; event < to; event++) {
+            int counted = table.countedMinute(event);
+            int isNew = counted >> (Integer.SIZE - 1);
+            codes[event] = (byte) ((codes[event] & isNew) | (DUPLICATE & ~isNew));
+            minutes[event] = (minutes[event] & isNew) | (firstMinute + counted & ~isNew);
+        }
+    }
+
+    /** Listeners share the room for rows, so a lack of it may put an event off but never changes what the event adds. */
+    private void charge(Admission admission, ListenerDay table, int from, int to, int minute, boolean hasRoom) {
+        int minuteOfDay = Minutes.ofDay(minute);
+        for (int event = from; event < to; event++) {
+            if (codes[event] != COUNTED) {
+                continue;
+            }
+            long id = events.fingerprints[event];
+            table.readStates(event, admission);
+            CapRule.Fit fit =
+                    admission.fit(minuteOfDay, Minutes.of(events.timesMillis[event]) - (minute - minuteOfDay), id);
+            rows.turnTo(event);
+            if (fit != CapRule.Fit.FITS && (!admission.samplesRefusal(id) || table.wasTallied(block, event))) {
+                codes[event] = verdictFor(fit).code();
+            } else if (!hasRoom) {
+                codes[event] = Verdict.RETRY.code();
+                lackedRoom = true;
+            } else if (fit == CapRule.Fit.FITS) {
+                int countedKeys = admission.count(minuteOfDay, id, events.listenerHashes[event], rows);
+                rows.count(countedKeys);
+                table.noteCounted(block, event, admission, countedKeys, minuteOfDay);
+            } else {
+                codes[event] = verdictFor(fit).code();
+                admission.sampleRefusal(minuteOfDay, id, rows);
+                table.noteTallied(block, event, admission, minuteOfDay);
             }
         }
-        rowlessCount = 0;
-    }
-
-    /** Listeners share this room, so a lack of it may put an event off but never changes what the event adds. */
-    private boolean hasRoom(int event) {
-        if (!outflow.hasRoomFor(minutes[event])) {
-            lackedRoom = true;
-            return false;
-        }
-        return true;
-    }
-
-    /** Whether an event was put off for lack of room since the last call. */
-    boolean takeLackedRoom() {
-        boolean lacked = lackedRoom;
-        lackedRoom = false;
-        return lacked;
-    }
-
-    @Override
-    public void tally(int keyIndex, int tier) {
-        CompiledDayRules book = Objects.requireNonNull(eventBooks[charging]);
-        tallyKey.clear();
-        tallyKey.writeByte(Tallies.indexOfTier(tier, keyIndex, false));
-        addTallyKey(tier, minutes[charging]);
-        if (book.hasGroups(keyIndex)) {
-            tallyKey.clear();
-            tallyKey.writeByte(Tallies.indexOfTier(tier, keyIndex, true));
-            keys.writeGroup(charging, book, tallyKey);
-            addTallyKey(tier, minutes[charging]);
-        }
-    }
-
-    private void addTallyKey(int tier, int minute) {
-        Tallies.fieldsOfTier(tier).forEach(tallyKey::writeString);
-        long hash = SipHash.hash64(countKey.k0(), countKey.k1(), tallyKey.array(), 0, tallyKey.size());
-        outflow.add(minute, hash, tallyKey.array(), 0, tallyKey.size());
-    }
-
-    @Override
-    public void reach(int level) {
-        byte[] key = activityKeys.get(level);
-        outflow.add(minutes[charging], activityHashes[level], key, 0, key.length);
     }
 
     private static Verdict verdictFor(CapRule.Fit fit) {
@@ -258,6 +219,13 @@ final class Judge implements Admission.Sink {
             case POINTS -> Verdict.CAPPED_POINTS;
             case PER_HOUR -> Verdict.CAPPED_PER_HOUR;
         };
+    }
+
+    /** Whether an event was put off for lack of room since the last call. */
+    boolean takeLackedRoom() {
+        boolean lacked = lackedRoom;
+        lackedRoom = false;
+        return lacked;
     }
 
     private @Nullable CompiledDayRules bookOf(int day) {

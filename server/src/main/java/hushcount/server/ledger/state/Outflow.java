@@ -60,6 +60,15 @@ final class Outflow {
         }
     }
 
+    /** Adds the listed ones of some keys. */
+    void addAll(int minute, long[] hashes, byte[] keys, int[] offsets, int[] lengths, int[] listed, int count) {
+        open.prefetch(hashes, listed, count);
+        for (int at = 0; at < count; at++) {
+            int key = listed[at];
+            add(minute, hashes[key], keys, offsets[key], lengths[key]);
+        }
+    }
+
     /** Cuts a chunk if the time has passed one of the minute's fixed points. */
     void passTime(long fromMillis, long toMillis) {
         int gap = Math.floorMod(toMillis, Minutes.MILLIS) >= Minutes.MILLIS - CUT_MILLIS

@@ -1,5 +1,7 @@
 package hushcount.server.ledger.table;
 
+import static hushcount.server.ledger.table.Memory.LINE_BYTES;
+
 import java.util.Arrays;
 
 /**
@@ -8,57 +10,86 @@ import java.util.Arrays;
  * search reads one cache line of each chunk. A piece is named by the address of its marks.
  *
  * <pre>
- * record: head (24), a piece with room for 11 events
- * chunk:  a piece with room for 13
- * piece:  link (4), 13 events' marks (4 each), their rests
+ * record: head (24), a piece with room for 7 events
+ * chunk:  a piece with room for 4 in one line, if it is the list's first, or else for 13 in three
+ * piece:  link (4), its events' marks (4 each), their rests
  * rest:   minute (2), the id's other bits (6), the key's other bits (2)
  * </pre>
  *
- * <p>A link is a chunk's number plus one, or 0. A record's leads to its newest chunk, and a chunk's to the one before.
+ * <p>A link is the number of a chunk's first line plus one, or 0. A record's leads to its newest chunk, and a chunk's to
+ * the one before. A piece's <i>end</i> is the number of events in it and in the older ones.
  */
 final class EventLists {
     /** Added to the minute of an event that was tallied and not counted, which is no play of any key. */
     static final int UNCOUNTED = 0x8000;
 
-    private static final int IN_RECORD = 11;
+    static final int LINK_BYTES = 4;
+    static final int IN_RECORD = 7;
+    private static final int IN_SHORT_CHUNK = 4;
     private static final int IN_CHUNK = 13;
+    private static final int CHUNK_LINES = 3;
+    private static final int BEFORE_CHUNKS = IN_RECORD + IN_SHORT_CHUNK;
     /** Enough for all that the default caps let a listener have counted and tallied. */
-    static final int MOST_EVENTS = IN_RECORD + 13 * IN_CHUNK;
+    static final int MOST_EVENTS = BEFORE_CHUNKS + 13 * IN_CHUNK;
 
-    private static final int BYTES = Head.RECORD_BYTES;
-    private static final int LINK_BEFORE_MARKS = 4;
     private static final int REST_BYTES = 10;
     private static final int MARK_MASK = 0xffff;
     private static final long EACH_LANE = 0x0001_0001_0001_0001L;
     private static final long LANE_SIGNS = EACH_LANE << 15;
+
+    // By an event's number in its list: its place in its piece, and the offset of its rest. Any byte is an index.
+    private static final int[] PLACES = new int[1 << Byte.SIZE];
+    private static final int[] RESTS = new int[1 << Byte.SIZE];
+    private static final int[] BEGINS_CHUNK = new int[1 << Byte.SIZE];
+
+    static {
+        for (int start = 0, room = IN_RECORD; start < MOST_EVENTS; ) {
+            BEGINS_CHUNK[start] = Integer.signum(start);
+            for (int place = 0; place < room; place++) {
+                PLACES[start + place] = place;
+                RESTS[start + place] = Integer.BYTES * room + REST_BYTES * place;
+            }
+            start += room;
+            room = start == IN_RECORD ? IN_SHORT_CHUNK : IN_CHUNK;
+        }
+    }
 
     /** Takes the events of a list. */
     interface Visitor {
         void event(long id, int key, int minute);
     }
 
-    final Region chunks;
-    private int deadChunks;
-    /** The links of dead chunks that are known, and so can be used again. */
+    final Region lines;
+    private int deadLines;
+    /** The links of dead long chunks that are known, and so can be used again. */
     private int[] spare = {};
 
     private int spareCount;
 
     EventLists(PagePool pool) {
-        chunks = new Region(pool, BYTES);
+        lines = new Region(pool, LINE_BYTES);
     }
 
     static long firstPiece(long head) {
-        return head + Head.BYTES + LINK_BEFORE_MARKS;
+        return head + Head.BYTES + LINK_BYTES;
     }
 
-    /** 0 after the last piece. */
+    /** 0 after the last piece, and for a listener who is unpacked. */
     static int link(long piece) {
-        return Memory.getInt(piece - LINK_BEFORE_MARKS, 0);
+        return Memory.getInt(piece - LINK_BYTES, 0);
     }
 
-    long piece(int link) {
-        return chunks.address(link - 1) + LINK_BEFORE_MARKS;
+    static long piece(PageDirectory chunks, int place, int link) {
+        return chunks.at(place, (link - 1L) * LINE_BYTES) + LINK_BYTES;
+    }
+
+    private long piece(int link) {
+        return lines.address(link - 1) + LINK_BYTES;
+    }
+
+    /** The end of the piece before the one with this end. */
+    static int startOfPiece(int end) {
+        return end - 1 - PLACES[end - 1 & 0xff];
     }
 
     static long pattern(long id, int key) {
@@ -66,19 +97,37 @@ final class EventLists {
         return marks << Integer.SIZE | marks;
     }
 
-    /** A bit for each of a piece's marks that is the pattern's, and perhaps for others. */
-    static long compare(long piece, long pattern) {
-        return zeroLanes(Memory.getLong(piece, 0) ^ pattern) >>> 15
-                | zeroLanes(Memory.getLong(piece, 8) ^ pattern) >>> 14
-                | zeroLanes(Memory.getLong(piece, 16) ^ pattern) >>> 13
-                | zeroLanes(Memory.getLong(piece, 24) ^ pattern) >>> 12
-                | zeroLanes(Memory.getLong(piece, 32) ^ pattern) >>> 11
-                | zeroLanes(Memory.getLong(piece, 40) ^ pattern) >>> 10
-                | zeroLanes(Memory.getLong(piece, 48) ^ pattern) >>> 9;
+    /** Not 0 if a record's piece has one of the pattern's marks, and rarely otherwise. */
+    static long scanRecord(long piece, long pattern) {
+        return (borrows(piece, 0, pattern)
+                        | borrows(piece, 8, pattern)
+                        | borrows(piece, 16, pattern)
+                        | borrows(piece, 24, pattern))
+                & LANE_SIGNS;
     }
 
-    private static long zeroLanes(long lanes) {
-        return lanes - EACH_LANE & ~lanes & LANE_SIGNS;
+    /** The same for a chunk. */
+    static long scanChunk(long piece, long pattern) {
+        return scanRecord(piece, pattern)
+                | ((borrows(piece, 32, pattern) | borrows(piece, 40, pattern) | borrows(piece, 48, pattern))
+                        & LANE_SIGNS);
+    }
+
+    /** A bit for each of a piece's marks that is the pattern's, and perhaps for others. */
+    static long compare(long piece, long pattern) {
+        return (borrows(piece, 0, pattern) & LANE_SIGNS) >>> 15
+                | (borrows(piece, 8, pattern) & LANE_SIGNS) >>> 14
+                | (borrows(piece, 16, pattern) & LANE_SIGNS) >>> 13
+                | (borrows(piece, 24, pattern) & LANE_SIGNS) >>> 12
+                | (borrows(piece, 32, pattern) & LANE_SIGNS) >>> 11
+                | (borrows(piece, 40, pattern) & LANE_SIGNS) >>> 10
+                | (borrows(piece, 48, pattern) & LANE_SIGNS) >>> 9;
+    }
+
+    /** Sets the top bit of each lane in a word of marks that is the pattern's. */
+    private static long borrows(long piece, int offset, long pattern) {
+        long lanes = Memory.getLong(piece, offset) ^ pattern;
+        return lanes - EACH_LANE & ~lanes;
     }
 
     /** The place in its piece of the event that the lowest bit of {@link #compare}'s answer stands for. */
@@ -88,119 +137,128 @@ final class EventLists {
     }
 
     /** Where the rest of the first match lies. */
-    static long restOfMatch(long piece, long matches) {
-        return rest(piece, Math.min(placeOf(matches), IN_CHUNK - 1));
+    static long restOfMatch(long piece, int end, long matches) {
+        return rest(piece, Math.min(startOfPiece(end) + placeOf(matches), end - 1));
     }
 
-    /** Whether the newest piece of a list with so many events is full. */
-    static boolean needsChunk(int listed) {
-        return listed >= IN_RECORD && placeOfEvent(listed) == 0;
+    /** Adds a piece's matches to what the other pieces have answered, in the form of {@link Found#answers}. */
+    static int check(long piece, int end, long matches, long id, int key, int firstLiveMinute, int answerSoFar) {
+        int answer = answerSoFar;
+        for (long left = matches; left != 0 && answer >= 0; left &= left - 1) {
+            int event = startOfPiece(end) + placeOf(left);
+            if (event < end) {
+                int minute = minute(piece, event);
+                if ((Long.numberOfTrailingZeros(left) & Character.SIZE) != 0) {
+                    answer = minute < UNCOUNTED && key(piece, event) == key ? Plays.after(answer, minute) : answer;
+                } else if (id(piece, event) == id && (minute & ~UNCOUNTED) >= firstLiveMinute) {
+                    answer = ~(minute & ~UNCOUNTED);
+                }
+            }
+        }
+        return answer;
     }
 
-    /** The last byte that a listener's next event will take, if it needs no chunk. */
-    long endOfNextRest(long head) {
-        return rest(newestPiece(head), placeOfEvent(Head.listed(head))) + REST_BYTES - 1;
-    }
-
-    /** Returns the complement of the id's minute, unless that is before the first live one; else the key's {@link Plays}. */
+    /** What {@link ListSearch} finds for one event. */
     int search(long head, long id, int key, int firstLiveMinute) {
-        long pattern = pattern(id, key);
+        int answer = 0;
         long piece = firstPiece(head);
-        int used = Math.min(Head.listed(head), IN_RECORD);
-        int usedInNext = placeOfEvent(Head.listed(head) - 1) + 1;
-        int plays = 0;
-        while (true) {
-            for (long matches = compare(piece, pattern); matches != 0; matches &= matches - 1) {
-                int place = placeOf(matches);
-                boolean isKeysMark = (Long.numberOfTrailingZeros(matches) & Character.SIZE) != 0;
-                int minute = place < used ? minute(piece, place) : -1;
-                if (minute >= 0 && isKeysMark && minute < UNCOUNTED && key(piece, place) == key) {
-                    plays = Plays.after(plays, minute);
-                }
-                if (minute >= 0 && !isKeysMark && id(piece, place) == id && (minute & ~UNCOUNTED) >= firstLiveMinute) {
-                    return ~(minute & ~UNCOUNTED);
-                }
-            }
-            if (link(piece) == 0) {
-                return plays;
-            }
-            piece = piece(link(piece));
-            used = usedInNext;
-            usedInNext = IN_CHUNK;
+        for (int end = Head.listed(head); end > 0; end = startOfPiece(end)) {
+            piece = before(piece, head);
+            answer = check(piece, end, compare(piece, pattern(id, key)), id, key, firstLiveMinute, answer);
         }
+        return answer;
     }
 
-    /** It overwrites nothing that mattered, but for the head. */
-    void append(long head, long id, int key, int minute) {
-        int listed = Head.listed(head);
-        int place = placeOfEvent(listed);
-        if (needsChunk(listed)) {
-            int link = takeChunk();
-            setLink(piece(link), link(firstPiece(head)));
-            setLink(firstPiece(head), link);
-        }
-        // A new record is not in the cache, and a store need not wait for it as a load of its link would.
-        long piece = listed < IN_RECORD ? firstPiece(head) : newestPiece(head);
-        long rest = rest(piece, place);
-        Memory.putInt(piece, Integer.BYTES * place, marksOf(id, key));
+    /** Leads from a record's piece through its chunks, newest first, and back to itself. */
+    private long before(long piece, long head) {
+        return link(piece) == 0 ? firstPiece(head) : piece(link(piece));
+    }
+
+    /** 1 if the newest piece of a list with so many events is full, and else 0, as for {@link Head#UNPACKED}. */
+    static int chunksNeeded(int listed) {
+        return BEGINS_CHUNK[listed & 0xff];
+    }
+
+    /** Gives a full list a further chunk, and returns its piece. */
+    long grow(long head) {
+        int link = takeChunk(linesOfChunk(Head.listed(head) + 1));
+        long piece = piece(link);
+        setLink(piece, link(firstPiece(head)));
+        setLink(firstPiece(head), link);
+        return piece;
+    }
+
+    /** The last byte that the event with this number takes in its piece. */
+    static long endOfRest(long piece, int event) {
+        return rest(piece, event) + REST_BYTES - 1;
+    }
+
+    /** Writes the event with this number. It overwrites nothing that mattered. */
+    static void put(long piece, int event, long id, int key, int minute) {
+        long rest = rest(piece, event);
+        Memory.putInt(piece, marksOffset(event), marksOf(id, key));
         Memory.putLong(rest, 0, (id & ~MARK_MASK) | minute);
         Memory.putChar(rest, Long.BYTES, key >>> Character.SIZE);
+    }
+
+    /** What {@link Additions} do for one event. */
+    void append(long head, long id, int key, int minute) {
+        int listed = Head.listed(head);
+        put(chunksNeeded(listed) > 0 ? grow(head) : before(firstPiece(head), head), listed, id, key, minute);
         Head.setListed(head, listed + 1);
     }
 
     void removeLast(long head) {
         int listed = Head.listed(head) - 1;
-        if (needsChunk(listed)) {
-            setLink(firstPiece(head), link(newestPiece(head)));
-            deadChunks++;
+        if (chunksNeeded(listed) > 0) {
+            setLink(firstPiece(head), link(before(firstPiece(head), head)));
+            deadLines += linesOfChunk(listed + 1);
         }
         Head.setListed(head, listed);
     }
 
-    /** Visits the events, in no useful order. */
+    /** Visits the events, the newest piece's first. */
     void forEach(long head, Visitor visitor) {
         long piece = firstPiece(head);
-        int used = Math.min(Head.listed(head), IN_RECORD);
-        for (int usedInNext = placeOfEvent(Head.listed(head) - 1) + 1; ; usedInNext = IN_CHUNK) {
-            for (int place = 0; place < used; place++) {
-                visitor.event(id(piece, place), key(piece, place), minute(piece, place));
+        for (int end = Head.listed(head); end > 0; end = startOfPiece(end)) {
+            piece = before(piece, head);
+            for (int event = startOfPiece(end); event < end; event++) {
+                visitor.event(id(piece, event), key(piece, event), minute(piece, event));
             }
-            if (link(piece) == 0) {
-                return;
-            }
-            piece = piece(link(piece));
-            used = usedInNext;
         }
     }
 
     /** Marks the listener as unpacked, and clears its record past the head. */
     void drop(long head) {
-        for (int link = link(firstPiece(head)); link != 0; link = link(piece(link))) {
+        int link = link(firstPiece(head));
+        for (int end = Head.listed(head); end > BEFORE_CHUNKS; end = startOfPiece(end)) {
             if (spareCount == spare.length) {
                 spare = Arrays.copyOf(spare, 2 * spareCount + IN_CHUNK);
             }
             spare[spareCount++] = link;
-            deadChunks++;
+            link = link(piece(link));
         }
-        Memory.clear(head + Head.BYTES, BYTES - Head.BYTES);
+        deadLines += linesOfList(Head.listed(head));
+        Memory.clear(head + Head.BYTES, Head.RECORD_BYTES - Head.BYTES);
         Head.setListed(head, Head.UNPACKED);
     }
 
-    private int takeChunk() {
-        if (spareCount == 0) {
-            return chunks.add(1) + 1;
+    private int takeChunk(int lineCount) {
+        if (spareCount == 0 || lineCount < CHUNK_LINES) {
+            return lines.addInOnePage(lineCount) + 1;
         }
         int link = spare[--spareCount];
-        deadChunks--;
-        chunks.pool.beforeWrite(chunks.address(link - 1), BYTES);
+        deadLines -= lineCount;
+        lines.pool.beforeWrite(lines.address(link - 1), lineCount * LINE_BYTES);
         return link;
     }
 
     /** Takes in copies of the chunks that a record links to among other lists, and makes it link to those. */
     void adopt(long head, EventLists from) {
-        for (long piece = firstPiece(head); link(piece) != 0; ) {
-            int link = chunks.add(1) + 1;
-            Memory.copy(from.piece(link(piece)) - LINK_BEFORE_MARKS, piece(link) - LINK_BEFORE_MARKS, BYTES);
+        long piece = firstPiece(head);
+        for (int end = Head.listed(head); end > IN_RECORD; end = startOfPiece(end)) {
+            int link = lines.addInOnePage(linesOfChunk(end)) + 1;
+            Memory.copy(from.piece(link(piece)) - LINK_BYTES, piece(link) - LINK_BYTES, linesOfChunk(end) * LINE_BYTES);
             setLink(piece, link);
             piece = piece(link);
         }
@@ -208,52 +266,50 @@ final class EventLists {
 
     /** The memory of the chunks that no record leads to. */
     long deadBytes() {
-        return (long) deadChunks * BYTES;
+        return (long) deadLines * LINE_BYTES;
     }
 
     void countDead(Listeners listeners) {
-        deadChunks = chunks.size();
+        deadLines = lines.size();
         for (int number = 0; number < listeners.size(); number++) {
-            deadChunks -= chunksFor(Head.listed(listeners.head(number)));
+            deadLines -= linesOfList(Head.listed(listeners.head(number)));
         }
     }
 
-    private static int chunksFor(int listed) {
-        return (listed + IN_CHUNK - 1 - IN_RECORD) / IN_CHUNK;
+    private static int linesOfChunk(int end) {
+        return end <= BEFORE_CHUNKS ? 1 : CHUNK_LINES;
     }
 
-    private long newestPiece(long head) {
-        int link = link(firstPiece(head));
-        return link == 0 ? firstPiece(head) : piece(link);
-    }
-
-    /** The place in its piece of a listener's event with this number. */
-    private static int placeOfEvent(int event) {
-        return event < IN_RECORD ? event : (event - IN_RECORD) % IN_CHUNK;
+    private static int linesOfList(int listed) {
+        return listed <= IN_RECORD ? 0 : 1 + CHUNK_LINES * Math.ceilDiv(listed - BEFORE_CHUNKS, IN_CHUNK);
     }
 
     private static void setLink(long piece, int link) {
-        Memory.putInt(piece - LINK_BEFORE_MARKS, 0, link);
+        Memory.putInt(piece - LINK_BYTES, 0, link);
     }
 
     private static int marksOf(long id, int key) {
         return key << Character.SIZE | ((int) id & MARK_MASK);
     }
 
-    private static long rest(long piece, int place) {
-        return piece + (IN_CHUNK * Integer.BYTES + REST_BYTES * (long) place);
+    private static int marksOffset(int event) {
+        return Integer.BYTES * PLACES[event & 0xff];
     }
 
-    private static int minute(long piece, int place) {
-        return Memory.getChar(rest(piece, place), 0);
+    private static long rest(long piece, int event) {
+        return piece + RESTS[event & 0xff];
     }
 
-    private static long id(long piece, int place) {
-        return (Memory.getLong(rest(piece, place), 0) & ~MARK_MASK) | Memory.getChar(piece, Integer.BYTES * place);
+    private static int minute(long piece, int event) {
+        return Memory.getChar(rest(piece, event), 0);
     }
 
-    private static int key(long piece, int place) {
-        return Memory.getChar(rest(piece, place), Long.BYTES) << Character.SIZE
-                | Memory.getChar(piece, Integer.BYTES * place + Character.BYTES);
+    private static long id(long piece, int event) {
+        return (Memory.getLong(rest(piece, event), 0) & ~MARK_MASK) | Memory.getChar(piece, marksOffset(event));
+    }
+
+    private static int key(long piece, int event) {
+        return Memory.getChar(rest(piece, event), Long.BYTES) << Character.SIZE
+                | Memory.getChar(piece, marksOffset(event) + Character.BYTES);
     }
 }

@@ -10,7 +10,9 @@ package hushcount.server.ledger.table;
  */
 final class Head {
     static final int BYTES = 24;
-    static final int RECORD_BYTES = 3 * Memory.LINE_BYTES;
+    static final int RECORD_BYTES = 2 * Memory.LINE_BYTES;
+    /** In a table without lists. */
+    static final int BARE_RECORD_BYTES = 32;
     /** In place of the number of listed events, once ids and keys are in tables or a filter. */
     static final int UNPACKED = -1;
 

@@ -29,6 +29,10 @@ record Layout(boolean ids, boolean bounded, boolean spaced, int points, int perK
         return ids || bounded;
     }
 
+    int recordBytes() {
+        return hasLists() ? Head.RECORD_BYTES : Head.BARE_RECORD_BYTES;
+    }
+
     void writeTo(ByteWriter out) {
         out.writeBoolean(ids).writeBoolean(bounded).writeBoolean(spaced);
         out.writeVarint(points).writeVarint(perKey);

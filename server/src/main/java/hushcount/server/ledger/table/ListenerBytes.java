@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 public final class ListenerBytes {
     private static final int IN_INDEX = 10;
     /** A record, and half a chunk that is still empty. */
-    private static final int PER_LIST = Head.RECORD_BYTES * 3 / 2;
+    private static final int PER_LIST = Head.RECORD_BYTES + 96;
 
     private static final double PER_LISTED_EVENT = 15;
     /** An id or a key, in a table at its usual load. */
@@ -33,7 +33,7 @@ public final class ListenerBytes {
 
     private static double inTable(Layout layout, double liveShare, int events) {
         if (!layout.hasLists()) {
-            return Head.BYTES + PER_ENTRY * events;
+            return Head.BARE_RECORD_BYTES + PER_ENTRY * events;
         }
         double listed = PER_LIST + PER_LISTED_EVENT * Math.min(events, EventLists.MOST_EVENTS);
         if (events < EventLists.MOST_EVENTS) {

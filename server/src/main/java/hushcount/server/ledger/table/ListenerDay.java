@@ -14,15 +14,14 @@ import java.util.stream.Stream;
  * What one shard's listeners had counted in one day: for each, its event ids with their minutes, and for the main key and
  * each rollup its cap state and its plays by key. No listener can change what another is told. Not thread-safe.
  *
- * <p>After {@link #fetch} for a block, {@link #turnTo} names the event that the calls after it are about.
+ * <p>A caller {@link #find}s some events of a block, reads their states, notes changes for events of different listeners,
+ * and {@link #store}s those. What was found for a listener's other events is stale then, and all is after tidying.
  */
 public final class ListenerDay implements AutoCloseable {
     /** The main key's, and then the rollups'. Under the first cap rule all rollups share one. */
     final List<Slots> tables;
     /** By key index. */
     private Lookup[] lookups;
-
-    private int event;
 
     private ListenerDay(long salt, List<Layout> layouts, int keys) {
         tables = new ArrayList<>(
@@ -60,56 +59,76 @@ public final class ListenerDay implements AutoCloseable {
         return tables.stream().mapToLong(Slots::bytes).sum();
     }
 
-    /** Finds the block's listeners, who must be in the range, and brings what their events will need into the cache. */
-    public void fetch(EventBlock block) {
+    /** Looks some of a block's events up. Their listeners must be in the range. */
+    public void find(EventBlock block, int from, int to) {
         for (Lookup lookup : lookups) {
-            lookup.fetch(block);
+            lookup.find(block, from, to);
         }
     }
 
-    /** Returns the minute of the day in which the event's id was counted, or a negative number. */
-    public int turnTo(int eventInBlock) {
-        event = eventInBlock;
-        return lookups[0].turnTo(event);
+    /** Finds only what {@link #countedMinute} needs. */
+    public void findIds(EventBlock block, int from, int to) {
+        lookups[0].find(block, from, to);
+    }
+
+    /** The minute of the day in which the event's id was counted, or a negative number. */
+    public int countedMinute(int event) {
+        return ~lookups[0].found.answers[event];
     }
 
     /** Gives the admission the states of the listener and of the event's keys, if it is no duplicate. */
-    public void readStates(Admission admission) {
-        read(admission, 0);
+    public void readStates(int event, Admission admission) {
+        read(event, admission, 0);
         for (int key = 1; key < lookups.length; key++) {
-            lookups[key].turnTo(event);
-            read(admission, key);
+            read(event, admission, key);
         }
     }
 
-    private void read(Admission admission, int key) {
-        int plays = lookups[key].plays();
-        admission.setPlays(key, Plays.count(plays), Plays.latestMinute(plays));
+    private void read(int event, Admission admission, int key) {
+        Found found = lookups[key].found;
+        admission.setPlays(key, Plays.count(found.answers[event]), Plays.latestMinute(found.answers[event]));
         if (key < admission.capStates.length) {
-            admission.capStates[key] = lookups[key].capState();
+            admission.capStates[key] = found.capStates[event];
         }
     }
 
     /**
-     * Stores the admission's cap states, and records the event if it counted.
+     * Notes an event that counted, and the admission's cap states.
      *
      * @param countedKeys a bit for each key index on which it counted
      */
-    public void writeStates(Admission admission, int countedKeys, int minuteOfDay) {
-        lookups[0].write(admission.capStates[0], (countedKeys & 1) != 0, minuteOfDay);
+    public void noteCounted(EventBlock block, int event, Admission admission, int countedKeys, int minuteOfDay) {
+        lookups[0].additions.collect(event, admission.capStates[0], minuteOfDay);
+        noteRollups(block, event, admission, countedKeys, minuteOfDay);
+    }
+
+    /** Notes a capped event that was tallied, and the admission's cap states. It is no duplicate if it comes again. */
+    public void noteTallied(EventBlock block, int event, Admission admission, int minuteOfDay) {
+        int minute = tables.getFirst().layout.bounded() ? minuteOfDay : 0;
+        lookups[0].additions.collect(event, admission.capStates[0], EventLists.UNCOUNTED | minute);
+        noteRollups(block, event, admission, 0, minuteOfDay);
+    }
+
+    private void noteRollups(EventBlock block, int event, Admission admission, int countedKeys, int minuteOfDay) {
         for (int key = 1; key < lookups.length; key++) {
             long capState = key < admission.capStates.length ? admission.capStates[key] : 0;
-            lookups[key].write(capState, (countedKeys >>> key & 1) != 0, minuteOfDay);
+            if ((countedKeys >>> key & 1) != 0) {
+                lookups[key].additions.collect(event, capState, minuteOfDay);
+            } else {
+                lookups[key].additions.setCapState(block, event, capState);
+            }
         }
     }
 
-    public boolean wasTallied() {
-        return lookups[0].wasTallied();
+    public boolean wasTallied(EventBlock block, int event) {
+        return lookups[0].search(event, ~block.ids[event], 0) < 0;
     }
 
-    /** Records that a capped event was tallied. It is no duplicate if it comes again. */
-    public void noteTallied(int minuteOfDay) {
-        lookups[0].noteTallied(minuteOfDay);
+    /** Makes the changes that were noted. */
+    public void store(EventBlock block) {
+        for (Lookup lookup : lookups) {
+            lookup.additions.store(block);
+        }
     }
 
     /** With large caps, ids that were counted before this minute of the day no longer match. */

@@ -5,7 +5,7 @@ package hushcount.server.ledger.table;
  * moves within its slot. The index follows from the records, so it is not stored.
  *
  * <pre>
- * bucket: eight listeners' numbers (3 each), eight marks (1 each); a full one spills into the next
+ * bucket: eight listeners' numbers (3 each), eight marks (1 each); a full one spills into its neighbours
  * </pre>
  */
 final class Listeners {
@@ -23,11 +23,11 @@ final class Listeners {
     private static final int MOST_IN_BUCKET = 5;
 
     private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
-    private static final long ALL_IN_USE = EACH_BYTE << 7;
+    private static final long TOP_BITS = EACH_BYTE << 7;
 
     final Region records;
     final int recordBytes;
-    private final Region buckets;
+    final Region buckets;
     private final long salt;
 
     Listeners(PagePool pool, int recordBytes, long salt) {
@@ -50,24 +50,43 @@ final class Listeners {
         return records.address(number);
     }
 
-    /** Producers choose both hash and tag, but lack the salt. The top bit is set, so that no mark is 0. */
+    /** Producers choose both hash and tag, but lack the salt. */
     static long code(long hash, int tag, long salt) {
-        return Scramble.of((hash ^ salt) + tag * 0x9e3779b97f4a7c15L) | Long.MIN_VALUE;
+        return Scramble.of((hash ^ salt) + tag * 0x9e3779b97f4a7c15L);
     }
 
     /** The bucket at which a search starts. */
-    long home(long code) {
+    static long home(PageDirectory buckets, int place, long code) {
+        return buckets.at(place, BUCKET_BYTES * (code >>> Integer.SIZE) & buckets.bytes(place) - 1);
+    }
+
+    private long home(long code) {
         return bucket(code, 0);
     }
 
     /** What {@link #find} most likely answers, without a look at any record. */
     static int guess(long home, long code) {
-        long matches = compare(Memory.getLong(home, MARKS), code);
-        return numberAt(home, matches) & (int) ((matches | -matches) >> (Long.SIZE - 1));
+        return first(home, compare(Memory.getLong(home, MARKS), code));
+    }
+
+    private static int first(long bucket, long matches) {
+        return numberAt(bucket, matches) & -Bits.ifAny(matches);
+    }
+
+    /** 0 unless the bucket is full. */
+    static long lastMark(long bucket) {
+        return Memory.getByte(bucket, BUCKET_BYTES - 1);
     }
 
     private static boolean isFull(long bucket) {
-        return Memory.getLong(bucket, MARKS) < 0;
+        return lastMark(bucket) != 0;
+    }
+
+    /** Fetches the records that {@link #find} most likely reads if the guess was wrong. */
+    void fetchOtherGuesses(long code, Prefetcher prefetcher) {
+        long matches = compare(Memory.getLong(home(code), MARKS), code);
+        prefetcher.fetch(head(first(home(code), matches & matches - 1)));
+        prefetcher.fetch(head(guess(bucket(code, 1), code)));
     }
 
     int find(long hash, int tag) {
@@ -131,24 +150,26 @@ final class Listeners {
             bucket = bucket(code, step);
         }
         long marks = Memory.getLong(bucket, MARKS);
-        int place = Long.bitCount(marks & ALL_IN_USE);
+        int place = (Long.SIZE + 7 - Long.numberOfLeadingZeros(marks)) >>> 3;
         // The fourth byte lands on the next place, which is free, or on a mark, which is written again.
         Memory.putInt(bucket, NUMBER_BYTES * place, number);
         Memory.putLong(bucket, MARKS, marks | markOf(code) << (place * Byte.SIZE));
     }
 
+    /** The first step stays in the cache line. */
     private long bucket(long code, int step) {
-        return buckets.at(BUCKET_BYTES * (((code >>> Integer.SIZE) + step) & (buckets.size() - 1)));
+        return buckets.at(BUCKET_BYTES * (((code >>> Integer.SIZE) ^ step) & (buckets.size() - 1)));
     }
 
+    /** Never 0, which marks a free place. */
     private static long markOf(long code) {
-        return code >>> (Long.SIZE - Byte.SIZE);
+        return Math.max(1, (int) (code >>> (Long.SIZE - Byte.SIZE)));
     }
 
     /** The top bit of each mark that is the code's, and of no other. */
     private static long compare(long marks, long code) {
         long differences = marks ^ markOf(code) * EACH_BYTE;
-        return ~((differences & ~ALL_IN_USE) + ~ALL_IN_USE | differences) & ALL_IN_USE;
+        return ~((differences & ~TOP_BITS) + ~TOP_BITS | differences) & TOP_BITS;
     }
 
     private static int numberAt(long bucket, long matches) {

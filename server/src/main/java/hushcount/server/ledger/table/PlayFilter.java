@@ -14,18 +14,18 @@ import hushcount.privacy.Tree;
  * its errors are still rare, and a further one is begun. Nothing here depends on another listener or on the replica.
  *
  * <pre>
- * record: head, number of filters (2), the minute when the newest began (2), its plays (4), all plays (4), spare (4),
+ * record: head, no link (4), number of filters (2), the minute when the newest began (2), its plays (4), all plays (4),
  *         each filter's first line and number of lines (4 each), the newest first
  * </pre>
  */
 final class PlayFilter {
     static final int MOST_PLAYS = 4;
 
-    private static final int COUNT = Head.BYTES;
+    private static final int COUNT = Head.BYTES + EventLists.LINK_BYTES;
     private static final int BEGAN = COUNT + 2;
     private static final int IN_NEWEST = COUNT + 4;
     private static final int IN_ALL = COUNT + 8;
-    private static final int FILTERS = COUNT + 16;
+    private static final int FILTERS = COUNT + 12;
     private static final int MOST_FILTERS = (Head.RECORD_BYTES - FILTERS) / Long.BYTES;
 
     private static final int WORDS = LINE_BYTES / Long.BYTES;
@@ -194,10 +194,11 @@ final class PlayFilter {
         }
         double expected = expectedPlays(head, minute);
         if ((inNewest + expected) * (first ? FIRST_SIZE : LATER_SIZE) > bits * OVERFILL) {
-            // Filters must grow even if the pace is always underrated.
+            // Filters must grow even if the pace is always underrated, and faster as the record fills.
+            double leastGrowth = filters(head) < MOST_FILTERS / 2 ? 0.25 : 1;
             double least = filters(head) == MOST_FILTERS - 1
                     ? layout.points()
-                    : Math.min(affordablePlays(head), Memory.getInt(head, IN_ALL) / 4.0);
+                    : Math.min(affordablePlays(head), Memory.getInt(head, IN_ALL) * leastGrowth);
             lines.pool.beforeWrite(head, Head.RECORD_BYTES);
             addFilter(head, Math.max(expected, least) * LATER_SIZE);
             Memory.putChar(head, BEGAN, minute);

@@ -5,29 +5,27 @@ import static hushcount.server.ledger.table.PagePool.PAGE_BYTES;
 
 import hushcount.wire.ByteReader;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** An array of equal units that grows at its end, in pages. Units refer to each other by number, never by address. */
 final class Region {
-    private static final int RECIPROCAL_BITS = 40;
-    private static final int MOST_FORESEEN = 64;
-
     final PagePool pool;
-    private final int unitBytes;
+    private final int unitBits;
     private final int perPage;
-    private final long reciprocal;
     /** Each page's address without its low bits, since this array should stay in the cache. */
     private int[] addresses = {};
 
     private int[] numbers = {};
     private int pages;
     private int size;
-    private int foreseen;
+    private @Nullable PageDirectory directory;
+    private int place;
 
+    /** @param unitBytes a power of two */
     Region(PagePool pool, int unitBytes) {
         this.pool = pool;
-        this.unitBytes = unitBytes;
+        this.unitBits = Integer.numberOfTrailingZeros(unitBytes);
         this.perPage = PAGE_BYTES / unitBytes;
-        this.reciprocal = Math.ceilDiv(1L << RECIPROCAL_BITS, perPage);
     }
 
     /** In units. */
@@ -40,11 +38,10 @@ final class Region {
     }
 
     long address(int unit) {
-        int page = (int) ((unit * reciprocal) >>> RECIPROCAL_BITS);
-        return pageAddress(page) + (unit - page * perPage) * (long) unitBytes;
+        return at((long) unit << unitBits);
     }
 
-    /** A quicker {@link #address}, by bytes from the start, if the size of a unit is a power of two. */
+    /** By bytes from the start. */
     long at(long offset) {
         return pageAddress((int) (offset >>> PAGE_BITS)) | (offset & (PAGE_BYTES - 1));
     }
@@ -59,10 +56,11 @@ final class Region {
         return first;
     }
 
-    /** Where one of the next units will probably lie, and a further one with each call. It is always safe to read. */
-    long upcoming() {
-        foreseen = foreseen < size || foreseen > size + MOST_FORESEEN ? size : foreseen + 1;
-        return foreseen < pages * perPage ? address(foreseen) : pool.address(0);
+    /** Like {@link #add}, for units that must lie side by side. */
+    int addInOnePage(int units) {
+        int left = pages * perPage - size;
+        size += left < units ? left : 0;
+        return add(units);
     }
 
     private void addPage() {
@@ -70,13 +68,25 @@ final class Region {
             addresses = Arrays.copyOf(addresses, 2 * pages + 4);
             numbers = Arrays.copyOf(numbers, addresses.length);
         }
-        moved(pages, pool.take(this, pages));
-        pages++;
+        int page = pages++;
+        moved(page, pool.take(this, page));
     }
 
     void moved(int page, int number) {
         numbers[page] = number;
         addresses[page] = (int) (pool.address(number) >>> PAGE_BITS);
+        if (directory != null) {
+            directory.set(place, page, addresses[page], pages);
+        }
+    }
+
+    /** Enters the pages in a directory, now and as they change. */
+    void listIn(PageDirectory newDirectory, int slotsPlace) {
+        directory = newDirectory;
+        place = slotsPlace;
+        for (int page = 0; page < pages; page++) {
+            moved(page, numbers[page]);
+        }
     }
 
     long pageAddress(int page) {
@@ -84,12 +94,12 @@ final class Region {
     }
 
     int bytesInPage(int page) {
-        return Math.min(perPage, size - page * perPage) * unitBytes;
+        return Math.min(perPage, size - page * perPage) << unitBits;
     }
 
     /** Appends what one page of a region like this held. */
     void load(ByteReader in, int bytes) {
-        Memory.copyFrom(in, address(add(bytes / unitBytes)), bytes);
+        Memory.copyFrom(in, address(add(bytes >>> unitBits)), bytes);
     }
 
     /** Gives back all pages. */

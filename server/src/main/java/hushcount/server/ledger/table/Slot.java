@@ -33,7 +33,7 @@ final class Slot {
         this.layout = layout;
         this.salt = salt;
         this.range = range;
-        listeners = new Listeners(pool, layout.hasLists() ? Head.RECORD_BYTES : Head.BYTES, salt);
+        listeners = new Listeners(pool, layout.recordBytes(), salt);
         lists = new EventLists(pool);
         ids = new FingerprintTable(pool, -1, salt);
         keys = new FingerprintTable(pool, KEY_BITS, salt);
@@ -47,7 +47,7 @@ final class Slot {
 
     /** What a dump holds, in its order. */
     List<Region> regions() {
-        return List.of(listeners.records, lists.chunks, ids.lines, keys.lines, filter.lines);
+        return List.of(listeners.records, lists.lines, ids.lines, keys.lines, filter.lines);
     }
 
     void finishLoading() {
@@ -60,7 +60,7 @@ final class Slot {
     long bytes() {
         return (long) PagePool.PAGE_BYTES
                 * (listeners.pages()
-                        + lists.chunks.pages()
+                        + lists.lines.pages()
                         + ids.lines.pages()
                         + keys.lines.pages()
                         + filter.lines.pages());
@@ -80,10 +80,9 @@ final class Slot {
         return layout.hasLists() ? 0 : Head.UNPACKED;
     }
 
-    /** It also tells dumps of the head and the list's link, so it comes before an event's other changes. */
-    void setCapState(long head, long state) {
-        pool.beforeWrite(head, layout.hasLists() ? Head.BYTES + Integer.BYTES : Head.BYTES);
-        Head.setCapState(head, state);
+    /** Tells dumps of the head and the list's link, before an event changes them. */
+    void beforeWrite(long head) {
+        pool.beforeWrite(head, Head.BYTES + EventLists.LINK_BYTES);
     }
 
     /** Returns the complement of the minute of a live id, or else the key's {@link Plays}. */
@@ -112,19 +111,12 @@ final class Slot {
     }
 
     /** Adds an event that was not found. With {@link EventLists#UNCOUNTED} in its minute, it adds the id alone. */
-    void add(int listener, long head, long id, int key, int playsBefore, int minute) {
-        if (Head.listed(head) == Head.UNPACKED) {
-            addId(listener, id, minute);
-            if (minute < UNCOUNTED && goesInFilter(playsBefore)) {
-                filter.add(head, key, Plays.count(playsBefore), minute);
-            } else if (minute < UNCOUNTED) {
-                setExactPlays(listener, key, Plays.after(playsBefore, minute));
-            }
-        } else {
-            lists.append(head, id, key, minute);
-            if (Head.listed(head) == EventLists.MOST_EVENTS) {
-                unpack(listener, head, minute & ~UNCOUNTED);
-            }
+    void addUnpacked(int listener, long head, long id, int key, int playsBefore, int minute) {
+        addId(listener, id, minute);
+        if (minute < UNCOUNTED && goesInFilter(playsBefore)) {
+            filter.add(head, key, Plays.count(playsBefore), minute);
+        } else if (minute < UNCOUNTED) {
+            setExactPlays(listener, key, Plays.after(playsBefore, minute));
         }
     }
 
@@ -149,7 +141,7 @@ final class Slot {
         }
     }
 
-    private void unpack(int listener, long head, int now) {
+    void unpack(int listener, long head, int now) {
         int[] playedKeys = new int[EventLists.MOST_EVENTS];
         int[] minutes = new int[EventLists.MOST_EVENTS];
         int[] played = {0};
@@ -200,12 +192,12 @@ final class Slot {
                 lists.adopt(listeners.head(listener), old);
             }
         }
-        old.chunks.clear();
+        old.lines.clear();
         return true;
     }
 
-    /** A new slot with copies of the listeners in a part of the range. */
-    Slot copyOf(HashRange part) {
+    /** A new slot with copies of the listeners in one of so many equal parts of the range. */
+    Slot copyOf(HashRange part, int parts) {
         Slot copy = new Slot(pool, layout, salt, part);
         copy.begin();
         copy.expireIdsBefore(firstLiveMinute);
@@ -215,8 +207,8 @@ final class Slot {
             numbers[listener] = part.contains(Head.hash(head)) ? copy.adopt(head, this) : Listeners.NONE;
         }
         copy.listeners.reindex();
-        copyEntries(ids, copy.ids, numbers);
-        copyEntries(keys, copy.keys, numbers);
+        copyEntries(ids, copy.ids, numbers, parts);
+        copyEntries(keys, copy.keys, numbers, parts);
         return copy;
     }
 
@@ -232,8 +224,8 @@ final class Slot {
         return listener;
     }
 
-    private static void copyEntries(FingerprintTable from, FingerprintTable to, int[] numbers) {
-        to.reserve(from.size() / 2);
+    private static void copyEntries(FingerprintTable from, FingerprintTable to, int[] numbers, int parts) {
+        to.reserve(from.size() / parts);
         from.forEach((owner, word, minute) -> {
             if (numbers[owner] != Listeners.NONE) {
                 to.add(numbers[owner], word, minute);

@@ -3,6 +3,8 @@ package hushcount.server.ledger.table;
 import hushcount.wire.HashRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * One table: slots that tile a shard's range of hashes. A slot that grows large is halved where the shard would be, so no
@@ -10,10 +12,10 @@ import java.util.List;
  * answer.
  */
 final class Slots implements AutoCloseable {
-    // A table is cut while that is cheap, and then seldom.
+    // A table is cut into 2, 8 and 32 slots while that is cheap, and later a slot is halved now and then.
     private static final int USUAL_SLOTS = 32;
     private static final long MOST_BYTES_AT_FIRST = 6 << 20;
-    private static final long MOST_BYTES = 32 << 20;
+    private static final long LEAST_BYTES_TO_HALVE = 24 << 20;
     /** Halving would not make one very heavy listener smaller. */
     private static final int FEWEST_TO_HALVE = 16;
 
@@ -22,6 +24,7 @@ final class Slots implements AutoCloseable {
     final Layout layout;
     private final PagePool pool = new PagePool();
     final long salt;
+    private final int recordBytes;
     private final List<Slot> slots = new ArrayList<>();
     /** For each equal step of hashes from the first, the place of the slot in which it begins. */
     private final char[] guide = new char[1 << GUIDE_BITS];
@@ -29,6 +32,10 @@ final class Slots implements AutoCloseable {
     private Slot[] byPlace = {};
 
     private long[] lastHashes = {};
+
+    private PageDirectory buckets = new PageDirectory(0);
+    private PageDirectory records = buckets;
+    private PageDirectory chunks = buckets;
 
     private int guideShift;
     private long firstHash;
@@ -38,6 +45,7 @@ final class Slots implements AutoCloseable {
     Slots(Layout layout, long salt) {
         this.layout = layout;
         this.salt = salt;
+        this.recordBytes = layout.recordBytes();
     }
 
     /** Adds a slot, to be begun or loaded, whose range follows the last one's. */
@@ -68,6 +76,27 @@ final class Slots implements AutoCloseable {
         return place;
     }
 
+    /** The bucket of a slot's index at which the search for a listener starts. */
+    long home(int place, long code) {
+        return Listeners.home(buckets, place, code);
+    }
+
+    long head(int place, int listener) {
+        return records.at(place, (long) listener * recordBytes);
+    }
+
+    long piece(int place, int link) {
+        return EventLists.piece(chunks, place, link);
+    }
+
+    int firstLiveMinute() {
+        return firstLiveMinute;
+    }
+
+    boolean isBeingDumped() {
+        return pool.isBeingDumped();
+    }
+
     long bytes() {
         return pool.bytes();
     }
@@ -91,11 +120,13 @@ final class Slots implements AutoCloseable {
         }
         for (int place = 0; place < slots.size(); place++) {
             Slot slot = slots.get(place);
-            if (slot.bytes() > (slots.size() < USUAL_SLOTS ? MOST_BYTES_AT_FIRST : MOST_BYTES) && canHalve(slot)) {
-                halve(place);
+            boolean early = slots.size() < USUAL_SLOTS;
+            if (slot.bytes() > (early ? MOST_BYTES_AT_FIRST : mostBytes(slot)) && canHalve(slot)) {
+                cut(place, early && slots.size() > 1 ? 2 : 1);
                 return true;
             }
             if (slot.compact()) {
+                slot.lists.lines.listIn(chunks, place);
                 var _ = pool.shrink();
                 return true;
             }
@@ -131,27 +162,53 @@ final class Slots implements AutoCloseable {
 
     private void cutAround(HashRange range) {
         while (of(range.first()).range.first() != range.first()) {
-            halve(placeOf(range.first()));
+            cut(placeOf(range.first()), 1);
         }
         while (of(range.last()).range.last() != range.last()) {
-            halve(placeOf(range.last()));
+            cut(placeOf(range.last()), 1);
         }
+    }
+
+    /** Slots grow alike, so each has a limit of its own, up to twice the least. Otherwise all would be halved at once. */
+    private static long mostBytes(Slot slot) {
+        return LEAST_BYTES_TO_HALVE + Math.floorMod(Scramble.spread(slot.range.last(), 0), LEAST_BYTES_TO_HALVE);
     }
 
     private static boolean canHalve(Slot slot) {
         return slot.listeners.size() >= FEWEST_TO_HALVE && slot.range.first() != slot.range.last();
     }
 
-    private void halve(int place) {
+    private static Stream<HashRange> parts(HashRange range, int halvings) {
+        return halvings == 0 || range.first() == range.last()
+                ? Stream.of(range)
+                : range.split(2).stream().flatMap(half -> parts(half, halvings - 1));
+    }
+
+    private void cut(int place, int halvings) {
         Slot whole = slots.remove(place);
-        slots.addAll(place, whole.range.split(2).stream().map(whole::copyOf).toList());
+        slots.addAll(
+                place,
+                parts(whole.range, halvings)
+                        .map(part -> whole.copyOf(part, 1 << halvings))
+                        .toList());
         whole.clear();
         drawGuide();
+    }
+
+    private PageDirectory list(Function<Slot, Region> regionOf) {
+        PageDirectory directory = new PageDirectory(slots.size());
+        for (int place = 0; place < slots.size(); place++) {
+            regionOf.apply(slots.get(place)).listIn(directory, place);
+        }
+        return directory;
     }
 
     private void drawGuide() {
         byPlace = slots.toArray(Slot[]::new);
         lastHashes = slots.stream().mapToLong(slot -> slot.range.last()).toArray();
+        buckets = list(slot -> slot.listeners.buckets);
+        records = list(slot -> slot.listeners.records);
+        chunks = list(slot -> slot.lists.lines);
         firstHash = slots.getFirst().range.first();
         long span = last().range.last() - firstHash;
         guideShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(span) - GUIDE_BITS);

@@ -4,6 +4,7 @@ import hushcount.server.identity.Genesis;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.Crc;
+import hushcount.wire.ShortBytes;
 import java.util.Arrays;
 
 /**
@@ -147,7 +148,7 @@ public final class Chunk {
 
         void put(long keyHash, byte[] row, int offset, int rowBytes, long delta) {
             int shard = Genesis.counterShardOf(keyHash, counterShards);
-            System.arraycopy(row, offset, body, positions[shard], rowBytes);
+            ShortBytes.copy(row, offset, body, positions[shard], rowBytes);
             positions[shard] += rowBytes;
             digest += (keyHash | 1) * delta;
         }

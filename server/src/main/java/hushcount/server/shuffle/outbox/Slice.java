@@ -2,6 +2,7 @@ package hushcount.server.shuffle.outbox;
 
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
+import hushcount.wire.ShortBytes;
 import hushcount.wire.Varint;
 
 /**
@@ -32,7 +33,7 @@ public final class Slice {
     /** Returns the offset just past the row. */
     static int putRow(byte[] target, int at, byte[] key, int offset, int length, long delta) {
         int keyAt = Varint.write(target, at, length);
-        System.arraycopy(key, offset, target, keyAt, length);
+        ShortBytes.copy(key, offset, target, keyAt, length);
         return Varint.write(target, keyAt + length, delta);
     }
 

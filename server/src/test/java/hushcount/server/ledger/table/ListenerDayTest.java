@@ -201,7 +201,7 @@ class ListenerDayTest {
         int minute = Math.max(-1, minuteOf(day, event));
         block.ids[0]++;
         turnTo(day, block);
-        day.readStates(admission);
+        day.readStates(0, admission);
         return List.of(minute, admission.capStates[0], admission.keyStates[0]);
     }
 
@@ -231,21 +231,24 @@ class ListenerDayTest {
     }
 
     private EventBlock load(long hash, int tag, long id, long key) {
-        block.clear();
-        block.setKey(block.add(hash, tag, id), 0, Scramble.of(key));
+        block.hashes[0] = hash;
+        block.tags[0] = tag;
+        block.ids[0] = id;
+        block.setKeys(0, new long[] {Scramble.of(key)}, 0, 1);
         return block;
     }
 
     /** An event that does not fit is remembered as a tallied one is. Returns whether it fits. */
     private boolean count(ListenerDay day, EventBlock event, int minute) {
         turnTo(day, event);
-        day.readStates(admission);
+        day.readStates(0, admission);
         boolean fits = admission.fit(minute, minute, 0) == CapRule.Fit.FITS;
         if (fits) {
-            day.writeStates(admission, admission.count(minute, 0, 0, UNHEARD), minute);
+            day.noteCounted(event, 0, admission, admission.count(minute, 0, 0, UNHEARD), minute);
         } else {
-            day.noteTallied(minute);
+            day.noteTallied(event, 0, admission, minute);
         }
+        day.store(event);
         return fits;
     }
 
@@ -254,7 +257,7 @@ class ListenerDayTest {
     }
 
     private static int turnTo(ListenerDay day, EventBlock event) {
-        day.fetch(event);
-        return day.turnTo(0);
+        day.find(event, 0, 1);
+        return day.countedMinute(0);
     }
 }

@@ -1,0 +1,151 @@
+package hushcount.server.ledger.state;
+
+import static hushcount.server.ledger.table.EventBlock.CAPACITY;
+
+import hushcount.privacy.Activity;
+import hushcount.privacy.Admission;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.RuleVersions;
+import hushcount.privacy.Tallies;
+import hushcount.privacy.TallyRule;
+import hushcount.server.identity.Genesis;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.SipHash;
+import java.util.Arrays;
+
+/**
+ * Notes what a block's events add to their keys and to the reserved ones, and then adds it to the outflow.
+ *
+ * <p>The order of rows decides where chunks are cut, and counters hold the digests of chunks that stored logs have led to.
+ * So it must stay: for each 128 events, the reserved keys by event, and then the others by key index.
+ */
+final class BlockRows implements Admission.Sink {
+    private static final int EVENTS_IN_GROUP = 128;
+    /** In place of a key index. */
+    private static final int ACTIVITY = -1;
+
+    private static final int MOST_NOTES = CAPACITY * (Parameters.MAX_KEYS + Activity.LEVELS);
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record HashedKey(byte[] bytes, long hash) {}
+
+    private final Genesis.HashKey countKey;
+    private final BlockKeys keys;
+    private final Outflow outflow;
+    private final HashedKey[] levels;
+    /** By key index and tier: the tallies over everyone. */
+    private final HashedKey[][] totals = new HashedKey[Parameters.MAX_KEYS][TallyRule.tiers(RuleVersions.NEWEST)];
+
+    /** By event: a bit for each key index on which it counted. */
+    private final int[] countedKeys = new int[CAPACITY];
+
+    // For each reserved key that is due: the event, the key index, and the tier or level.
+    private final short[] noteEvents = new short[MOST_NOTES];
+    private final byte[] noteKeys = new byte[MOST_NOTES];
+    private final byte[] noteSteps = new byte[MOST_NOTES];
+    private int notes;
+
+    private final int[] listed = new int[EVENTS_IN_GROUP];
+    private final ByteWriter tallyKey = new ByteWriter();
+    private int event;
+
+    BlockRows(Genesis.HashKey countKey, BlockKeys keys, Outflow outflow) {
+        this.countKey = countKey;
+        this.keys = keys;
+        this.outflow = outflow;
+        this.levels = Activity.keys().stream().map(this::hashed).toArray(HashedKey[]::new);
+        for (int key = 0; key < totals.length; key++) {
+            for (int tier = 0; tier < totals[key].length; tier++) {
+                totals[key][tier] =
+                        hashed(KeyCodec.encode(Tallies.indexOfTier(tier, key, false), Tallies.fieldsOfTier(tier)));
+            }
+        }
+    }
+
+    private HashedKey hashed(byte[] key) {
+        return new HashedKey(key, SipHash.hash64(countKey.k0(), countKey.k1(), key));
+    }
+
+    /** Names the event that {@link #count}, {@link #tally} and {@link #reach} are about. */
+    void turnTo(int eventInBlock) {
+        event = eventInBlock;
+    }
+
+    void count(int keyBits) {
+        countedKeys[event] = keyBits;
+    }
+
+    @Override
+    public void tally(int keyIndex, int tier) {
+        noteEvents[notes] = (short) event;
+        noteKeys[notes] = (byte) keyIndex;
+        noteSteps[notes++] = (byte) tier;
+    }
+
+    @Override
+    public void reach(int level) {
+        tally(ACTIVITY, level);
+    }
+
+    /** Adds the rows of an event that counts in a later minute. It must be the last that was noted. */
+    void addAhead(CompiledDayRules book, int minute, int ahead) {
+        addKeys(book, minute, ahead, ahead + 1);
+        countedKeys[ahead] = 0;
+        int first = notes;
+        while (first > 0 && noteEvents[first - 1] == ahead) {
+            first--;
+        }
+        addReserved(book, minute, first, ahead + 1);
+        notes = first;
+    }
+
+    /** Adds all other rows. */
+    void addOpen(CompiledDayRules book, int minute, int size) {
+        for (int from = 0, note = 0; from < size; from += EVENTS_IN_GROUP) {
+            note = addReserved(book, minute, note, from + EVENTS_IN_GROUP);
+            addKeys(book, minute, from, Math.min(size, from + EVENTS_IN_GROUP));
+        }
+        Arrays.fill(countedKeys, 0);
+        notes = 0;
+    }
+
+    private void addKeys(CompiledDayRules book, int minute, int from, int to) {
+        for (int key = 0; key < book.keyCount(); key++) {
+            keys.count(key, listed, listCounted(key, from, to), minute, outflow);
+        }
+    }
+
+    private int listCounted(int key, int from, int to) {
+        int count = 0;
+        for (int at = from; at < to; at++) {
+            listed[count] = at;
+            count += countedKeys[at] >>> key & 1;
+        }
+        return count;
+    }
+
+    /** Goes from a note on to the first of an event that is not before the end, and returns that. */
+    private int addReserved(CompiledDayRules book, int minute, int firstNote, int endEvent) {
+        int note = firstNote;
+        for (; note < notes && noteEvents[note] < endEvent; note++) {
+            int key = noteKeys[note];
+            HashedKey reserved = key == ACTIVITY ? levels[noteSteps[note]] : totals[key][noteSteps[note]];
+            outflow.add(minute, reserved.hash(), reserved.bytes(), 0, reserved.bytes().length);
+            if (key != ACTIVITY && book.hasGroups(key)) {
+                addGroupsTally(book, minute, note, reserved.bytes());
+            }
+        }
+        return note;
+    }
+
+    /** Its key ends with the same fields of the tier as that of the tally over everyone. */
+    private void addGroupsTally(CompiledDayRules book, int minute, int note, byte[] total) {
+        tallyKey.clear();
+        tallyKey.writeByte(Tallies.indexOfTier(noteSteps[note], noteKeys[note], true));
+        keys.writeGroup(noteEvents[note], book, tallyKey);
+        tallyKey.writeRaw(total, 1, total.length - 1);
+        long hash = SipHash.hash64(countKey.k0(), countKey.k1(), tallyKey.array(), 0, tallyKey.size());
+        outflow.add(minute, hash, tallyKey.array(), 0, tallyKey.size());
+    }
+}
