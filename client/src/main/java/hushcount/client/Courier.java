@@ -30,13 +30,13 @@ import org.jspecify.annotations.Nullable;
 final class Courier {
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
-    /** How long an unanswered request holds back the next one to its node. */
+    /** How long an unanswered request holds back the next one to its node, or to its cell. */
     private static final long HOLD_MILLIS = 250;
 
     private static final int FAILURES_TO_DOUBT_ROUTE = 4;
     private static final int FULL_REQUEST_BYTES = 4 << 20;
 
-    private final Transport transport;
+    private final Doors doors;
     private final Executor inbox;
     private final LongSupplier clockMillis;
     private final RouteKeeper routes;
@@ -45,8 +45,8 @@ final class Courier {
     private long probedMillis;
     private String lastProblem = "no answer yet";
 
-    Courier(Transport transport, Executor inbox, LongSupplier clockMillis, RouteKeeper routes, Stamper stamper) {
-        this.transport = transport;
+    Courier(Doors doors, Executor inbox, LongSupplier clockMillis, RouteKeeper routes, Stamper stamper) {
+        this.doors = doors;
         this.inbox = inbox;
         this.clockMillis = clockMillis;
         this.routes = routes;
@@ -57,8 +57,8 @@ final class Courier {
         return lastProblem;
     }
 
-    boolean isHeld(Node node, long now) {
-        Long since = heldSinceMillis.get(node);
+    boolean isHeld(Node entrance, long now) {
+        Long since = heldSinceMillis.get(entrance);
         return since != null && now - since < HOLD_MILLIS;
     }
 
@@ -66,9 +66,13 @@ final class Courier {
         send(List.of(lane), false, now);
     }
 
-    /** For lanes with the same leader, which is then {@link #isHeld held}. Those that do not fit stay ready. */
+    /** For lanes whose leaders have the same entrance, which is then {@link #isHeld held}. Those that do not fit stay ready. */
     void sendTogether(List<ShardLane> group, long now) {
-        send(group, true, now);
+        Map<Node, List<ShardLane>> byLeader = new LinkedHashMap<>();
+        for (ShardLane lane : group) {
+            byLeader.computeIfAbsent(lane.leader(), node -> new ArrayList<>()).add(lane);
+        }
+        byLeader.values().forEach(lanes -> send(lanes, true, now));
     }
 
     /** All at once, so that a node gets one request for all its shards. */
@@ -103,19 +107,21 @@ final class Courier {
             parts.add(new OutgoingPart(lane.shard().id(), batch));
             bytes += batch.size();
         }
+        Node entrance = doors.entranceOf(node);
         if (holdsNode) {
-            heldSinceMillis.put(node, now);
+            heldSinceMillis.put(entrance, now);
         }
         call(node, parts, TIMEOUT, (outcomes, failure) -> {
             if (holdsNode) {
-                heldSinceMillis.remove(node, now);
+                heldSinceMillis.remove(entrance, now);
             }
             for (int i = 0; i < attempts.size(); i++) {
                 Attempt attempt = attempts.get(i);
                 if (attempt.isCurrent() && failure == null) {
                     settle(attempt, outcomes.get(i));
                 } else if (attempt.isCurrent()) {
-                    retry(attempt, attempt.lane.nextReplica(), RpcException.describe(failure));
+                    boolean nodeFailed = !(RpcException.unwrap(failure) instanceof Door.Lost);
+                    retry(attempt, nodeFailed ? attempt.lane.nextReplica() : node, RpcException.describe(failure));
                 }
             }
         });
@@ -127,7 +133,7 @@ final class Courier {
             Duration timeout,
             BiConsumer<List<Outcome>, @Nullable Throwable> then) {
         int expected = parts.size();
-        var unused = transport
+        var unused = doors
                 .ingest(node, Ingest.joinRequest(parts), timeout)
                 .thenApply(answer -> {
                     List<Outcome> outcomes = Ingest.decodeAnswer(answer);

@@ -33,6 +33,7 @@ final class Dispatcher {
     private final RouteKeeper routes;
     private final Lanes lanes;
     private final Pacer pacer;
+    private final Doors doors;
     private final Courier courier;
     private final StepPace pace = new StepPace();
     private final Set<Submission> unfinished = new LinkedHashSet<>();
@@ -55,9 +56,10 @@ final class Dispatcher {
         routes = new RouteKeeper(transport, inbox, route);
         shards = routes.shards();
         Stamper stamper = new Stamper(producer);
-        courier = new Courier(transport, inbox, clockMillis, routes, stamper);
+        doors = new Doors(transport, inbox, clockMillis, producer);
+        courier = new Courier(doors, inbox, clockMillis, routes, stamper);
         lanes = new Lanes(shards, stamper);
-        pacer = new Pacer(route.nodes().size());
+        pacer = new Pacer(doors.follow(route));
     }
 
     private static long millisOf(@Nullable Duration limit) {
@@ -99,9 +101,13 @@ final class Dispatcher {
         }
         followRoute();
         routes.refreshIfDue(now);
-        if (isIdle() || now < nextScanMillis) {
-            return;
+        if (!isIdle() && now >= nextScanMillis) {
+            scan(now);
         }
+        doors.flush(now);
+    }
+
+    private void scan(long now) {
         nextScanMillis = now + lanes.all().length / LANES_SCANNED_PER_MILLI;
         watchOldest(now);
         List<Attempt> silent = new ArrayList<>();
@@ -116,10 +122,11 @@ final class Dispatcher {
             } else if (lane.isReady(now) && (lane.backoff().failures() > 0 || lane.hasBacklog())) {
                 // A shard in trouble or with a backlog travels alone, so that the others' answers do not wait for it.
                 courier.sendAlone(lane, now);
-            } else if (lane.isReady(now) && !courier.isHeld(lane.leader(), now)) {
-                ready.computeIfAbsent(lane.leader(), node -> new ArrayList<>()).add(lane);
+            } else if (lane.isReady(now)) {
+                ready.computeIfAbsent(doors.entranceOf(lane.leader()), node -> new ArrayList<>()).add(lane);
             }
         }
+        ready.keySet().removeIf(entrance -> courier.isHeld(entrance, now));
         if (!silent.isEmpty()) {
             courier.probeIfDue(silent, shards.route().fields(), now);
         }
@@ -149,7 +156,7 @@ final class Dispatcher {
         if (routes.shards() != shards) {
             shards = routes.shards();
             lanes.follow(shards);
-            pacer.setNodes(shards.route().nodes().size());
+            pacer.setNodes(doors.follow(shards.route()));
         }
     }
 

@@ -53,6 +53,7 @@ final class HttpRoutes {
     CompletableFuture<RouteTable> fetch(URI url, Duration timeout) {
         HttpRequest request = HttpRequest.newBuilder(url.resolve(RouteTable.HTTP_PATH))
                 .header("Authorization", "Bearer " + token)
+                .header("Accept", RouteTable.WITH_CELLS + ", */*")
                 .build();
         var response = http.sendAsync(request, BodyHandlers.ofInputStream());
         return response.thenApplyAsync(HttpRoutes::decode, Environment.SYSTEM::spawn)

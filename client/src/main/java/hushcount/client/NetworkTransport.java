@@ -1,5 +1,7 @@
 package hushcount.client;
 
+import hushcount.wire.ByteWriter;
+import hushcount.wire.Envelope;
 import hushcount.rpc.RpcConnection;
 import hushcount.rpc.RpcException;
 import hushcount.wire.Ingest;
@@ -24,7 +26,7 @@ import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
-/** Reaches the nodes' binary ingest ports, with one connection for each node. */
+/** Reaches the nodes' binary ingest ports, with one connection for each node that it sends to. */
 final class NetworkTransport implements Transport, AutoCloseable {
     private static final Duration FIRST_ROUTE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration ROUTE_TIMEOUT = Duration.ofSeconds(2);
@@ -39,7 +41,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
     private final HttpRoutes http;
     private final Map<Node, RpcConnection> connections = new HashMap<>();
     private List<Node> nodes = List.of();
-    private long nodesVersion = Long.MIN_VALUE;
+    private @Nullable RouteTable newest;
     private int turn = ThreadLocalRandom.current().nextInt(1 << 20);
     private boolean closed;
 
@@ -84,13 +86,21 @@ final class NetworkTransport implements Transport, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<byte[]> relay(Node door, Payload envelope, Duration timeout) {
+        return connection(door).call(Envelope.METHOD, envelope, timeout);
+    }
+
+    @Override
     public synchronized CompletableFuture<RouteTable> fetchRoute() {
+        RouteTable known = Objects.requireNonNull(newest);
+        // In a cluster with cells, asking any other node would open one connection after another.
+        List<Node> asked = known.cells().isEmpty() || connections.isEmpty() ? nodes : List.copyOf(connections.keySet());
         int round = ++turn / FETCHES_PER_URL_FETCH;
         CompletableFuture<RouteTable> route = turn % FETCHES_PER_URL_FETCH == 0
                 ? http.fetch(urls.get(round % urls.size()), ROUTE_TIMEOUT)
-                : connection(nodes.get((turn - round) % nodes.size()))
-                        .call(Ingest.ROUTE_METHOD, new byte[0], ROUTE_TIMEOUT)
-                        .thenApply(RouteTable::decode);
+                : connection(asked.get((turn - round) % asked.size()))
+                        .call(Ingest.ROUTE_METHOD, new ByteWriter().writeLong(known.version()).toByteArray(), ROUTE_TIMEOUT)
+                        .thenApply(newer -> newer.length == 0 ? known : RouteTable.decode(newer));
         return route.thenApply(this::remember);
     }
 
@@ -104,8 +114,8 @@ final class NetworkTransport implements Transport, AutoCloseable {
     }
 
     private synchronized RouteTable remember(RouteTable route) {
-        if (route.version() > nodesVersion) {
-            nodesVersion = route.version();
+        if (newest == null || route.version() > newest.version()) {
+            newest = route;
             nodes = route.nodes();
             Set<Node> gone = new HashSet<>(connections.keySet());
             nodes.forEach(gone::remove);

@@ -1,5 +1,7 @@
 package hushcount.client;
 
+import java.util.SplittableRandom;
+import java.util.List;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import java.time.Duration;
@@ -9,6 +11,16 @@ import java.util.concurrent.CompletableFuture;
 public interface Transport {
     /** Carries an encoded {@link hushcount.wire.Ingest} request, and its answer. */
     CompletableFuture<byte[]> ingest(RouteTable.Node node, Payload request, Duration timeout);
+
+    /** Carries an encoded {@link hushcount.wire.Envelope}, and its answer. Only a route with cells has it called. */
+    default CompletableFuture<byte[]> relay(RouteTable.Node door, Payload envelope, Duration timeout) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException("this transport knows no cells"));
+    }
+
+    /** The door that a producer takes into a cell as a rule. Producers' numbers are random, so they spread out. */
+    default RouteTable.Node firstDoor(long producer, List<RouteTable.Node> cell) {
+        return cell.get(new SplittableRandom(producer ^ cell.get(0).id().hashCode()).nextInt(cell.size()));
+    }
 
     /** Fails with an {@link hushcount.rpc.RpcException} of the kind {@code UNAUTHORIZED} if the token is refused. */
     CompletableFuture<RouteTable> fetchRoute();

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 public final class Ingest {
     public static final int METHOD = 1;
 
-    /** Takes an empty request and answers with an encoded {@link RouteTable}. */
+    /**
+     * Answers an empty request with an encoded {@link RouteTable} that has no cells. Given the version that the caller has, it
+     * answers with a whole table if there is a newer one, and else with nothing.
+     */
     public static final int ROUTE_METHOD = 2;
 
     public static final int MAX_PARTS = 1024;

@@ -19,7 +19,11 @@ public final class Payload {
     }
 
     public static Payload of(byte[] bytes) {
-        return new Payload(List.of(new Piece(bytes, 0, bytes.length)), bytes.length);
+        return of(bytes, 0, bytes.length);
+    }
+
+    static Payload of(byte[] bytes, int offset, int length) {
+        return new Payload(List.of(new Piece(bytes, offset, length)), length);
     }
 
     public int size() {

@@ -1,5 +1,7 @@
 package hushcount.wire;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,12 +14,17 @@ import java.util.Set;
  * @param version a table never replaces one with a higher version
  * @param fields the fields that every event needs
  * @param shards in the order of their ranges, which tile the hash space
+ * @param cells sets of nodes whose requests should share {@link Envelope}s; none in a small cluster
  */
-public record RouteTable(long version, IdHasher hasher, List<String> fields, List<Shard> shards) {
+public record RouteTable(long version, IdHasher hasher, List<String> fields, List<Shard> shards, List<List<Node>> cells) {
     /** Where a node serves {@link #encode} over HTTP, to the ingest role. */
     public static final String HTTP_PATH = "/v1/ingest/route";
 
+    /** What a client that can read a table with cells accepts over HTTP. */
+    public static final String WITH_CELLS = "application/vnd.hushcount.route.v2";
+
     private static final int FORMAT = 1;
+    private static final int FORMAT_WITH_CELLS = 2;
 
     /** A node and the address of its binary ingest port. */
     public record Node(String id, String host, int port) {
@@ -45,6 +52,10 @@ public record RouteTable(long version, IdHasher hasher, List<String> fields, Lis
     public RouteTable {
         fields = List.copyOf(fields);
         shards = List.copyOf(shards);
+        cells = cells.stream().map(List::copyOf).toList();
+        if (cells.stream().anyMatch(List::isEmpty)) {
+ throw new MalformedException("a cell has no node");
+}
         Set<Integer> ids = new HashSet<>();
         long next = 0;
         for (Shard shard : shards) {
@@ -58,6 +69,15 @@ public record RouteTable(long version, IdHasher hasher, List<String> fields, Lis
         }
     }
 
+    /** One without cells. */
+    public RouteTable(long version, IdHasher hasher, List<String> fields, List<Shard> shards) {
+        this(version, hasher, fields, shards, List.of());
+    }
+
+    public RouteTable withCells(List<List<Node>> others) {
+        return new RouteTable(version, hasher, fields, shards, others);
+    }
+
     /** Every node that holds a replica. */
     public List<Node> nodes() {
         return shards.stream()
@@ -67,44 +87,56 @@ public record RouteTable(long version, IdHasher hasher, List<String> fields, Lis
     }
 
     public byte[] encode() {
-        ByteWriter out = new ByteWriter().writeByte(FORMAT).writeLong(version);
+        ByteWriter out = new ByteWriter().writeByte(cells.isEmpty() ? FORMAT : FORMAT_WITH_CELLS).writeLong(version);
         out.writeLong(hasher.listenerK0()).writeLong(hasher.listenerK1());
         out.writeLong(hasher.eventK0()).writeLong(hasher.eventK1());
         EventBatch.writeFields(out, fields);
         out.writeVarint(shards.size());
         for (Shard shard : shards) {
             out.writeVarint(shard.id).writeLong(shard.range.first()).writeLong(shard.range.last());
-            out.writeVarint(shard.replicas.size());
-            shard.replicas.forEach(
-                    node -> out.writeString(node.id).writeString(node.host).writeVarint(node.port));
+            writeNodes(out, shard.replicas);
+        }
+        if (!cells.isEmpty()) {
+            out.writeVarint(cells.size());
+            cells.forEach(cell -> writeNodes(out, cell));
         }
         return out.writeInt(Crc.of(out.array(), 0, out.size())).toByteArray();
     }
 
     public static RouteTable decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        in.expectVersion(FORMAT, "the route table");
+        boolean hasCells = bytes.length > 0 && bytes[0] == FORMAT_WITH_CELLS;
+        in.expectVersion(hasCells ? FORMAT_WITH_CELLS : FORMAT, "the route table");
         long version = in.readLong();
         IdHasher hasher = new IdHasher(in.readLong(), in.readLong(), in.readLong(), in.readLong());
         List<String> fields = EventBatch.readFields(in);
+        Map<Node, Node> known = new HashMap<>();
         List<Shard> shards = new ArrayList<>();
         for (int left = in.readCount(); left > 0; left--) {
-            shards.add(readShard(in));
+            shards.add(new Shard(in.readVarint(), new HashRange(in.readLong(), in.readLong()), readNodes(in, known)));
+        }
+        List<List<Node>> cells = new ArrayList<>();
+        for (int left = hasCells ? in.readCount() : 0; left > 0; left--) {
+            cells.add(readNodes(in, known));
         }
         if (Crc.of(bytes, 0, in.position()) != in.readInt()) {
             throw new MalformedException("the route table has a wrong checksum");
         }
         in.expectEnd();
-        return new RouteTable(version, hasher, fields, shards);
+        return new RouteTable(version, hasher, fields, shards, cells);
     }
 
-    private static Shard readShard(ByteReader in) {
-        int id = in.readVarint();
-        HashRange range = new HashRange(in.readLong(), in.readLong());
-        List<Node> replicas = new ArrayList<>();
+    private static void writeNodes(ByteWriter out, List<Node> nodes) {
+        out.writeVarint(nodes.size());
+        nodes.forEach(node -> out.writeString(node.id).writeString(node.host).writeVarint(node.port));
+    }
+
+    /** Equal nodes become one object, which makes them quick to compare. */
+    private static List<Node> readNodes(ByteReader in, Map<Node, Node> known) {
+        List<Node> nodes = new ArrayList<>();
         for (int left = in.readCount(); left > 0; left--) {
-            replicas.add(new Node(in.readString(), in.readString(), in.readVarint()));
+            nodes.add(known.computeIfAbsent(new Node(in.readString(), in.readString(), in.readVarint()), node -> node));
         }
-        return new Shard(id, range, replicas);
+        return nodes;
     }
 }

@@ -28,13 +28,22 @@ class DispatcherTest {
     private final Simulation sim = new Simulation(1, 3, 6, null);
 
     static IntStream seeds() {
-        return IntStream.range(0, 40);
+        return IntStream.range(0, 60);
+    }
+
+    /** From seed 40 on, its requests go through doors. */
+    private static Simulation seeded(int seed) {
+        Simulation sim = new Simulation(seed, seed < 40 ? 3 + seed % 4 : 6, 1 + seed % 9, null);
+        if (seed >= 40) {
+            sim.formCells(3);
+        }
+        return sim;
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
     void everyEventGetsItsOwnVerdictThroughAnyFaults(int seed) {
-        Simulation sim = new Simulation(seed, 3 + seed % 4, 1 + seed % 9, null);
+        Simulation sim = seeded(seed);
         sim.lostAnswers = 0.1;
         sim.latencyMillis = _ -> 1 << sim.random.nextInt(11);
         sim.ledgers.shedsEvent = () -> sim.random.nextInt(20) == 0;
@@ -79,7 +88,7 @@ class DispatcherTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void aRefusedEventIsNeverCountedByATryThatWasHeldUp(int seed) {
-        Simulation sim = new Simulation(seed, 3 + seed % 4, 1 + seed % 9, null);
+        Simulation sim = seeded(seed);
         sim.latencyMillis = _ -> sim.random.nextInt(8) == 0 ? sim.random.nextInt(20_000) : 20;
         sim.ledgers.refusesEvent = sim.random::nextBoolean;
         List<Submission> submissions = new ArrayList<>();

@@ -63,8 +63,14 @@ final class FakeLedgers {
         return route;
     }
 
+    synchronized void formCells(int size) {
+        route = route.withCells(IntStream.range(0, nodes.size() / size)
+                .mapToObj(cell -> nodes.subList(cell * size, (cell + 1) * size))
+                .toList());
+    }
+
     synchronized void needFields(String... fields) {
-        route = new RouteTable(route.version(), HASHER, List.of(fields), route.shards());
+        route = new RouteTable(route.version(), HASHER, List.of(fields), route.shards(), route.cells());
     }
 
     synchronized void split(int position) {
@@ -73,7 +79,7 @@ final class FakeLedgers {
         List<HashRange> halves = parent.range().split(2);
         shards.set(position, new Shard(parent.id(), halves.getFirst(), parent.replicas()));
         shards.add(position + 1, place(shards.size(), halves.getLast()));
-        route = new RouteTable(route.version() + 1, HASHER, route.fields(), shards);
+        route = new RouteTable(route.version() + 1, HASHER, route.fields(), shards, route.cells());
     }
 
     /** Elects another leader for every shard that the node leads. */

@@ -1,5 +1,8 @@
 package hushcount.client;
 
+import java.util.HashMap;
+import java.util.Map;
+import hushcount.wire.Envelope;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcException.Kind;
 import hushcount.wire.Ingest;
@@ -23,12 +26,17 @@ import java.util.stream.IntStream;
 final class Simulation implements Transport {
     static final int FIRST_MINUTE = 29_000_000;
 
+    private static final int DOOR_MILLIS = 400;
+
     final SplittableRandom random;
     final List<Node> nodes;
     final FakeLedgers ledgers;
     final Dispatcher dispatcher;
     final Set<Node> killed = new HashSet<>();
     final Set<Node> paused = new HashSet<>();
+    /** One for each envelope with letters. */
+    final List<Node> doors = new ArrayList<>();
+
     ToIntFunction<Ingest.Part> latencyMillis = _ -> 20;
     double lostAnswers;
     int requests;
@@ -40,6 +48,7 @@ final class Simulation implements Transport {
     private final TreeMap<Long, List<Runnable>> agenda = new TreeMap<>();
     private final Queue<Runnable> inbox = new ArrayDeque<>();
     private final BlockPool blocks = new BlockPool(FakeLedgers.HASHER);
+    private final Map<Long, Map<Integer, CompletableFuture<byte[]>>> untold = new HashMap<>();
     private long nextStepMillis;
     private int eventsMade;
 
@@ -55,6 +64,11 @@ final class Simulation implements Transport {
         ledgers = new FakeLedgers(nodes, shardCount);
         dispatcher =
                 new Dispatcher(this, ledgers.route(), new Limits(1, deadline, stuckAfter), seed, inbox::add, () -> now);
+    }
+
+    void formCells(int size) {
+        ledgers.formCells(size);
+        dispatcher.offer(ledgers.route());
     }
 
     /** The nth event made has the minute {@code FIRST_MINUTE + n}, so a verdict shows which event it was for. */
@@ -115,8 +129,55 @@ final class Simulation implements Transport {
 
     @Override
     public CompletableFuture<byte[]> ingest(Node node, Payload pieces, Duration timeout) {
-        byte[] request = pieces.toByteArray();
         requests++;
+        return carry(node, pieces.toByteArray(), timeout);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> relay(Node door, Payload bytes, Duration timeout) {
+        Envelope envelope = Envelope.decode(bytes.toByteArray());
+        if (!envelope.letters().isEmpty()) {
+            doors.add(door);
+        }
+        CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        after(timeout.toMillis(), () -> answer.completeExceptionally(new RpcException(Kind.TIMEOUT, "timed out")));
+        if (killed.contains(door)) {
+            answer.completeExceptionally(new RpcException(Kind.UNREACHABLE, "refused"));
+        } else {
+            open(door, envelope, answer);
+        }
+        return answer;
+    }
+
+    private void open(Node door, Envelope envelope, CompletableFuture<byte[]> answer) {
+        if (paused.contains(door)) {
+            after(100, () -> open(door, envelope, answer));
+            return;
+        }
+        long ticket = envelope.ticket() == 0 ? untold.size() + 1 : envelope.ticket();
+        Map<Integer, CompletableFuture<byte[]>> letters = untold.computeIfAbsent(ticket, _ -> new TreeMap<>());
+        for (Envelope.Letter letter : envelope.letters()) {
+            Node node = nodes.get(Integer.parseInt(letter.node().substring(1)));
+            letters.put(
+                    letters.size(),
+                    carry(node, letter.request().toByteArray(), Duration.ofMillis(letter.timeoutMillis())));
+        }
+        CompletableFuture<Void> due = CompletableFuture.allOf(letters.values().toArray(CompletableFuture<?>[]::new));
+        after(DOOR_MILLIS, () -> due.complete(null));
+        var _ = due.whenComplete((_, _) -> {
+            List<Envelope.Reply> replies = letters.entrySet().stream()
+                    .filter(letter -> letter.getValue().isDone())
+                    .map(letter -> letter.getValue()
+                            .handle((body, failure) -> new Envelope.Reply(
+                                    letter.getKey(), failure == null, failure == null ? body : new byte[0]))
+                            .join())
+                    .toList();
+            replies.forEach(reply -> letters.remove(reply.letter()));
+            answer.complete(new Envelope.Answer(letters.isEmpty() ? 0 : ticket, replies).encode());
+        });
+    }
+
+    private CompletableFuture<byte[]> carry(Node node, byte[] request, Duration timeout) {
         int latency = 1;
         for (Ingest.Part part : Ingest.decodeRequest(request)) {
             eventsOnTheWire += part.batch().count();

@@ -173,6 +173,23 @@ class FormatsTest {
     }
 
     @Test
+    void onlyARouteWithCellsHasTheNewFormat() {
+        RouteTable withCells = route().withCells(List.of(NODES.reversed()));
+        assertThat(RouteTable.decode(withCells.encode())).isEqualTo(withCells);
+        assertThat(List.of(route().encode()[0], withCells.encode()[0])).containsExactly((byte) 1, (byte) 2);
+    }
+
+    @Test
+    void aDamagedEnvelopeIsRefusedOrDecodes() {
+        Envelope.Letter letter = new Envelope.Letter("n1", 8000, Payload.of(answer()));
+        Mutations.fuzz(new Envelope(0, List.of(letter, letter)).encode().toByteArray(), bytes -> {
+            assertThat(Envelope.decode(bytes).letters())
+                    .allMatch(read -> read.request().toByteArray().length < bytes.length);
+            return bytes;
+        });
+    }
+
+    @Test
     void aDamagedRouteIsRefused() {
         byte[] sound = route().encode();
 

@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import hushcount.wire.ByteWriter;
 import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
 import hushcount.client.Limits;
@@ -48,7 +49,7 @@ final class Producers implements AutoCloseable {
             SimulatedProcess process = new SimulatedProcess(world.scheduler, new Machine("p" + number, 4, 1));
             engines.add(new IngestEngine(
                     process,
-                    new Link(world.network.attach(process)),
+                    new Link(world.network.attach(process), route),
                     route,
                     new Limits(Limits.DEFAULT_MEMORY_BYTES, null)));
         }
@@ -151,7 +152,11 @@ final class Producers implements AutoCloseable {
     private final class Link implements Transport {
         private final Endpoint endpoint;
 
-        Link(Endpoint endpoint) {
+        private final List<String> doors = new ArrayList<>();
+        private RouteTable newest;
+
+        Link(Endpoint endpoint, RouteTable first) {
+            newest = first;
             this.endpoint = endpoint;
         }
 
@@ -162,14 +167,25 @@ final class Producers implements AutoCloseable {
         }
 
         @Override
+        public CompletableFuture<byte[]> relay(RouteTable.Node door, Payload envelope, Duration timeout) {
+            if (!doors.contains(door.id())) {
+                doors.add(door.id());
+            }
+            return endpoint.call(
+                    Peers.Lane.REQUESTS, door.id(), SimulatedNode.ENVELOPE_METHOD, envelope.toByteArray(), timeout);
+        }
+
+        /** Asks whom the real client would: a door if it has any, since it is connected to those. */
+        @Override
         public CompletableFuture<RouteTable> fetchRoute() {
+            RouteTable known = newest;
             return endpoint.call(
                             Peers.Lane.REQUESTS,
-                            cluster.any().id(),
+                            doors.isEmpty() ? cluster.any().id() : world.pick(doors),
                             SimulatedNode.ROUTE_METHOD,
-                            new byte[0],
+                            new ByteWriter().writeLong(known.version()).toByteArray(),
                             ROUTE_TIMEOUT)
-                    .thenApply(RouteTable::decode);
+                    .thenApply(newer -> newest = newer.length == 0 ? known : RouteTable.decode(newer));
         }
     }
 }

@@ -40,8 +40,9 @@ final class SimulatedNode {
     static final int INGEST_METHOD = 1000;
 
     static final int ROUTE_METHOD = 1001;
+    static final int ENVELOPE_METHOD = 1002;
     static final Map<Integer, String> PRODUCER_METHODS =
-            Map.of(INGEST_METHOD, "producer_ingest", ROUTE_METHOD, "producer_route");
+            Map.of(INGEST_METHOD, "producer_ingest", ROUTE_METHOD, "producer_route", ENVELOPE_METHOD, "producer_envelope");
     static final String PRODUCER_TOKEN = "producer";
 
     private static final String DATA = "data";
@@ -247,9 +248,8 @@ final class SimulatedNode {
             peers.registerForAnyCertificate(
                     INGEST_METHOD, request -> services.ingest.ingestBatches(PRODUCER_TOKEN, request));
             peers.registerForAnyCertificate(
-                    ROUTE_METHOD,
-                    _ -> CompletableFuture.completedFuture(
-                            services.ingest.route().encode()));
+                    ENVELOPE_METHOD, request -> services.ingest.relayBatches(PRODUCER_TOKEN, request));
+            peers.registerForAnyCertificate(ROUTE_METHOD, services.ingest::routeAfter);
             services.link.onChange(() -> {
                 if (!process.isDead() && !misled) {
                     watcher.accept(Objects.requireNonNull(services.link.current()));

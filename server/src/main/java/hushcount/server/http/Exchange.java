@@ -24,6 +24,11 @@ record Exchange(
         @Nullable Caller caller) {
     record Caller(Token token, Admission.Ticket ticket) {}
 
+    /** Whether the request names that media type itself, and not only by a wildcard. */
+    boolean accepts(String mediaType) {
+        return request.getHeaders().contains(HttpHeader.ACCEPT, mediaType);
+    }
+
     Token token() {
         return Objects.requireNonNull(caller).token();
     }

@@ -47,7 +47,7 @@ final class IngestEndpoints {
                                 .whole(
                                         200,
                                         "application/octet-stream",
-                                        ingest.route().encode())));
+                                        ingest.encodedRoute(exchange.accepts(RouteTable.WITH_CELLS)))));
     }
 
     private void events(Exchange exchange) throws IOException, InterruptedException {

@@ -1,5 +1,8 @@
 package hushcount.server.ingest;
 
+import java.util.function.IntSupplier;
+import hushcount.wire.Envelope;
+import hushcount.wire.ByteReader;
 import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
 import hushcount.client.IngestException;
@@ -40,7 +43,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Both ways in. The binary port hands producers' batches to this node's ledger, and events that came over HTTP go
+ * Both ways in. The binary port hands producers' batches to this node's ledger or its {@link CellDoor}, and events that came over HTTP go
  * through the Java client's own engine to whichever nodes lead their shards.
  */
 public final class IngestService implements AutoCloseable {
@@ -62,11 +65,12 @@ public final class IngestService implements AutoCloseable {
     private final ClusterView views;
     private final Peers peers;
     private final RpcHandler ledger;
+    private final CellDoor door;
     private final VerdictTotals totals;
     private final Counter events;
 
     private @Nullable IngestEngine engine;
-    private @Nullable RouteTable route;
+    private @Nullable Routes routes;
 
     public IngestService(
             Environment env,
@@ -75,6 +79,7 @@ public final class IngestService implements AutoCloseable {
             ClusterView views,
             Peers peers,
             RpcHandler ledger,
+            IntSupplier cellSize,
             PrometheusRegistry registry)
             throws IOException {
         this.env = env;
@@ -82,6 +87,9 @@ public final class IngestService implements AutoCloseable {
         this.views = views;
         this.peers = peers;
         this.ledger = ledger;
+        door = new CellDoor(env, peers, ledger, cellSize);
+        // The node that took them over HTTP counts these verdicts.
+        peers.register(PeerMethod.ENVELOPE, envelope -> door.handle("", envelope, _ -> {}));
         totals = new VerdictTotals(
                 env, genesis, peers.self(), directory.data().resolve("ingest"), directory.startMark(), views);
         events = Counter.builder()
@@ -110,32 +118,59 @@ public final class IngestService implements AutoCloseable {
         return genesis.clusterId();
     }
 
-    public synchronized RouteTable route() {
-        View view = view();
-        if (route == null || route.version() != view.version()) {
-            route = Routes.of(genesis, view);
-        }
-        return route;
+    public RouteTable route() {
+        return routes().forProducers();
+    }
+
+    /** Released clients cannot read a table with cells, and send to every node. */
+    public byte[] encodedRoute(boolean withCells) {
+        return withCells ? routes().encoded() : route().withCells(List.of()).encode();
+    }
+
+    /** Answers {@link Ingest#ROUTE_METHOD}. */
+    public CompletableFuture<byte[]> routeAfter(byte[] request) {
+        boolean newest = request.length > 0 && new ByteReader(request).readLong() >= view().version();
+        return CompletableFuture.completedFuture(newest ? new byte[0] : encodedRoute(request.length > 0));
     }
 
     /** Answers an {@link Ingest} request from the binary port. */
     public CompletableFuture<byte[]> ingestBatches(String secret, byte[] request) {
         String source = producer(secret).orElseThrow().name();
         return ledger.handle(request).thenApply(answer -> {
-            List<Verdicts> judged = new ArrayList<>();
+            countAnswers(source, List.of(answer));
+            return answer;
+        });
+    }
+
+    /** Answers an {@link Envelope} from the binary port. */
+    public CompletableFuture<byte[]> relayBatches(String secret, byte[] envelope) {
+        String source = producer(secret).orElseThrow().name();
+        return door.handle(source, envelope, answers -> countAnswers(source, answers));
+    }
+
+    private synchronized Routes routes() {
+        View view = view();
+        if (routes == null || routes.version() != view.version()) {
+            routes = new Routes(genesis, view, peers.self());
+        }
+        return routes;
+    }
+
+    private void countAnswers(String source, List<byte[]> answers) {
+        List<Verdicts> judged = new ArrayList<>();
+        for (byte[] answer : answers) {
             for (Ingest.Outcome outcome : Ingest.decodeAnswer(answer)) {
                 if (outcome instanceof Ingest.Judged(Verdicts verdicts) && verdicts.size() > 0) {
                     judged.add(verdicts);
                 }
             }
-            count("binary", source, judged);
-            return answer;
-        });
+        }
+        count("binary", source, judged);
     }
 
     /** A buffer with a column for each field that events need now. */
     public EventBuffer newBuffer(int expectedEvents) {
-        engine().follow(route());
+        engine().follow(routes().forSelf());
         return engine().newBuffer(route().fields(), expectedEvents);
     }
 
@@ -154,7 +189,7 @@ public final class IngestService implements AutoCloseable {
     private synchronized IngestEngine engine() {
         if (engine == null || engine.hasFailed()) {
             engine = new IngestEngine(
-                    env, new PeerTransport(), route(), new Limits(Integer.MAX_VALUE, DEADLINE, STUCK_AFTER));
+                    env, new PeerTransport(), routes().forSelf(), new Limits(Integer.MAX_VALUE, DEADLINE, STUCK_AFTER));
         }
         return engine;
     }
@@ -218,8 +253,18 @@ public final class IngestService implements AutoCloseable {
         }
 
         @Override
+        public CompletableFuture<byte[]> relay(RouteTable.Node door, Payload envelope, Duration timeout) {
+            return peers.call(Peers.Lane.REQUESTS, door.id(), PeerMethod.ENVELOPE, envelope.toByteArray(), timeout);
+        }
+
+        @Override
+        public RouteTable.Node firstDoor(long producer, List<RouteTable.Node> cell) {
+            return cell.getFirst();
+        }
+
+        @Override
         public CompletableFuture<RouteTable> fetchRoute() {
-            return CompletableFuture.completedFuture(route());
+            return CompletableFuture.completedFuture(routes().forSelf());
         }
     }
 }

@@ -1,5 +1,9 @@
 package hushcount.server.ingest;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import hushcount.server.view.Cells;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Day;
@@ -11,11 +15,63 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** What producers are told of a view. */
+/** What producers are told of a view. Each form is made when it is first asked for. */
 final class Routes {
-    private Routes() {}
+    private final View view;
+    private final String self;
+    private final Cells cells;
+    private final RouteTable table;
+    private byte @Nullable [] encoded;
+    private @Nullable RouteTable own;
 
-    static RouteTable of(Genesis genesis, View view) {
+    Routes(Genesis genesis, View view, String self) {
+        this.view = view;
+        this.self = self;
+        cells = Cells.of(view.topology().roster());
+        RouteTable plain = plain(genesis, view);
+        table = cells.relayed() ? plain.withCells(holders(plain, view.topology().roster().cells().stream())) : plain;
+    }
+
+    long version() {
+        return view.version();
+    }
+
+    RouteTable forProducers() {
+        return table;
+    }
+
+    synchronized byte[] encoded() {
+        if (encoded == null) {
+            encoded = table.encode();
+        }
+        return encoded;
+    }
+
+    /** For events that came over HTTP. This node's cell needs no door, and the others' begin with its own relays. */
+    synchronized RouteTable forSelf() {
+        if (own == null) {
+            own = table.withCells(holders(
+                    table,
+                    IntStream.range(0, cells.count())
+                            .filter(cell -> cells.relayed() && (cell != cells.cellOf(self) || cells.roster().spares(self)))
+                            .mapToObj(cell -> cells.relays(self, cell))));
+        }
+        return own;
+    }
+
+    /** A node without a ledger is no door: it is gone, leaving, or kept for the controller. */
+    private static List<List<RouteTable.Node>> holders(RouteTable route, Stream<List<String>> cells) {
+        Map<String, RouteTable.Node> holders =
+                route.nodes().stream().collect(Collectors.toMap(RouteTable.Node::id, node -> node));
+        return cells.map(cell -> cell.stream()
+                        .filter(holders::containsKey)
+                        .map(holders::get)
+                        .toList())
+                .filter(cell -> !cell.isEmpty())
+                .toList();
+    }
+
+    private static RouteTable plain(Genesis genesis, View view) {
         IdHasher hasher = new IdHasher(
                 genesis.listenerKey().k0(),
                 genesis.listenerKey().k1(),

@@ -1,5 +1,6 @@
 package hushcount.server.node;
 
+import hushcount.wire.Envelope;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcServer;
 import hushcount.server.identity.NodeConfig;
@@ -26,9 +27,8 @@ public final class ProducerPort implements AutoCloseable {
         port.whenIncompatible((secret, reason) ->
                 ingest.producer(secret).ifPresent(token -> incompatible.refused(token.name(), reason)));
         port.registerWithToken(Ingest.METHOD, ingest::ingestBatches);
-        port.register(
-                Ingest.ROUTE_METHOD,
-                _ -> CompletableFuture.completedFuture(ingest.route().encode()));
+        port.registerWithToken(Envelope.METHOD, ingest::relayBatches);
+        port.register(Ingest.ROUTE_METHOD, ingest::routeAfter);
     }
 
     List<String> incompatibleCallers() {

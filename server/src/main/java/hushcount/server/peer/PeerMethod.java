@@ -88,5 +88,10 @@ public final class PeerMethod {
     /** To a head of the caller's cell: as {@link #STATUS}. */
     public static final int CELL_STATUS = 94;
 
+    /** An envelope of events that came over HTTP, as on the ingest port. */
+    public static final int ENVELOPE = 95;
+    /** From a door: producers' letters for this node. */
+    public static final int FORWARDED_INGEST = 96;
+
     private PeerMethod() {}
 }

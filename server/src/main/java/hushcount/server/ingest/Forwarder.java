@@ -1,0 +1,178 @@
+package hushcount.server.ingest;
+
+import hushcount.env.Environment;
+import hushcount.rpc.RpcException;
+import hushcount.rpc.RpcHandler;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
+import hushcount.wire.Envelope;
+import hushcount.wire.Envelope.Letter;
+import hushcount.wire.Envelope.Reply;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * The second hop of producers' letters. All that a door has for one node travels in one message a round, and a node that
+ * does not answer gets no more than a few. So a node's messages do not grow with the producers, nor with its own trouble.
+ */
+final class Forwarder {
+    private static final int MOST_UNANSWERED = 4;
+    private static final int FULL_MESSAGE_BYTES = 2 << 20;
+    private static final int LONGEST_TIMEOUT_MILLIS = 10_000;
+
+    /** Charged for each letter on top of its bytes, which bounds their number too. */
+    private static final int LETTER_BYTES = 500;
+
+    private record Waiting(Letter letter, long deadlineNanos, CompletableFuture<byte[]> answer) {}
+
+    private static final class Line {
+        final Queue<Waiting> waiting = new ArrayDeque<>();
+        int unanswered;
+    }
+
+    private final Environment env;
+    private final Peers peers;
+    private final RpcHandler ledger;
+    private final Supplier<Duration> round;
+    private final AtomicLong heldBytes = new AtomicLong();
+    private final Map<String, Line> lines = new LinkedHashMap<>();
+    private long nextRoundNanos;
+    private boolean roundIsSet;
+
+    Forwarder(Environment env, Peers peers, RpcHandler ledger, Supplier<Duration> round) {
+        this.env = env;
+        this.peers = peers;
+        this.ledger = ledger;
+        this.round = round;
+        nextRoundNanos = env.nanoTime();
+        peers.register(PeerMethod.FORWARDED_INGEST, this::receive);
+    }
+
+    static Reply reply(int letter, byte[] answer, Throwable failure) {
+        return failure == null
+                ? new Reply(letter, true, answer)
+                : new Reply(letter, false, RpcException.describe(failure).getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** The answers of the letters' nodes. Refuses them all, before any work, if it holds too much already. */
+    List<CompletableFuture<byte[]>> forward(List<Letter> letters) throws IOException {
+        if (heldBytes.get() > env.maxHeapBytes() / 16) {
+            throw new IOException(peers.self() + " has too many events to pass on");
+        }
+        List<CompletableFuture<byte[]>> answers = new ArrayList<>();
+        for (Letter letter : letters) {
+            long bytes = letter.request().size() + LETTER_BYTES;
+            heldBytes.addAndGet(bytes);
+            CompletableFuture<byte[]> answer = letter.node().equals(peers.self())
+                    ? ledger.handle(letter.request().toByteArray())
+                    : enqueue(letter);
+            answers.add(answer.whenComplete((_, _) -> heldBytes.addAndGet(-bytes)));
+        }
+        setRound();
+        return answers;
+    }
+
+    private synchronized CompletableFuture<byte[]> enqueue(Letter letter) {
+        long timeoutNanos = Math.min(letter.timeoutMillis(), LONGEST_TIMEOUT_MILLIS) * 1_000_000L;
+        Waiting waiting = new Waiting(letter, env.nanoTime() + timeoutNanos, new CompletableFuture<>());
+        lines.computeIfAbsent(letter.node(), _ -> new Line()).waiting.add(waiting);
+        return waiting.answer();
+    }
+
+    private synchronized void setRound() {
+        if (!roundIsSet && lines.values().stream().anyMatch(line -> !line.waiting.isEmpty())) {
+            roundIsSet = true;
+            env.after(Duration.ofNanos(Math.max(0, nextRoundNanos - env.nanoTime())))
+                    .execute(this::runRound);
+        }
+    }
+
+    private void runRound() {
+        List<Runnable> work = new ArrayList<>();
+        long now = env.nanoTime();
+        synchronized (this) {
+            roundIsSet = false;
+            nextRoundNanos = now + round.get().toNanos();
+            lines.forEach((node, line) -> plan(node, line, now, work));
+            lines.values().removeIf(line -> line.waiting.isEmpty() && line.unanswered == 0);
+        }
+        work.forEach(Runnable::run);
+        setRound();
+    }
+
+    private void plan(String node, Line line, long now, List<Runnable> work) {
+        List<Waiting> due = new ArrayList<>();
+        int bytes = 0;
+        for (Iterator<Waiting> queue = line.waiting.iterator(); queue.hasNext(); ) {
+            Waiting next = queue.next();
+            if (next.deadlineNanos() - now <= 0) {
+                queue.remove();
+                work.add(() -> next.answer().completeExceptionally(new IOException(node + " does not keep up")));
+            } else if (line.unanswered < MOST_UNANSWERED
+                    && bytes < FULL_MESSAGE_BYTES
+                    && due.size() < Envelope.MAX_LETTERS) {
+                queue.remove();
+                due.add(next);
+                bytes += next.letter().request().size();
+            }
+        }
+        if (!due.isEmpty()) {
+            line.unanswered++;
+            work.add(() -> send(node, line, due, now));
+        }
+    }
+
+    private void send(String node, Line line, List<Waiting> due, long now) {
+        long timeoutNanos =
+                due.stream().mapToLong(next -> next.deadlineNanos() - now).max().orElseThrow();
+        byte[] message = new Envelope(0, due.stream().map(Waiting::letter).toList())
+                .encode()
+                .toByteArray();
+        var _ = peers.call(
+                        Peers.Lane.REQUESTS, node, PeerMethod.FORWARDED_INGEST, message, Duration.ofNanos(timeoutNanos))
+                .thenAccept(answer -> Envelope.Answer.decode(answer)
+                        .replies()
+                        .forEach(reply -> settle(due.get(reply.letter()).answer(), reply)))
+                .whenComplete((_, failure) -> {
+                    synchronized (this) {
+                        line.unanswered--;
+                    }
+                    if (failure != null) {
+                        due.forEach(next -> next.answer().completeExceptionally(failure));
+                    }
+                });
+    }
+
+    private static void settle(CompletableFuture<byte[]> answer, Reply reply) {
+        if (reply.answered()) {
+            answer.complete(reply.body());
+        } else {
+            answer.completeExceptionally(new IOException(new String(reply.body(), StandardCharsets.UTF_8)));
+        }
+    }
+
+    /** Each letter fails alone, since they come from different producers. */
+    private CompletableFuture<byte[]> receive(byte[] message) {
+        List<Letter> letters = Envelope.decode(message).letters();
+        List<CompletableFuture<Reply>> replies = IntStream.range(0, letters.size())
+                .mapToObj(index -> ledger.handle(letters.get(index).request().toByteArray())
+                        .handle((answer, failure) -> reply(index, answer, failure)))
+                .toList();
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> new Envelope.Answer(
+                                0, replies.stream().map(CompletableFuture::join).toList())
+                        .encode());
+    }
+}
