@@ -5,16 +5,12 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tngtech.archunit.ArchConfiguration;
 import com.tngtech.archunit.core.domain.JavaClasses;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -40,15 +36,7 @@ class ArchitectureTest {
             .map(name -> "hushcount.server." + name + "..")
             .toList();
 
-    private static JavaClasses program;
-
-    @BeforeAll
-    static void importProgram() {
-        ArchConfiguration.get().setResolveMissingDependenciesFromClassPath(false);
-        program = new ClassFileImporter()
-                .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-                .importPackages("hushcount");
-    }
+    private static final JavaClasses PROGRAM = ProgramClasses.ALL;
 
     @Test
     void theServersImportsRunOneWay() {
@@ -57,7 +45,7 @@ class ArchitectureTest {
                 .resideInAPackage("hushcount.server.*..")
                 .should()
                 .resideInAnyPackage(LAYERS.toArray(String[]::new))
-                .check(program);
+                .check(PROGRAM);
         for (int layer = 1; layer < LAYERS.size(); layer++) {
             noClasses()
                     .that()
@@ -65,13 +53,13 @@ class ArchitectureTest {
                     .should()
                     .dependOnClassesThat()
                     .resideInAPackage(LAYERS.get(layer - 1))
-                    .check(program);
+                    .check(PROGRAM);
         }
     }
 
     @Test
     void theCommandsPackagesHaveNoCycle() {
-        slices().matching("hushcount.cli.(*)..").should().beFreeOfCycles().check(program);
+        slices().matching("hushcount.cli.(*)..").should().beFreeOfCycles().check(PROGRAM);
     }
 
     @Test
@@ -82,7 +70,7 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.apache.ratis..")
-                .check(program);
+                .check(PROGRAM);
     }
 
     /** NullAway silently skips a package that is not marked. */

@@ -5,14 +5,10 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
-import com.tngtech.archunit.ArchConfiguration;
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Keeps the machine out of the pure parts, and behind an {@code Environment} in all that the simulation runs. */
@@ -32,15 +28,7 @@ class EnvironmentRulesTest {
                     + "|.*\\.node\\.(Node|NodeMetrics|ProducerPort)(\\$.*)?"
                     + "|.*\\.client\\.(HushcountClient|NetworkTransport|HttpRoutes)(\\$.*)?")));
 
-    private static JavaClasses program;
-
-    @BeforeAll
-    static void importProgram() {
-        ArchConfiguration.get().setResolveMissingDependenciesFromClassPath(false);
-        program = new ClassFileImporter()
-                .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-                .importPackages("hushcount");
-    }
+    private static final JavaClasses PROGRAM = ProgramClasses.ALL;
 
     @Test
     void thePurePartsHaveNoClockThreadFileOrSocket() {
@@ -59,7 +47,7 @@ class EnvironmentRulesTest {
                                                 "java\\.lang\\.Thread|java\\.io\\.File|java\\.util\\.concurrent\\.(Executor.*|CompletableFuture)")))
                 .orShould()
                 .accessTargetWhere(uses("java.lang.System.(nanoTime|currentTimeMillis)|java.time.\\w+.now"))
-                .check(program);
+                .check(PROGRAM);
     }
 
     @Test
@@ -105,7 +93,7 @@ class EnvironmentRulesTest {
     }
 
     private static void forbid(DescribedPredicate<JavaClass> classes, String members) {
-        noClasses().that(classes).should().accessTargetWhere(uses(members)).check(program);
+        noClasses().that(classes).should().accessTargetWhere(uses(members)).check(PROGRAM);
     }
 
     /** The pattern is of a member's full name, with or without its parameters. */

@@ -133,8 +133,7 @@ final class Courier {
             Duration timeout,
             BiConsumer<List<Outcome>, @Nullable Throwable> then) {
         int expected = parts.size();
-        var unused = doors
-                .ingest(node, Ingest.joinRequest(parts), timeout)
+        var unused = doors.ingest(node, Ingest.joinRequest(parts), timeout)
                 .thenApply(answer -> {
                     List<Outcome> outcomes = Ingest.decodeAnswer(answer);
                     if (outcomes.size() != expected) {

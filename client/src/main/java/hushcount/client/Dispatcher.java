@@ -123,7 +123,8 @@ final class Dispatcher {
                 // A shard in trouble or with a backlog travels alone, so that the others' answers do not wait for it.
                 courier.sendAlone(lane, now);
             } else if (lane.isReady(now)) {
-                ready.computeIfAbsent(doors.entranceOf(lane.leader()), node -> new ArrayList<>()).add(lane);
+                ready.computeIfAbsent(doors.entranceOf(lane.leader()), node -> new ArrayList<>())
+                        .add(lane);
             }
         }
         ready.keySet().removeIf(entrance -> courier.isHeld(entrance, now));

@@ -1,9 +1,9 @@
 package hushcount.client;
 
-import hushcount.wire.ByteWriter;
-import hushcount.wire.Envelope;
 import hushcount.rpc.RpcConnection;
 import hushcount.rpc.RpcException;
+import hushcount.wire.ByteWriter;
+import hushcount.wire.Envelope;
 import hushcount.wire.Ingest;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
@@ -99,7 +99,10 @@ final class NetworkTransport implements Transport, AutoCloseable {
         CompletableFuture<RouteTable> route = turn % FETCHES_PER_URL_FETCH == 0
                 ? http.fetch(urls.get(round % urls.size()), ROUTE_TIMEOUT)
                 : connection(asked.get((turn - round) % asked.size()))
-                        .call(Ingest.ROUTE_METHOD, new ByteWriter().writeLong(known.version()).toByteArray(), ROUTE_TIMEOUT)
+                        .call(
+                                Ingest.ROUTE_METHOD,
+                                new ByteWriter().writeLong(known.version()).toByteArray(),
+                                ROUTE_TIMEOUT)
                         .thenApply(newer -> newer.length == 0 ? known : RouteTable.decode(newer));
         return route.thenApply(this::remember);
     }

@@ -1,10 +1,10 @@
 package hushcount.client;
 
-import java.util.SplittableRandom;
-import java.util.List;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /** How an {@link IngestEngine} reaches the cluster. Its methods must not block, and its futures must end. */

@@ -1,11 +1,11 @@
 package hushcount.wire;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -16,7 +16,8 @@ import java.util.Set;
  * @param shards in the order of their ranges, which tile the hash space
  * @param cells sets of nodes whose requests should share {@link Envelope}s; none in a small cluster
  */
-public record RouteTable(long version, IdHasher hasher, List<String> fields, List<Shard> shards, List<List<Node>> cells) {
+public record RouteTable(
+        long version, IdHasher hasher, List<String> fields, List<Shard> shards, List<List<Node>> cells) {
     /** Where a node serves {@link #encode} over HTTP, to the ingest role. */
     public static final String HTTP_PATH = "/v1/ingest/route";
 
@@ -54,8 +55,8 @@ public record RouteTable(long version, IdHasher hasher, List<String> fields, Lis
         shards = List.copyOf(shards);
         cells = cells.stream().map(List::copyOf).toList();
         if (cells.stream().anyMatch(List::isEmpty)) {
- throw new MalformedException("a cell has no node");
-}
+            throw new MalformedException("a cell has no node");
+        }
         Set<Integer> ids = new HashSet<>();
         long next = 0;
         for (Shard shard : shards) {
@@ -87,7 +88,9 @@ public record RouteTable(long version, IdHasher hasher, List<String> fields, Lis
     }
 
     public byte[] encode() {
-        ByteWriter out = new ByteWriter().writeByte(cells.isEmpty() ? FORMAT : FORMAT_WITH_CELLS).writeLong(version);
+        ByteWriter out = new ByteWriter()
+                .writeByte(cells.isEmpty() ? FORMAT : FORMAT_WITH_CELLS)
+                .writeLong(version);
         out.writeLong(hasher.listenerK0()).writeLong(hasher.listenerK1());
         out.writeLong(hasher.eventK0()).writeLong(hasher.eventK1());
         EventBatch.writeFields(out, fields);

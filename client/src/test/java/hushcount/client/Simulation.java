@@ -1,10 +1,8 @@
 package hushcount.client;
 
-import java.util.HashMap;
-import java.util.Map;
-import hushcount.wire.Envelope;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcException.Kind;
+import hushcount.wire.Envelope;
 import hushcount.wire.Ingest;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
@@ -12,8 +10,10 @@ import hushcount.wire.RouteTable.Node;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;

@@ -1,6 +1,5 @@
 package hushcount.simulation;
 
-import hushcount.wire.ByteWriter;
 import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
 import hushcount.client.Limits;
@@ -10,6 +9,7 @@ import hushcount.server.peer.Peers;
 import hushcount.simulation.machine.Endpoint;
 import hushcount.simulation.machine.Machine;
 import hushcount.simulation.machine.SimulatedProcess;
+import hushcount.wire.ByteWriter;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import hushcount.wire.Verdicts;

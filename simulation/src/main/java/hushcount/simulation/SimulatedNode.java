@@ -41,8 +41,8 @@ final class SimulatedNode {
 
     static final int ROUTE_METHOD = 1001;
     static final int ENVELOPE_METHOD = 1002;
-    static final Map<Integer, String> PRODUCER_METHODS =
-            Map.of(INGEST_METHOD, "producer_ingest", ROUTE_METHOD, "producer_route", ENVELOPE_METHOD, "producer_envelope");
+    static final Map<Integer, String> PRODUCER_METHODS = Map.of(
+            INGEST_METHOD, "producer_ingest", ROUTE_METHOD, "producer_route", ENVELOPE_METHOD, "producer_envelope");
     static final String PRODUCER_TOKEN = "producer";
 
     private static final String DATA = "data";

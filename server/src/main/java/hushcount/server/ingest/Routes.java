@@ -1,11 +1,8 @@
 package hushcount.server.ingest;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import hushcount.server.view.Cells;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.Cells;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.View;
@@ -14,6 +11,9 @@ import hushcount.wire.RouteTable;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What producers are told of a view. Each form is made when it is first asked for. */
 final class Routes {
@@ -53,7 +53,9 @@ final class Routes {
             own = table.withCells(holders(
                     table,
                     IntStream.range(0, cells.count())
-                            .filter(cell -> cells.relayed() && (cell != cells.cellOf(self) || cells.roster().spares(self)))
+                            .filter(cell -> cells.relayed()
+                                    && (cell != cells.cellOf(self)
+                                            || cells.roster().spares(self)))
                             .mapToObj(cell -> cells.relays(self, cell))));
         }
         return own;

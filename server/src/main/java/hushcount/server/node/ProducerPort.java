@@ -1,16 +1,15 @@
 package hushcount.server.node;
 
-import hushcount.wire.Envelope;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcServer;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.peer.IncompatibleCallers;
+import hushcount.wire.Envelope;
 import hushcount.wire.Ingest;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 
 /** The socket that the Java client sends its batches to. */

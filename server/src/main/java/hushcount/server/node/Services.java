@@ -113,7 +113,15 @@ public final class Services implements AutoCloseable {
                     new SurvivorCheck(env, peers, link, ledger, counter),
                     counter.reader(),
                     files));
-            ingest = running.keep(new IngestService(env, genesis, directory, link, anyCell, ledger::ingest, () -> rosters.cells().sizeOf(self), metrics));
+            ingest = running.keep(new IngestService(
+                    env,
+                    genesis,
+                    directory,
+                    link,
+                    anyCell,
+                    ledger::ingest,
+                    () -> rosters.cells().sizeOf(self),
+                    metrics));
             tokens = new LastKnownTokens(directory.knownTokens(), genesis.tokens());
             Worker tokenSaver = running.keep(new Worker(env, "token-saver", this::saveTokens));
             link.onChange(tokenSaver::wake);

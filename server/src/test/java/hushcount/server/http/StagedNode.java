@@ -128,7 +128,7 @@ final class StagedNode implements AutoCloseable {
                 controller,
                 new FalliblePeers(),
                 this::judge,
-() -> 1,
+                () -> 1,
                 registry);
         producers = new ProducerPort(config, tls, ingest);
         api = new HttpApi(

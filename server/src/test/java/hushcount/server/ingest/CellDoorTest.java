@@ -73,7 +73,8 @@ class CellDoorTest {
     private Envelope.Answer send(String... nodesAndTexts) {
         List<Envelope.Letter> letters = new ArrayList<>();
         for (int i = 0; i < nodesAndTexts.length; i += 2) {
-            letters.add(new Envelope.Letter(nodesAndTexts[i], 10_000, Payload.of(nodesAndTexts[i + 1].getBytes(UTF_8))));
+            letters.add(
+                    new Envelope.Letter(nodesAndTexts[i], 10_000, Payload.of(nodesAndTexts[i + 1].getBytes(UTF_8))));
         }
         return ask("producer", new Envelope(0, letters));
     }
