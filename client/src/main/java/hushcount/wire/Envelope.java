@@ -28,7 +28,7 @@ public record Envelope(long ticket, List<Letter> letters) {
     @SuppressWarnings("ArrayRecordComponent") // never compared
     public record Reply(int letter, boolean answered, byte[] body) {}
 
-    /** @param ticket 0 once every letter has had its reply */
+    /** The replies so far. The ticket is 0 once every letter has had one. */
     public record Answer(long ticket, List<Reply> replies) {
         public byte[] encode() {
             ByteWriter out = new ByteWriter().writeByte(VERSION).writeLong(ticket);

@@ -37,10 +37,10 @@ import org.jspecify.annotations.Nullable;
 /** One machine with its disk, and the node's process while there is one. */
 final class SimulatedNode {
     /** Stand for the port that producers use. */
-    static final int INGEST_METHOD = 1000;
+    static final int INGEST_METHOD = 250;
 
-    static final int ROUTE_METHOD = 1001;
-    static final int ENVELOPE_METHOD = 1002;
+    static final int ROUTE_METHOD = 251;
+    static final int ENVELOPE_METHOD = 252;
     static final Map<Integer, String> PRODUCER_METHODS = Map.of(
             INGEST_METHOD, "producer_ingest", ROUTE_METHOD, "producer_route", ENVELOPE_METHOD, "producer_envelope");
     static final String PRODUCER_TOKEN = "producer";

@@ -1,13 +1,14 @@
 package hushcount.simulation.machine;
 
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** The messages that one machine has sent and received over some time, without those to itself. */
 public final class Traffic {
-    private final Map<Integer, long[]> byMethod = new HashMap<>();
+    private static final int METHODS = 256;
+
+    private final int[] byMethod = new int[METHODS];
     private final BitSet peers = new BitSet();
     private long messages;
 
@@ -18,7 +19,9 @@ public final class Traffic {
     /** Requests and answers. */
     public Map<Integer, Long> messagesByMethod() {
         Map<Integer, Long> counts = new TreeMap<>();
-        byMethod.forEach((method, count) -> counts.put(method, count[0]));
+        for (int method = 0; method < METHODS; method++) {
+            counts.put(method, (long) byMethod[method]);
+        }
         return counts;
     }
 
@@ -30,6 +33,6 @@ public final class Traffic {
     void count(int peer, int method) {
         messages++;
         peers.set(peer);
-        byMethod.computeIfAbsent(method, _ -> new long[1])[0]++;
+        byMethod[method]++;
     }
 }
