@@ -73,7 +73,7 @@ final class Forwarder {
         }
         List<CompletableFuture<byte[]>> answers = new ArrayList<>();
         for (Letter letter : letters) {
-            long bytes = letter.request().size() + LETTER_BYTES;
+            long bytes = (long) letter.request().size() + LETTER_BYTES;
             heldBytes.addAndGet(bytes);
             CompletableFuture<byte[]> answer = letter.node().equals(peers.self())
                     ? ledger.handle(letter.request().toByteArray())
