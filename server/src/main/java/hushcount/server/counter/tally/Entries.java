@@ -20,7 +20,7 @@ import java.util.Map;
  * another tag than its slot. The few larger counts are in a map.
  */
 final class Entries {
-    private static final long LARGE = 0xffff_ffffL;
+    static final long LARGE = 0xffff_ffffL;
     private static final long MIXER = 0x9e37_79b9_7f4a_7c15L;
 
     private final Records records;
@@ -34,9 +34,13 @@ final class Entries {
         return records.size();
     }
 
-    /** Returns the ordinal of a new entry, with a count of 0. */
-    int append(int tag, long fingerprint) {
-        long address = records.append();
+    void reserve(int more) {
+        records.reserve(more);
+    }
+
+    /** Returns the ordinal of a new entry, with a count of 0. It must have been reserved. */
+    int appendReserved(int tag, long fingerprint) {
+        long address = records.appendReserved();
         ALL.set(JAVA_LONG_UNALIGNED, address, fingerprint);
         ALL.set(JAVA_LONG_UNALIGNED, address + Long.BYTES, pack(tag, fingerprint, 0));
         return records.size() - 1;
@@ -47,13 +51,10 @@ final class Entries {
         return records.address(ordinal);
     }
 
-    /**
-     * Sets the batch's addresses from its ordinals. Returns how many of those entries are damaged or of another key, which
-     * are {@link KeyBatch#left}.
-     */
-    int match(KeyBatch batch) {
-        fetch(batch);
-        return compare(batch);
+    /** Sets the batch's addresses from its ordinals, and brings those entries into the cache. */
+    void fetch(KeyBatch batch) {
+        records.addresses(batch.ordinals, batch.size, batch.addresses);
+        KeyBatch.load(batch.addresses, Long.BYTES, batch.size, batch.words);
     }
 
     /** Sets the batch's addresses from its ordinals, and gives their counts. */
@@ -94,18 +95,30 @@ final class Entries {
         return fingerprint(entry) == fingerprint;
     }
 
+    /** False for an entry that is damaged or of another key. */
+    static boolean matches(long entry, int tag, long fingerprint) {
+        return ((fingerprint(entry) ^ fingerprint) | (tagOf(fingerprint, word(entry)) ^ tag)) == 0;
+    }
+
+    /** The count, or {@link #LARGE} for any from there on. */
+    static long smallCount(long entry) {
+        return word(entry) & LARGE;
+    }
+
+    /** One aligned store, so a reader sees the old entry or the new. */
+    static void setSmallCount(long entry, int tag, long fingerprint, long count) {
+        ALL.set(JAVA_LONG_UNALIGNED, entry + Long.BYTES, pack(tag, fingerprint, count));
+    }
+
     long count(long entry) {
         return countOf(entry, word(entry));
     }
 
-    /** One aligned store, so a reader sees the old entry or the new. */
     void setCount(long entry, int tag, long fingerprint, long count) {
-        long kept = count;
         if (count >= LARGE) {
             largeCounts.put(entry, count);
-            kept = LARGE;
         }
-        ALL.set(JAVA_LONG_UNALIGNED, entry + Long.BYTES, pack(tag, fingerprint, kept));
+        setSmallCount(entry, tag, fingerprint, Math.min(count, LARGE));
     }
 
     /** The {@link KeyId}s of a range of ordinals. */
@@ -130,22 +143,6 @@ final class Entries {
             LittleEndian.putInt(bytes, at + i * KeyId.BYTES, batch.tags[i]);
             LittleEndian.putLong(bytes, at + i * KeyId.BYTES + Integer.BYTES, batch.fingerprints[i]);
         }
-    }
-
-    private void fetch(KeyBatch batch) {
-        records.addresses(batch.ordinals, batch.size, batch.addresses);
-        KeyBatch.load(batch.addresses, Long.BYTES, batch.size, batch.words);
-    }
-
-    private static int compare(KeyBatch batch) {
-        int left = 0;
-        for (int i = 0; i < batch.size; i++) {
-            long fingerprint = fingerprint(batch.addresses[i]);
-            long other = (fingerprint ^ batch.fingerprints[i]) | (tagOf(fingerprint, batch.words[i]) ^ batch.tags[i]);
-            batch.left[left] = i;
-            left += (int) ((other | -other) >>> (Long.SIZE - 1));
-        }
-        return left;
     }
 
     private long countOf(long entry, long word) {

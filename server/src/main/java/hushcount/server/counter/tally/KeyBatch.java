@@ -5,7 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 /** Keys that are looked for together, a step at a time for all, so that their cache misses overlap. */
 final class KeyBatch {
-    static final int MOST = 256;
+    static final int MOST = 512;
 
     final int[] tags = new int[MOST];
     final long[] fingerprints = new long[MOST];
@@ -17,12 +17,17 @@ final class KeyBatch {
     /** What the last step read. */
     final long[] words = new long[MOST];
 
-    /** Of the keys' first lines: see {@link Slots}. */
-    final long[] marks = new long[MOST];
+    
+
+    /** The places of the keys that are still sought among the slots, and the line that each has come to. */
+    final int[] searching = new int[MOST];
+
+    final long[] lines = new long[MOST];
 
     /** The places of the few keys that a step left for a slower one. */
     final int[] left = new int[MOST];
 
+    int leftCount;
     int size;
 
     /**

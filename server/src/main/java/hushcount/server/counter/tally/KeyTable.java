@@ -34,17 +34,34 @@ final class KeyTable implements AutoCloseable {
         return entries;
     }
 
-    /** Sets the batch's ordinals and the addresses of its entries. New keys get the next ordinals, and a count of 0. */
+    /** Sets the batch's ordinals. New keys get the next ones, and a count of 0. */
     void intern(KeyBatch batch) {
+        internTags(batch);
+        entries.fetch(batch);
+        for (int i = 0; i < batch.size; i++) {
+            if (!Entries.matches(batch.addresses[i], batch.tags[i], batch.fingerprints[i])) {
+                batch.ordinals[i] = intern(batch.tags[i], batch.fingerprints[i]);
+            }
+        }
+    }
+
+    /** The same without reading entries, so a key may get the ordinal of another that has its tag. */
+    void internTags(KeyBatch batch) {
         int firstNew = entries.size();
-        findOrAddTags(batch, slots.find(batch));
-        // A search stopped at the first slot with the tag, which is rarely that of another key.
-        for (int next = entries.match(batch) - 1; next >= 0; next--) {
+        int unknown = slots.find(batch);
+        entries.reserve(unknown);
+        for (int next = addNew(batch, unknown) - 1; next >= 0; next--) {
             int i = batch.left[next];
-            batch.ordinals[i] = intern(batch.tags[i], batch.fingerprints[i]);
-            batch.addresses[i] = entries.at(batch.ordinals[i]);
+            batch.ordinals[i] = findOrAdd(batch.tags[i], batch.fingerprints[i]);
         }
         noteSpilled(firstNew, 0);
+    }
+
+    int intern(int tag, long fingerprint) {
+        int firstNew = entries.size();
+        int ordinal = findOrAdd(tag, fingerprint);
+        noteSpilled(firstNew, 0);
+        return ordinal;
     }
 
     /** Takes in a log's next keys, with their counts. Nobody may look up until all {@code keyCount} have come. */
@@ -53,7 +70,7 @@ final class KeyTable implements AutoCloseable {
         slots.find(batch);
         for (int i = 0; i < batch.size; i++) {
             int ordinal = entries.size();
-            if (intern(batch.tags[i], batch.fingerprints[i]) != ordinal) {
+            if (findOrAdd(batch.tags[i], batch.fingerprints[i]) != ordinal) {
                 throw new DamageException("a key has two ordinals");
             }
             entries.setCount(entries.at(ordinal), batch.tags[i], batch.fingerprints[i], counts[i]);
@@ -100,18 +117,21 @@ final class KeyTable implements AutoCloseable {
         }
     }
 
-    private void findOrAddTags(KeyBatch batch, int left) {
-        for (int next = 0; next < left; next++) {
+    /** Adds those of the keys left that are plainly new, and leaves the rest. Returns their number. */
+    private int addNew(KeyBatch batch, int count) {
+        int left = 0;
+        for (int next = 0; next < count; next++) {
             int i = batch.left[next];
-            int tag = batch.tags[i];
-            long home = slots.home(tag);
-            long at = Slots.search(home, tag);
-            int ordinal = Slots.ordinal(at);
-            batch.ordinals[i] = ordinal < 0 ? add(home, at, tag, batch.fingerprints[i]) : ordinal;
+            if (Slots.tryFill(batch.addresses[i],  batch.tags[i], entries.size())) {
+                batch.ordinals[i] = entries.appendReserved(batch.tags[i], batch.fingerprints[i]);
+            } else {
+                batch.left[left++] = i;
+            }
         }
+        return left;
     }
 
-    private int intern(int tag, long fingerprint) {
+    private int findOrAdd(int tag, long fingerprint) {
         long home = slots.home(tag);
         long at = Slots.search(home, tag);
         for (; Slots.ordinal(at) >= 0; at = Slots.search(Slots.next(at), tag)) {
@@ -123,7 +143,8 @@ final class KeyTable implements AutoCloseable {
     }
 
     private int add(long home, long at, int tag, long fingerprint) {
-        int ordinal = entries.append(tag, fingerprint);
+        entries.reserve(1);
+ int ordinal = entries.appendReserved(tag, fingerprint);
         if (Slots.fill(home, at, tag, ordinal)) {
             split(tag);
         }

@@ -16,7 +16,8 @@ final class Records {
 
     private final LongSupplier source;
     private volatile long[] pages = new long[1];
-    private int size;
+    private int pageCount;
+ private int size;
 
     Records(LongSupplier source) {
         this.source = source;
@@ -26,17 +27,24 @@ final class Records {
         return size;
     }
 
-    /** Returns the new record's address. */
-    long append() {
-        int page = size / PER_PAGE;
-        if (size % PER_PAGE == 0) {
-            long[] known = page < pages.length ? pages : Arrays.copyOf(pages, 2 * page);
-            if (known[page] == 0) {
-                known[page] = source.getAsLong();
-            }
+    /** Takes the pages for so many more records. It is apart so that loops which append are compiled without it. */
+    void reserve(int more) {
+        while (size + more > pageCount * PER_PAGE) {
+            long[] known = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount);
+            known[pageCount] = source.getAsLong();
+            pageCount++;
             pages = known;
         }
-        return address(size++);
+    }
+
+    /** Returns the new record's address. */
+    long append() {
+        reserve(1);
+        return appendReserved();
+    }
+
+    long appendReserved() {
+        return address(pages, size++);
     }
 
     void removeLast() {

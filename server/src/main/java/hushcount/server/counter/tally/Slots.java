@@ -26,6 +26,11 @@ final class Slots {
     private static final long LOW_BITS = 0x01_0101_0101_0101L;
     private static final long HIGH_BITS = LOW_BITS << 7;
 
+    private static final int LAST_MARK_SHIFT = (PER_LINE - 1) * Byte.SIZE;
+
+    /** The few searches that need more lines are finished one by one. */
+    private static final int BATCH_LINES = 4;
+
     /** A search this long first happens in a page that is nearly four fifths full. */
     private static final int CROWDED_BYTES = 14 * LINE_BYTES;
 
@@ -50,17 +55,30 @@ final class Slots {
     }
 
     /**
-     * Sets the ordinals of the keys whose tag has the first slot with its mark, in its first line. Returns the number of
-     * the others, which are {@link KeyBatch#left}, with their lines in the cache.
+     * Sets the ordinals of the keys whose tag has the first slot with its mark, in one of its first lines. Returns the number
+     * of the others, which are {@link KeyBatch#left}. Each of those has the address of the last line searched.
      */
     int find(KeyBatch batch) {
         findHomes(batch);
-        KeyBatch.load(batch.addresses, 0, batch.size, batch.marks);
-        pointAtMarked(batch);
-        KeyBatch.load(batch.addresses, 0, batch.size, batch.words);
-        int left = takeOrdinals(batch);
-        KeyBatch.load(batch.addresses, 0, pointAtOverflows(batch, left), batch.words);
-        return left;
+        batch.leftCount = 0;
+        int searching = batch.size;
+        for (int line = 1; searching > 0; line++) {
+            KeyBatch.load(batch.lines, 0, searching, batch.words);
+            searching = searchLines(batch, searching, line < BATCH_LINES ? 1 : 0);
+        }
+        return batch.leftCount;
+    }
+
+    /** Gives a key that {@link #find} left the next slot of its line, unless the line is full or has its mark. */
+    static boolean tryFill(long line, int tag, int ordinal) {
+ long marks = read(line);
+ if ((matches(marks, tag) | marks >>> LAST_MARK_SHIFT) != 0) {
+            return false;
+        }
+        int used = used(marks);
+        ALL.set(JAVA_LONG_UNALIGNED, line + (1L + used) * Long.BYTES, (long) tag << Integer.SIZE | (ordinal + 1L));
+        ALL.set(JAVA_LONG_UNALIGNED, line, marks | mark(tag) << (used * Byte.SIZE));
+        return true;
     }
 
     /** The address of the first slot from this address on that is free or has the tag. */
@@ -120,39 +138,37 @@ final class Slots {
 
     private void findHomes(KeyBatch batch) {
         for (int i = 0; i < batch.size; i++) {
-            batch.addresses[i] = home(batch.tags[i]);
+            batch.lines[i] = home(batch.tags[i]);
+            batch.searching[i] = i;
         }
     }
 
-    /** Without a mark it points at the last slot, which is then free or has another tag. */
-    private static void pointAtMarked(KeyBatch batch) {
-        for (int i = 0; i < batch.size; i++) {
-            long hits = matches(batch.marks[i], batch.tags[i]) | Long.highestOneBit(HIGH_BITS);
-            batch.addresses[i] = firstOf(hits, batch.addresses[i]);
-        }
-    }
-
-    private static int takeOrdinals(KeyBatch batch) {
-        int left = 0;
-        for (int i = 0; i < batch.size; i++) {
-            int ordinal = (int) batch.words[i] - 1;
-            int other = (int) (batch.words[i] >>> Integer.SIZE) ^ batch.tags[i];
+    /** Searches one line for each key, without a branch. Returns how many go on to their next line. */
+    private static int searchLines(KeyBatch batch, int count, int mayGoOn) {
+        int left = batch.leftCount;
+        int goingOn = 0;
+        for (int next = 0; next < count; next++) {
+            int i = batch.searching[next];
+            int tag = batch.tags[i];
+            long line = batch.lines[next];
+            long marks = batch.words[next];
+            long hits = matches(marks, tag);
+            // Without a mark it reads the last slot, which is then free or has another tag.
+            long slot = read(firstOf(hits | Long.highestOneBit(HIGH_BITS), line));
+            int ordinal = (int) slot - 1;
+            int other = (int) (slot >>> Integer.SIZE) ^ tag;
+            int goesOn = (int) (((hits - 1) & -(marks >>> LAST_MARK_SHIFT)) >>> (Long.SIZE - 1)) & mayGoOn;
             batch.ordinals[i] = ordinal;
+            batch.addresses[i] = line;
+            
             batch.left[left] = i;
-            left += (ordinal | other | -other) >>> (Integer.SIZE - 1);
+            left += ((ordinal | other | -other) >>> (Integer.SIZE - 1)) - goesOn;
+            batch.searching[goingOn] = i;
+            batch.lines[goingOn] = nextLine(line);
+            goingOn += goesOn;
         }
-        return left;
-    }
-
-    /** Lists the second lines of those keys whose first is full, and returns their number. */
-    private static int pointAtOverflows(KeyBatch batch, int left) {
-        int full = 0;
-        for (int next = 0; next < left; next++) {
-            int i = batch.left[next];
-            batch.addresses[full] = nextLine(batch.addresses[i] & -LINE_BYTES);
-            full += (used(batch.marks[i]) + 1) / LINE_WORDS;
-        }
-        return full;
+        batch.leftCount = left;
+        return goingOn;
     }
 
     /** The high bit of each byte that equals the tag's mark, and perhaps of bytes above the first that does. */

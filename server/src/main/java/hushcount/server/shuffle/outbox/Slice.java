@@ -52,13 +52,33 @@ public final class Slice {
 
     /** Reads the next rows into columns, from a place on and as far as they go. Returns the place after the last. */
     public int read(int[] keyOffsets, int[] keyLengths, long[] deltas, int from) {
-        int row = readShort(keyOffsets, keyLengths, deltas, from);
+        int row = readShort(keyOffsets, keyLengths, deltas, readAlike(keyOffsets, keyLengths, deltas, from));
         while (row < deltas.length && next()) {
             keyOffsets[row] = keyOffset;
             keyLengths[row] = keyLength;
             deltas[row] = delta;
             row = readShort(keyOffsets, keyLengths, deltas, row + 1);
         }
+        return row;
+    }
+
+    /** Reads short rows that are as long as the first. No row's place waits for the one before, so their reads overlap. */
+    private int readAlike(int[] keyOffsets, int[] keyLengths, long[] deltas, int from) {
+        byte[] bytes = rows.array();
+        int at = rows.position();
+        int length = hasRows() ? bytes[at] : -1;
+        int end = length < 0 ? from : Math.min(deltas.length, from + rows.remaining() / (length + 2));
+        int row = from;
+        for (; row < end; row++, at += length + 2) {
+            int events = bytes[at + 1 + length];
+            if (bytes[at] != length || events < 0) {
+                break;
+            }
+            keyOffsets[row] = at + 1;
+            keyLengths[row] = length;
+            deltas[row] = events;
+        }
+        rows.skip(at - rows.position());
         return row;
     }
 
