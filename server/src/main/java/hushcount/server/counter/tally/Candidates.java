@@ -66,7 +66,7 @@ final class Candidates {
             keyRoom = Pages.BYTES;
         }
         MemorySegment.copy(key, offset, ALL.asSlice(nextKeyAddress, keyRoom), JAVA_BYTE, 0, length);
-        
+
         long record = records.append();
         ALL.set(JAVA_INT_UNALIGNED, record, ordinal);
         ALL.set(JAVA_LONG_UNALIGNED, record + KEY, nextKeyAddress << Short.SIZE | (saved ? 0 : UNSAVED) | length);

@@ -17,8 +17,6 @@ final class KeyBatch {
     /** What the last step read. */
     final long[] words = new long[MOST];
 
-    
-
     /** The places of the keys that are still sought among the slots, and the line that each has come to. */
     final int[] searching = new int[MOST];
 

@@ -122,7 +122,7 @@ final class KeyTable implements AutoCloseable {
         int left = 0;
         for (int next = 0; next < count; next++) {
             int i = batch.left[next];
-            if (Slots.tryFill(batch.addresses[i],  batch.tags[i], entries.size())) {
+            if (Slots.tryFill(batch.addresses[i], batch.tags[i], entries.size())) {
                 batch.ordinals[i] = entries.appendReserved(batch.tags[i], batch.fingerprints[i]);
             } else {
                 batch.left[left++] = i;
@@ -144,7 +144,7 @@ final class KeyTable implements AutoCloseable {
 
     private int add(long home, long at, int tag, long fingerprint) {
         entries.reserve(1);
- int ordinal = entries.appendReserved(tag, fingerprint);
+        int ordinal = entries.appendReserved(tag, fingerprint);
         if (Slots.fill(home, at, tag, ordinal)) {
             split(tag);
         }

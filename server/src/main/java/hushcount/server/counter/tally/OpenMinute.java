@@ -4,17 +4,14 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KnownKeys;
 import hushcount.server.catalogue.KnownKey;
-import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Listings;
-import hushcount.server.counter.file.Run;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.shuffle.outbox.Slice;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -105,7 +102,7 @@ final class OpenMinute {
         ByteWriter listings = new ByteWriter(0);
         ByteWriter newCandidates = new ByteWriter(0);
         prepareKnownKeys();
-        
+
         Candidates.Visitor list = (ordinal, key) -> {
             if (!listedToday.get(ordinal)) {
                 listedToday.set(ordinal);
@@ -115,9 +112,10 @@ final class OpenMinute {
             }
         };
         candidates.select(
-                minute, counts.bits(),
+                minute,
+                counts.bits(),
                 ROWS.get(),
-list,
+                list,
                 (ordinal, key) -> Listings.write(newCandidates, minute, ordinal, key));
         if (knownKeys != null && KnownKeys.nextTest(minute) == minute) {
             knownKeys.select(list);
@@ -136,7 +134,7 @@ list,
 
     /** The run of the minute that closed last. After a failure it may be tried again. */
     Section run(NewestMinute closed) {
-return counts.run(closed, ROWS.get());
+        return counts.run(closed, ROWS.get());
     }
 
     boolean hasChanges() {

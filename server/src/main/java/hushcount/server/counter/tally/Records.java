@@ -17,7 +17,7 @@ final class Records {
     private final LongSupplier source;
     private volatile long[] pages = new long[1];
     private int pageCount;
- private int size;
+    private int size;
 
     Records(LongSupplier source) {
         this.source = source;

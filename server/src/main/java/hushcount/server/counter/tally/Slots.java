@@ -71,8 +71,8 @@ final class Slots {
 
     /** Gives a key that {@link #find} left the next slot of its line, unless the line is full or has its mark. */
     static boolean tryFill(long line, int tag, int ordinal) {
- long marks = read(line);
- if ((matches(marks, tag) | marks >>> LAST_MARK_SHIFT) != 0) {
+        long marks = read(line);
+        if ((matches(marks, tag) | marks >>> LAST_MARK_SHIFT) != 0) {
             return false;
         }
         int used = used(marks);
@@ -160,7 +160,7 @@ final class Slots {
             int goesOn = (int) (((hits - 1) & -(marks >>> LAST_MARK_SHIFT)) >>> (Long.SIZE - 1)) & mayGoOn;
             batch.ordinals[i] = ordinal;
             batch.addresses[i] = line;
-            
+
             batch.left[left] = i;
             left += ((ordinal | other | -other) >>> (Integer.SIZE - 1)) - goesOn;
             batch.searching[goingOn] = i;

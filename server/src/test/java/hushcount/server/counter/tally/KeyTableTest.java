@@ -180,7 +180,7 @@ class KeyTableTest {
         try (Pages.Lease pages = new Pages(root, Environment.SYSTEM.memoryBytes()).lease()) {
             Entries entries = new Entries(pages);
             entries.reserve(1);
-long entry = entries.at(entries.appendReserved(7, 8));
+            long entry = entries.at(entries.appendReserved(7, 8));
             for (long count : new long[] {1, 0xffff_fffeL, 0xffff_ffffL, 1L << 32, 1L << 40}) {
                 entries.setCount(entry, 7, 8, count);
                 assertThat(entries.count(entry)).isEqualTo(count);
