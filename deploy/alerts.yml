@@ -94,9 +94,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks its copy of a closed day."
           remedy: If 'hushcount status' says that no node has the day, run 'hushcount admin restore'.
+      - alert: TokenExpiring
+        expr: min without (instance) (hushcount_token_expiry_timestamp_seconds) - time() < 7 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: A token expires within 7 days, or has expired.
+          remedy: Find it with 'hushcount admin token list', give its users a new one, and revoke it.
       - alert: CertificateExpiring
         expr: hushcount_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
-          remedy: Run 'hushcount admin renew-certificates', and copy the new files to the nodes.
+          remedy: Run 'hushcount admin renew-certificates', and copy the new files to the nodes. Renew tls/http.pem yourself.

@@ -295,7 +295,7 @@ paths:
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}
                 day: {description: abandon-day, type: string, format: date}
-                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator) and the sha256 of its secret.", type: object}
+                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires.", type: object}
                 name: {description: revoke-token, type: string}
                 settings: {description: "apply-config: as show-config gives them.", type: object}
             example: {now: "2026-03-06T05:01:00Z"}

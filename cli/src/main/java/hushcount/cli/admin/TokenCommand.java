@@ -5,8 +5,12 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -29,20 +33,25 @@ final class TokenCommand {
                             required = true,
                             paramLabel = "ROLE",
                             description = "ingest, analyst, monitor (for /metrics) or operator.")
-                    Role role)
+                    Role role,
+            @Option(names = "--expires-in", paramLabel = "TIME", description = "Such as 90d (default: never).")
+                    @Nullable
+                    Duration life)
             throws IOException {
         String secret = Token.newSecret();
-        admin.request(new AdminRequest.CreateToken(Token.of(name, role, secret)));
+        Instant expires = life == null ? null : Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS);
+        admin.request(new AdminRequest.CreateToken(Token.of(name, role, secret).expiringAt(expires)));
         System.out.println(secret);
     }
 
-    @Command(name = "list", header = "List the tokens' names and roles.")
+    @Command(name = "list", header = "List the tokens' names, roles and ends.")
     void list() throws IOException {
-        Table table = new Table(List.of("name", "role"));
+        Table table = new Table(List.of("name", "role", "expires"));
         for (JsonNode token : admin.request(new AdminRequest.ListTokens()).required("tokens")) {
             table.add(
                     token.required("name").asString(),
-                    token.required("role").asString().toLowerCase(Locale.ROOT));
+                    token.required("role").asString().toLowerCase(Locale.ROOT),
+                    token.path("expires").asString("never"));
         }
         System.out.println(table);
     }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
@@ -28,6 +29,14 @@ public final class NodeCommand implements Callable<Integer> {
             description = "The node's folder, as 'init' or 'admin add-node' wrote it.")
     Path dir = Path.of("");
 
+    @Option(
+            names = "--bind",
+            paramLabel = "ADDRESS",
+            description = "Listen there, such as on 0.0.0.0 in a container or behind NAT (default: the host that"
+                    + " the node was given, which others still use).")
+    @Nullable
+    String bind;
+
     @Override
     public Integer call() throws Exception {
         NodeDirectory directory = new NodeDirectory(dir.toAbsolutePath());
@@ -41,7 +50,7 @@ public final class NodeCommand implements Callable<Integer> {
                 (thread, error) -> log.error("Thread {} died", thread.getName(), error));
         try (DirectoryLock _ = DirectoryLock.acquire(dir)) {
             PrivateFiles.makePrivate(directory.data());
-            AutoCloseable node = Node.start(directory);
+            AutoCloseable node = Node.start(directory, bind);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log), "shutdown"));
             Thread.currentThread().join();
         }

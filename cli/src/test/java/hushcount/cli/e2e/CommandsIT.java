@@ -309,6 +309,29 @@ class CommandsIT {
 
     @Test
     @Order(6)
+    void aTokenEndsWhenItExpiresAndOneOperatorsNeverDoes() throws IOException {
+        String lasting = operator.run("admin", "token", "create", "season", "--role", "operator", "--expires-in", "90d")
+                .ok()
+                .strip();
+        assertThat(operator.with("HUSHCOUNT_TOKEN", lasting)
+                        .run("admin", "token", "list")
+                        .ok())
+                .containsPattern("season +operator +2\\d{3}-")
+                .containsPattern("operator +operator +never");
+        operator.run("admin", "token", "revoke", "operator").failsWith("never expires");
+
+        String brief = operator.run("admin", "token", "create", "guest", "--role", "ingest", "--expires-in", "1s")
+                .ok()
+                .strip();
+        Api guest = cluster.api(cluster.nodes().getFirst(), brief);
+        assertThat(Eventually.holdsWithin(
+                        Cli.PATIENCE, () -> guest.get("/v1/ingest/cluster").status() == 401))
+                .isTrue();
+        producer.with("HUSHCOUNT_TOKEN", brief).run("send", "plays.gz").failsWith("token");
+    }
+
+    @Test
+    @Order(6)
     void sendFailsOnARevokedTokenWhileItsPipeIsIdle() throws IOException {
         String secret = operator.run("admin", "token", "create", "pipe", "--role", "ingest")
                 .ok()

@@ -7,7 +7,6 @@ import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.Refusal;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
-import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.LedgerShard;
@@ -58,10 +57,8 @@ record Administration(
             case AdminRequest.RevokeToken(String name) -> revokeToken(name);
             case AdminRequest.ApplyConfig(Settings settings) -> applyConfig(settings);
             case AdminRequest.ListTokens() ->
-                unchanged(Map.of(
-                        "tokens",
-                        tokens().map(token -> Map.of("name", token.name(), "role", token.role()))
-                                .toList()));
+                unchanged(
+                        Map.of("tokens", tokens().map(Administration::describe).toList()));
             case AdminRequest.ListRemovedNodes() ->
                 unchanged(Map.of("nodes", state.policy().removed()));
             case AdminRequest.ShowConfig() -> unchanged(configuration(state));
@@ -252,7 +249,7 @@ record Administration(
     }
 
     private Decision createToken(Token token) {
-        Map<String, Object> answer = Map.of("name", token.name(), "role", token.role());
+        Map<String, Object> answer = describe(token);
         if (tokens().anyMatch(token::equals)) {
             return unchanged(answer);
         }
@@ -266,8 +263,16 @@ record Administration(
                 withTokens(plus(state.topology().tokens(), token))
                         .with(state.policy().withoutRevoked(token)),
                 "create-token " + token.name() + " for role "
-                        + token.role().name().toLowerCase(Locale.ROOT),
+                        + token.role().name().toLowerCase(Locale.ROOT)
+                        + (token.expires() == null ? "" : " until " + token.expires()),
                 answer);
+    }
+
+    private static Map<String, Object> describe(Token token) {
+        Instant expires = token.expires();
+        return expires == null
+                ? Map.of("name", token.name(), "role", token.role())
+                : Map.of("name", token.name(), "role", token.role(), "expires", expires);
     }
 
     private Decision revokeToken(String name) {
@@ -275,8 +280,8 @@ record Administration(
         if (kept.size() == state.topology().tokens().size()) {
             throw new Refusal(404, "There is no token of that name.");
         }
-        if (kept.stream().noneMatch(token -> token.role() == Role.OPERATOR)) {
-            throw new Refusal(409, "That is the last operator token. Create another first.");
+        if (kept.stream().noneMatch(Token::operatesForEver)) {
+            throw new Refusal(409, "That is the last operator token that never expires. Create another first.");
         }
         Policy policy = state.policy()
                 .withRevoked(tokens().filter(token -> token.name().equals(name)).toList());

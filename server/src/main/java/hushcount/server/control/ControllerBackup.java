@@ -5,7 +5,6 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.ControllerState.AuditEntry;
 import hushcount.server.identity.Genesis;
-import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
@@ -119,8 +118,9 @@ record ControllerBackup(
                         merged.add(token);
                     }
                 });
-        if (merged.stream().noneMatch(token -> token.role() == Role.OPERATOR)) {
-            throw new Refusal(409, "The backup has every operator token revoked. Create another first.");
+        if (merged.stream().noneMatch(Token::operatesForEver)) {
+            throw new Refusal(
+                    409, "The backup has every operator token revoked that never expires. Create another first.");
         }
         return merged;
     }

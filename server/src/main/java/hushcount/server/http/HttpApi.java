@@ -53,6 +53,7 @@ public final class HttpApi implements AutoCloseable {
      */
     public HttpApi(
             NodeConfig config,
+            String host,
             SSLContext tls,
             ClusterView views,
             ControllerClient controller,
@@ -94,7 +95,7 @@ public final class HttpApi implements AutoCloseable {
         threads.setThreadsPriority(Urgency.RELEASE.priority());
         threads.setStopTimeout(IDLE_WHEN_FULL.toMillis());
         server = new Server(threads);
-        server.addConnector(connector(server, config, tls));
+        server.addConnector(connector(server, config, host, tls));
         NetworkConnectionLimit limit = new NetworkConnectionLimit(MOST_CONNECTIONS, server);
         limit.setEndPointIdleTimeout(IDLE_WHEN_FULL.toMillis());
         server.addBean(limit);
@@ -108,14 +109,15 @@ public final class HttpApi implements AutoCloseable {
         }
     }
 
-    private static ServerConnector connector(Server server, NodeConfig config, SSLContext tls) throws IOException {
+    private static ServerConnector connector(Server server, NodeConfig config, String host, SSLContext tls)
+            throws IOException {
         HttpConfiguration http = new HttpConfiguration();
         http.setSendServerVersion(false);
         http.setRequestHeaderSize(MOST_HEADER_BYTES);
         http.setInputBufferSize(MOST_HEADER_BYTES);
         // The cache takes 100 KB of heap for each connection, and matches tokens without regard to case.
         http.setHeaderCacheSize(0);
-        InetAddress address = InetAddress.getByName(config.self().host());
+        InetAddress address = InetAddress.getByName(host);
         SslContextFactory.Server ssl = null;
         if (!config.plainHttp()) {
             ssl = new SslContextFactory.Server();
@@ -123,8 +125,7 @@ public final class HttpApi implements AutoCloseable {
             // Callers check the certificate's names; a load balancer may pass on a Host that is not among them.
             http.addCustomizer(new SecureRequestCustomizer(false));
         } else if (!address.isLoopbackAddress()) {
-            throw new IOException("plain HTTP is served on loopback only, which "
-                    + config.self().host() + " is not");
+            throw new IOException("plain HTTP is served on loopback only, which " + host + " is not");
         }
         ServerConnector connector = new ServerConnector(server, ssl, new HttpConnectionFactory(http));
         connector.setHost(address.getHostAddress());

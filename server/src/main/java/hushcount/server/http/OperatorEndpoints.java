@@ -196,8 +196,8 @@ final class OperatorEndpoints {
                                         Query.millis("now", members.path("now").asString("")))
                                 .toString());
             }
-            // Settings have optional members, and check the others themselves.
-            ObjectReader reader = members.hasNonNull("settings")
+            // Settings and tokens have optional members, and check the others themselves.
+            ObjectReader reader = members.hasNonNull("settings") || members.hasNonNull("token")
                     ? ADMIN_READER.without(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
                     : ADMIN_READER;
             return reader.readValue(members.put("action", action));

@@ -59,8 +59,9 @@ final class ReleaseStream {
                 minute <= to;
                 patience = HEARTBEAT) {
             View view = releases.awaitPast(minute, patience);
-            if (!view.topology().tokens().contains(exchange.token())) {
-                throw new Refusal(401, "The token was revoked.");
+            if (!view.topology().tokens().contains(exchange.token())
+                    || !exchange.token().worksAt(Environment.SYSTEM.currentTimeMillis())) {
+                throw new Refusal(401, "The token was revoked or has expired.");
             }
             if (minute < view.progress().nextMinute()) {
                 write(exchange, view, minute++, selection);

@@ -40,9 +40,10 @@ final class Tokens {
         }
         String secret = authorization.substring(SCHEME.length()).strip();
         Token token = (aboutThisNode ? lastKnown(secret) : Optional.<Token>empty())
-                .or(() -> releases.view().topology().authenticate(secret))
+                .or(() -> releases.view().topology().authenticate(secret, Environment.SYSTEM.currentTimeMillis()))
                 .or(() -> justCreated(secret))
-                .orElseThrow(() -> new Refusal(401, "The token is not one of this cluster's, or it was revoked."));
+                .orElseThrow(() ->
+                        new Refusal(401, "The token is not one of this cluster's, or it was revoked or has expired."));
         if (!lane.admits(token.role())) {
             throw new Refusal(
                     403,
@@ -55,7 +56,9 @@ final class Tokens {
     }
 
     private Optional<Token> lastKnown(String secret) {
-        return views.current() == null ? Token.find(health.lastKnownTokens(), secret) : Optional.empty();
+        return views.current() == null
+                ? Token.find(health.lastKnownTokens(), secret, Environment.SYSTEM.currentTimeMillis())
+                : Optional.empty();
     }
 
     /**
@@ -69,7 +72,7 @@ final class Tokens {
         try {
             return Waiting.await(Environment.SYSTEM, controller.freshView(), FOR_FRESH_VIEW, UNSURE)
                     .topology()
-                    .authenticate(secret);
+                    .authenticate(secret, Environment.SYSTEM.currentTimeMillis());
         } finally {
             secondLooks.release();
         }

@@ -1,18 +1,32 @@
 package hushcount.server.identity;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** A bearer token as the cluster keeps it: only its hash. */
-public record Token(String name, Role role, String sha256) {
+/**
+ * A bearer token as the cluster keeps it: only its hash.
+ *
+ * @param expires by each node's own clock, also in a test cluster; null for never
+ */
+public record Token(
+        String name,
+        Role role,
+        String sha256,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant expires) {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public Token {
+        if (name == null || role == null || sha256 == null) {
+            throw new IllegalArgumentException("a token needs a name, a role and a sha256");
+        }
         if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}")) {
             throw new IllegalArgumentException("a token's name is up to 63 letters, digits and the signs _ . @ -");
         }
@@ -28,7 +42,20 @@ public record Token(String name, Role role, String sha256) {
     }
 
     public static Token of(String name, Role role, String secret) {
-        return new Token(name, role, hash(secret));
+        return new Token(name, role, hash(secret), null);
+    }
+
+    public Token expiringAt(@Nullable Instant time) {
+        return new Token(name, role, sha256, time);
+    }
+
+    public boolean worksAt(long nowMillis) {
+        return expires == null || Instant.ofEpochMilli(nowMillis).isBefore(expires);
+    }
+
+    /** A cluster always keeps one, or nobody could make the next token. */
+    public boolean operatesForEver() {
+        return role == Role.OPERATOR && expires == null;
     }
 
     /** Whether no cluster can have both. */
@@ -36,9 +63,11 @@ public record Token(String name, Role role, String sha256) {
         return name.equals(other.name) || sha256.equals(other.sha256);
     }
 
-    public static Optional<Token> find(List<Token> tokens, String secret) {
+    public static Optional<Token> find(List<Token> tokens, String secret, long nowMillis) {
         String hash = hash(secret);
-        return tokens.stream().filter(token -> token.sha256().equals(hash)).findFirst();
+        return tokens.stream()
+                .filter(token -> token.sha256().equals(hash) && token.worksAt(nowMillis))
+                .findFirst();
     }
 
     public static String hash(String secret) {

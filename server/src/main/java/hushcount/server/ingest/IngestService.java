@@ -111,7 +111,9 @@ public final class IngestService implements AutoCloseable {
     }
 
     public Optional<Token> producer(String secret) {
-        return view().topology().authenticate(secret).filter(token -> token.role() == Role.INGEST);
+        return view().topology()
+                .authenticate(secret, env.currentTimeMillis())
+                .filter(token -> token.role() == Role.INGEST);
     }
 
     public String clusterId() {

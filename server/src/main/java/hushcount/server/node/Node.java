@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,11 +28,12 @@ public final class Node implements AutoCloseable {
 
     private Node() {}
 
-    public static Node start(NodeDirectory directory) throws IOException {
+    /** Listens on {@code bind} if that is given, and else on the host that others reach it at. */
+    public static Node start(NodeDirectory directory, @Nullable String bind) throws IOException {
         DataFolder.requireReadable(directory.data());
         Node node = new Node();
         try {
-            node.wire(directory, Json.read(Files.readAllBytes(directory.config()), NodeConfig.class));
+            node.wire(directory, Json.read(Files.readAllBytes(directory.config()), NodeConfig.class), bind);
         } catch (IOException | RuntimeException e) {
             node.close();
             throw e;
@@ -39,12 +41,12 @@ public final class Node implements AutoCloseable {
         return node;
     }
 
-    private void wire(NodeDirectory directory, NodeConfig config) throws IOException {
+    private void wire(NodeDirectory directory, NodeConfig config, @Nullable String bind) throws IOException {
         NodeAddress self = config.self();
+        String host = bind == null ? self.host() : bind;
         SSLContext tls = TlsFiles.load(directory.tls());
         PrometheusRegistry metrics = new PrometheusRegistry();
-        PeerNetwork peers =
-                running.keep(new PeerNetwork(self.id(), new InetSocketAddress(self.host(), self.peerPort()), tls));
+        PeerNetwork peers = running.keep(new PeerNetwork(self.id(), new InetSocketAddress(host, self.peerPort()), tls));
         Services services = running.keep(new Services(
                 Environment.SYSTEM,
                 directory,
@@ -54,11 +56,12 @@ public final class Node implements AutoCloseable {
                 peers::know,
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 metrics));
-        ProducerPort producers = running.keep(new ProducerPort(config, tls, services.ingest));
+        ProducerPort producers = running.keep(new ProducerPort(config, host, tls, services.ingest));
         new NodeMetrics(metrics, services.link).register(directory, services, peers);
         running.keep(new HttpApi(
                 config,
-                tls,
+                host,
+                TlsFiles.loadForHttp(directory.tls()).orElse(tls),
                 services.link,
                 services.link,
                 services.counter.reader(),

@@ -3,6 +3,7 @@ package hushcount.server.node;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.identity.NodeDirectory;
+import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.tls.TlsFiles;
@@ -16,6 +17,7 @@ import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleSupplier;
@@ -40,6 +42,15 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
                 "memory_nearly_full",
                 "1 if the node's copies should move, for lack of memory",
                 () -> services.ledger.memory().nearlyFull() ? 1 : 0);
+        ofView(
+                "token_expiry_timestamp_seconds",
+                "When the first token expires, or did and was not revoked; +Inf if none does",
+                view -> view.topology().tokens().stream()
+                        .map(Token::expires)
+                        .filter(Objects::nonNull)
+                        .mapToDouble(Instant::getEpochSecond)
+                        .min()
+                        .orElse(Double.POSITIVE_INFINITY));
         registerReleaseDelay();
         ofView(
                 "next_release_due_timestamp_seconds",
@@ -79,7 +90,7 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
                 () -> Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
         gauge(
                 "certificate_expiry_timestamp_seconds",
-                "When the node's certificate expires; 0 if it cannot be read",
+                "When the first of the node's certificates expires; 0 if it cannot be read",
                 () -> expirySeconds(directory));
     }
 

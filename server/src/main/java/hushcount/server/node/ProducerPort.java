@@ -18,9 +18,9 @@ public final class ProducerPort implements AutoCloseable {
     private final RpcServer port;
 
     /** Serves from the moment it is made. */
-    public ProducerPort(NodeConfig config, SSLContext tls, IngestService ingest) throws IOException {
+    public ProducerPort(NodeConfig config, String host, SSLContext tls, IngestService ingest) throws IOException {
         port = new RpcServer(
-                new InetSocketAddress(config.self().host(), config.self().ingestPort()),
+                new InetSocketAddress(host, config.self().ingestPort()),
                 config.plainHttp() ? null : tls,
                 secret -> ingest.producer(secret).isPresent());
         port.whenIncompatible((secret, reason) ->

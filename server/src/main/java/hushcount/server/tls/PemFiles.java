@@ -25,7 +25,8 @@ final class PemFiles {
             if (parser.readObject() instanceof PrivateKeyInfo key) {
                 return new JcaPEMKeyConverter().getPrivateKey(key);
             }
-            throw new IOException(file + " does not hold an unencrypted PKCS #8 key (BEGIN PRIVATE KEY)");
+            throw new IOException(file
+                    + " does not hold an unencrypted PKCS #8 key (BEGIN PRIVATE KEY). 'openssl pkey' converts one.");
         }
     }
 

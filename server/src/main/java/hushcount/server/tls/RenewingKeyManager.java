@@ -19,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Presents the newest sound pair of certificate and key that a node's TLS directory has held. */
+/** Presents the newest sound pair of certificate and key that two files have held. */
 final class RenewingKeyManager extends X509ExtendedKeyManager {
     private static final Logger LOG = LoggerFactory.getLogger(RenewingKeyManager.class);
-    private static final String KEY_TYPE = "EC";
 
-    private record Identity(List<X509Certificate> chain, PrivateKey key) {}
+    private record Identity(List<X509Certificate> chain, PrivateKey key) {
+        String type() {
+            return chain.getFirst().getPublicKey().getAlgorithm();
+        }
+    }
 
     private final Path certificateFile;
     private final Path keyFile;
@@ -32,9 +35,9 @@ final class RenewingKeyManager extends X509ExtendedKeyManager {
     private final List<Identity> identities = new ArrayList<>();
     private List<FileTime> seenVersion;
 
-    RenewingKeyManager(Path dir) throws IOException {
-        certificateFile = dir.resolve(TlsFiles.CERTIFICATE);
-        keyFile = dir.resolve(TlsFiles.KEY);
+    RenewingKeyManager(Path certificateFile, Path keyFile) throws IOException {
+        this.certificateFile = certificateFile;
+        this.keyFile = keyFile;
         seenVersion = version();
         identities.add(read());
     }
@@ -46,7 +49,8 @@ final class RenewingKeyManager extends X509ExtendedKeyManager {
     private Identity read() throws IOException {
         Identity identity = new Identity(TrustedCertificates.read(certificateFile), PemFiles.readKey(keyFile));
         try {
-            Signature signature = Signature.getInstance("SHA256withECDSA");
+            Signature signature =
+                    Signature.getInstance(identity.type().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA");
             signature.initSign(identity.key);
             byte[] signed = signature.sign();
             signature.initVerify(identity.chain.getFirst());
@@ -54,15 +58,13 @@ final class RenewingKeyManager extends X509ExtendedKeyManager {
                 throw new IOException(keyFile + " is not the key of " + certificateFile);
             }
         } catch (GeneralSecurityException e) {
-            throw new IOException(keyFile + " and " + certificateFile + " must hold an elliptic-curve key", e);
+            throw new IOException(
+                    keyFile + " and " + certificateFile + " must hold a matching RSA or elliptic-curve key", e);
         }
         return identity;
     }
 
     private synchronized @Nullable String newestAlias(String... keyTypes) {
-        if (!List.of(keyTypes).contains(KEY_TYPE)) {
-            return null;
-        }
         try {
             List<FileTime> version = version();
             if (!version.equals(seenVersion)) {
@@ -73,7 +75,7 @@ final class RenewingKeyManager extends X509ExtendedKeyManager {
         } catch (IOException | RuntimeException e) {
             LOG.warn("Keeping the certificate in use: {}", e.toString());
         }
-        return Integer.toString(identities.size() - 1);
+        return List.of(keyTypes).contains(identities.getLast().type()) ? Integer.toString(identities.size() - 1) : null;
     }
 
     @Override

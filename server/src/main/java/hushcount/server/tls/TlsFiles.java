@@ -2,9 +2,13 @@ package hushcount.server.tls;
 
 import hushcount.rpc.TrustedCertificates;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.SSLContext;
 
 /** A node's TLS directory: the authorities it trusts, its certificate and its key. */
@@ -12,6 +16,8 @@ public final class TlsFiles {
     public static final String AUTHORITY = "ca.pem";
     public static final String CERTIFICATE = "node.pem";
     public static final String KEY = "node.key";
+    private static final String HTTP_CERTIFICATE = "http.pem";
+    private static final String HTTP_KEY = "http.key";
 
     private TlsFiles() {}
 
@@ -20,7 +26,18 @@ public final class TlsFiles {
      * are in the directory at that time, so renewing them needs no restart. A change of authorities does.
      */
     public static SSLContext load(Path dir) throws IOException {
-        return TrustedCertificates.context(dir.resolve(AUTHORITY), new RenewingKeyManager(dir));
+        return TrustedCertificates.context(
+                dir.resolve(AUTHORITY), new RenewingKeyManager(dir.resolve(CERTIFICATE), dir.resolve(KEY)));
+    }
+
+    /** The same with the operator's own certificate, if the directory has one or its key. */
+    public static Optional<SSLContext> loadForHttp(Path dir) throws IOException {
+        Path certificate = dir.resolve(HTTP_CERTIFICATE);
+        Path key = dir.resolve(HTTP_KEY);
+        return Files.exists(certificate) || Files.exists(key)
+                ? Optional.of(
+                        TrustedCertificates.context(dir.resolve(AUTHORITY), new RenewingKeyManager(certificate, key)))
+                : Optional.empty();
     }
 
     /** The public half of ca.key. */
@@ -28,11 +45,14 @@ public final class TlsFiles {
         return TrustedCertificates.read(dir.resolve(AUTHORITY)).getFirst().getPublicKey();
     }
 
-    /** When the node's certificate stops working. */
+    /** When the first of the node's certificates stops working. */
     public static Instant expiry(Path dir) throws IOException {
-        return TrustedCertificates.read(dir.resolve(CERTIFICATE))
-                .getFirst()
-                .getNotAfter()
-                .toInstant();
+        Instant own = notAfter(dir.resolve(CERTIFICATE));
+        Path http = dir.resolve(HTTP_CERTIFICATE);
+        return Files.exists(http) ? Collections.min(List.of(own, notAfter(http))) : own;
+    }
+
+    private static Instant notAfter(Path certificate) throws IOException {
+        return TrustedCertificates.read(certificate).getFirst().getNotAfter().toInstant();
     }
 }

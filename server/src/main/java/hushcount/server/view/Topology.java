@@ -38,8 +38,8 @@ public record Topology(
         return new Topology(version + 1, roster, origin, ledgers, counters, changed);
     }
 
-    public Optional<Token> authenticate(String secret) {
-        return Token.find(tokens, secret);
+    public Optional<Token> authenticate(String secret, long nowMillis) {
+        return Token.find(tokens, secret, nowMillis);
     }
 
     /** The serial of the newest rescue that is listed; 0 if there is none. */

@@ -130,9 +130,10 @@ final class StagedNode implements AutoCloseable {
                 this::judge,
                 () -> 1,
                 registry);
-        producers = new ProducerPort(config, tls, ingest);
+        producers = new ProducerPort(config, address.host(), tls, ingest);
         api = new HttpApi(
                 config,
+                address.host(),
                 tls,
                 controller,
                 controller,

@@ -79,7 +79,7 @@ class DataFolderTest {
 
     private void assertStartIsRefused(Path onlyFile, String finding) throws IOException {
         byte[] before = Files.readAllBytes(onlyFile);
-        assertThatThrownBy(() -> Node.start(new NodeDirectory(root))).hasMessageContaining(finding);
+        assertThatThrownBy(() -> Node.start(new NodeDirectory(root), null)).hasMessageContaining(finding);
         assertThat(Directories.filesUnder(root)).containsExactly(onlyFile);
         assertThat(onlyFile).hasBinaryContent(before);
     }
