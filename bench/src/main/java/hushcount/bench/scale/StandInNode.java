@@ -110,7 +110,16 @@ final class StandInNode implements AutoCloseable {
         List<String> members = shard.placement().target();
         Seals seals = new Seals(next, Collections.nCopies(Math.max(0, over + 1 - next), new Seal(0, List.of())));
         return new LedgerCopy(
-                shard.id(), members.getFirst().equals(self), true, true, members, over, List.of(), seals, 0, null);
+                shard.id(),
+                members.getFirst().equals(self),
+                true,
+                !shard.isOnlyStoredBy(self),
+                members,
+                over,
+                List.of(),
+                seals,
+                0,
+                null);
     }
 
     private static CounterCopy counter(View view, int shard, int over) {

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ShuffleTest {
     private static final int NODES = 18;
     private static final int CELL = 6;
-    private static final int RATE = 40;
+    private static final int RATE = 2_000;
 
     private interface Steps {
         void run(ShuffleCluster cluster) throws IOException, InterruptedException;
@@ -39,6 +39,18 @@ class ShuffleTest {
             assertThat(cluster.mostPeers()).isEqualTo(peers);
             // A minute has 33 rounds, of which the seals take several deliveries. A credit and a delivery go each way.
             assertThat(cluster.messages() - before).isLessThan(peers * 4 * 42);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"18, 17", "6, 7"})
+    void fewRowsTakeFewDeliveriesAndAreNoLater(int cellSize, int peers) {
+        ShuffleCluster.run(new Shape(NODES, cellSize, 10), cluster -> {
+            cluster.runUntil(70);
+            double before = cluster.messages();
+            cluster.runUntil(130);
+            assertThat(cluster.lagSeconds(1)).isLessThan(0.15);
+            return assertThat(cluster.messages() - before).isLessThan(peers * 4 * 14);
         });
     }
 

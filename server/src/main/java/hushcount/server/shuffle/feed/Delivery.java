@@ -18,26 +18,33 @@ record Delivery(List<Item> items) {
 
     static final int BYTES = 8 << 20;
 
+    /** Less is hardly worth a message, and takes a counter microseconds when it comes with the seal. */
+    static final int FEW_BYTES = 4 << 10;
+
     private static final List<Reply.NoRows> NO_ROWS = List.of(Reply.NoRows.values());
     private static final int ROWS = NO_ROWS.size();
 
     /** @param ask its index in the credit */
     record Item(int ask, Reply reply) {}
 
+    int rowBytes() {
+        int bytes = 0;
+        for (Item item : items) {
+            bytes += item.reply() instanceof Rows rows ? rows.bytes() : 0;
+        }
+        return bytes;
+    }
+
     byte[] encode() {
         ByteWriter heads = new ByteWriter();
-        int bodyBytes = 0;
         for (Item item : items) {
             heads.writeVarint(item.ask());
             switch (item.reply()) {
                 case Reply.NoRows none -> heads.writeByte(NO_ROWS.indexOf(none));
-                case Rows rows -> {
-                    rows.writeHead(heads.writeByte(ROWS));
-                    bodyBytes += rows.bytes();
-                }
+                case Rows rows -> rows.writeHead(heads.writeByte(ROWS));
             }
         }
-        ByteWriter out = new ByteWriter(Integer.BYTES + heads.size() + bodyBytes);
+        ByteWriter out = new ByteWriter(Integer.BYTES + heads.size() + rowBytes());
         out.writeInt(heads.size()).writeRaw(heads.array(), 0, heads.size());
         for (Item item : items) {
             if (item.reply() instanceof Rows rows) {

@@ -28,8 +28,6 @@ import org.slf4j.LoggerFactory;
 public final class FeedServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FeedServer.class);
 
-    /** A receiver with this many chunks to get is not kept waiting, or they would leave the outbox's memory. */
-    private static final int BACKLOG_CHUNKS = 5;
     /** Nothing announces that a replica has loaded, or has lost its leader. */
     private static final int REVIEW_MILLIS = 250;
 
@@ -107,15 +105,31 @@ public final class FeedServer implements AutoCloseable {
         Source source = sources.get(from.shard());
         Cursor end = source == null ? null : source.outbox().end();
         if (source == null || end == null || end.mayLeadTo(from)) {
-            return ask.patient() ? null : News.URGENT;
+            return ask.patient() ? null : News.NO_ROWS;
         }
         if (end.equals(from)) {
-            return ask.patient() || source.leader().isPresent() ? null : News.URGENT;
+            return ask.patient() || source.leader().isPresent() ? null : News.NO_ROWS;
         }
-        if (end.seq() <= from.seq() || end.seq() - from.seq() >= BACKLOG_CHUNKS) {
-            return News.URGENT;
+        return isOnDisk(ask) ? News.BACKLOG : newsOfChunks(ask, source.outbox(), end);
+    }
+
+    private static News newsOfChunks(Ask ask, Outbox outbox, Cursor end) {
+        try {
+            long bytes = outbox.bytesAfter(ask.from(), ask.counterShards().length);
+            if (bytes < 0) {
+                return News.NO_ROWS;
+            }
+            if (bytes >= Delivery.STREAM_BYTES) {
+                return News.BACKLOG;
+            }
+            if (end.sealedMinute() > ask.from().sealedMinute()) {
+                return News.SEAL;
+            }
+            return bytes < Delivery.FEW_BYTES ? News.FEW_ROWS : News.ROWS;
+        } catch (IOException e) {
+            // The read will meet it too, and tell.
+            return News.NO_ROWS;
         }
-        return end.sealedMinute() > from.sealedMinute() ? News.SEAL : News.ROWS;
     }
 
     private boolean isOnDisk(Ask ask) {

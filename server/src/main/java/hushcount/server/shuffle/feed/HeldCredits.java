@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * while after the first has. Ledgers cut their chunks at the same moments, so a round usually takes one delivery.
  */
 final class HeldCredits {
-    /** Rows wait for a part of what is left of the minute, so that few are left for its end. */
+    /** Few rows wait for fixed points of the minute that lie so far apart, so that a relay gets them all together. */
+    static final int FEW_ROWS_MILLIS = 10_000;
+
+    /** Other rows wait for a part of what is left of the minute, so that few are left for its end. */
     private static final int ROWS_WAIT_DIVISOR = 4;
 
     private static final int LONGEST_ROWS_WAIT_MILLIS = 1_000;
@@ -26,10 +29,13 @@ final class HeldCredits {
 
     /** What a stream has for its receiver. */
     enum News {
+        FEW_ROWS,
         ROWS,
         SEAL,
-        /** A backlog, or a reason to ask elsewhere. */
-        URGENT
+        /** A reason to ask elsewhere. */
+        NO_ROWS,
+        /** More than a delivery takes, or than the outbox keeps in memory. */
+        BACKLOG
     }
 
     private final FeedThread thread;
@@ -71,26 +77,22 @@ final class HeldCredits {
     final class Held {
         final List<Ask> asks;
         private final CompletableFuture<Delivery> delivery;
-        private final boolean[] hasNews;
+        private final @Nullable News[] news;
         private int silent;
         private long dueAt;
 
         private Held(Credit credit, CompletableFuture<Delivery> delivery) {
             this.delivery = delivery;
             asks = credit.asks();
-            hasNews = new boolean[asks.size()];
+            news = new News[asks.size()];
             silent = asks.size();
             dueAt = thread.now() + credit.quietMillis();
         }
 
-        void note(int ask, News news) {
-            silent -= hasNews[ask] ? 0 : 1;
-            hasNews[ask] = true;
-            dueAt = Math.min(dueAt, thread.now() + (silent == 0 ? 0 : waitMillis(news)));
-        }
-
-        boolean hasNews(int ask) {
-            return hasNews[ask];
+        void note(int ask, News latest) {
+            silent += (isWorthSending(news[ask]) ? 1 : 0) - (isWorthSending(latest) ? 1 : 0);
+            news[ask] = latest;
+            dueAt = Math.min(dueAt, thread.now() + (silent == 0 ? 0 : waitMillis(latest)));
         }
 
         boolean isSpent() {
@@ -102,7 +104,7 @@ final class HeldCredits {
             try {
                 List<Delivery.Item> items = new ArrayList<>();
                 for (int ask = 0, bytes = 0; ask < asks.size() && bytes < Delivery.BYTES; ask++) {
-                    Reply reply = hasNews[ask] ? replies.to(ask) : null;
+                    Reply reply = news[ask] == null ? null : replies.to(ask);
                     if (reply != null) {
                         items.add(new Delivery.Item(ask, reply));
                         bytes += reply instanceof Rows rows ? rows.bytes() : 0;
@@ -115,11 +117,16 @@ final class HeldCredits {
             }
         }
 
-        private long waitMillis(News news) {
-            return switch (news) {
+        private static boolean isWorthSending(@Nullable News news) {
+            return news != null && news != News.FEW_ROWS;
+        }
+
+        private long waitMillis(News latest) {
+            return switch (latest) {
+                case FEW_ROWS -> (thread.untilMinuteEnds() + FEW_ROWS_MILLIS / 2) % FEW_ROWS_MILLIS;
                 case ROWS -> Math.min(thread.untilMinuteEnds() / ROWS_WAIT_DIVISOR, LONGEST_ROWS_WAIT_MILLIS);
-                case SEAL -> SEAL_WAIT_MILLIS + (long) SEAL_WAIT_MILLIS_PER_STREAM * asks.size();
-                case URGENT -> 0;
+                case SEAL, NO_ROWS -> SEAL_WAIT_MILLIS + (long) SEAL_WAIT_MILLIS_PER_STREAM * asks.size();
+                case BACKLOG -> 0;
             };
         }
     }

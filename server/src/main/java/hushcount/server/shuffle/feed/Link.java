@@ -18,7 +18,9 @@ final class Link {
     /** A little more than lies between two chunks, so a sender with rows never sends anything else. */
     private static final int SHORTEST_QUIET_MILLIS = 2_500;
 
-    private static final int LONGEST_QUIET_MILLIS = 10_000;
+    /** The same for a sender with few rows. Its loss is noticed later, and leaves little to make up. */
+    private static final int LONGEST_QUIET_MILLIS = HeldCredits.FEW_ROWS_MILLIS + SHORTEST_QUIET_MILLIS;
+
     private static final int GRACE_MILLIS = 1_000;
     private static final int SHORTEST_RETRY_MILLIS = 100;
     private static final int LONGEST_RETRY_MILLIS = 2_000;
@@ -137,7 +139,7 @@ final class Link {
         retryMillis = SHORTEST_RETRY_MILLIS;
         downAt = open == null ? FeedThread.NEVER : Math.max(now, open.dueAt()) + GRACE_MILLIS;
         if (newest) {
-            quietMillis = delivery.items().isEmpty() && up
+            quietMillis = delivery.rowBytes() < Delivery.FEW_BYTES && up
                     ? Math.min(2 * quietMillis, LONGEST_QUIET_MILLIS)
                     : SHORTEST_QUIET_MILLIS;
         }

@@ -6,7 +6,8 @@ import hushcount.server.peer.Peers;
 import hushcount.server.shuffle.feed.HeldCredits.Held;
 import hushcount.server.shuffle.feed.HeldCredits.News;
 import hushcount.server.shuffle.outbox.Cursor;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,7 +38,15 @@ final class Relay implements Sender, AutoCloseable {
     private record Waiter(Held held, int index) {}
 
     /** One stream from a source, for all who wait at its cursor. */
-    private record Fetch(Link link, Link.Stream stream, List<Waiter> waiters) {}
+    private record Fetch(Link link, Link.Stream stream, Deque<Waiter> waiters) {
+        /** Each new credit brings a new waiter, so the oldest have usually left. */
+        void add(Waiter waiter) {
+            while (!waiters.isEmpty() && waiters.getFirst().held().isSpent()) {
+                waiters.removeFirst();
+            }
+            waiters.add(waiter);
+        }
+    }
 
     Relay(Environment env, Peers peers, Sender ownOutboxes) {
         thread = new FeedThread(env, "ledger-relay", this::step);
@@ -76,7 +85,7 @@ final class Relay implements Sender, AutoCloseable {
             if (cached != null) {
                 tell(new Waiter(held, index), cached);
             } else if (ask.patient() || links.to(ask.source()).isUp()) {
-                fetchFor(ask).waiters().add(new Waiter(held, index));
+                fetchFor(ask).add(new Waiter(held, index));
             } else {
                 tell(new Waiter(held, index), Reply.NoRows.REFUSED);
             }
@@ -93,7 +102,7 @@ final class Relay implements Sender, AutoCloseable {
         int[] shards = cache.worthFetching(ask, fetched);
         Link.Stream stream = new Link.Stream(
                 new Ask(ask.source(), ask.from(), shards, ask.patient()), reply -> finish(wanted, reply));
-        Fetch fetch = new Fetch(links.to(ask.source()), stream, open == null ? new ArrayList<>() : open.waiters());
+        Fetch fetch = new Fetch(links.to(ask.source()), stream, open == null ? new ArrayDeque<>() : open.waiters());
         if (open != null) {
             open.link().remove(open.stream());
         }
@@ -119,7 +128,7 @@ final class Relay implements Sender, AutoCloseable {
 
     private void tell(Waiter waiter, Reply reply) {
         Cursor from = waiter.held().asks.get(waiter.index()).from();
-        News news = reply instanceof Rows rows ? (rows.seals(from) ? News.SEAL : News.ROWS) : News.URGENT;
+        News news = reply instanceof Rows rows ? (rows.seals(from) ? News.SEAL : News.ROWS) : News.NO_ROWS;
         Objects.requireNonNull(replies.get(waiter.held()))[waiter.index()] = reply;
         waiter.held().note(waiter.index(), news);
     }

@@ -71,6 +71,10 @@ public final class Chunk {
             return counterShard < checksums.length ? starts[counterShard + 1] - starts[counterShard] : 0;
         }
 
+        int counterShards() {
+            return checksums.length;
+        }
+
         int bodyBytes() {
             return starts[checksums.length];
         }

@@ -207,6 +207,21 @@ public final class Outbox implements AutoCloseable {
                 && !holder.getValue().isInMemory();
     }
 
+    /** About how many bytes follow a cursor for so many counter shards; -1 if no chunk does. It reads one header. */
+    public long bytesAfter(Cursor from, int counterShards) throws IOException {
+        Chain known = chain;
+        if (known.relationOf(from) != Relation.BEHIND) {
+            return -1;
+        }
+        ChunkSegment first = known.segmentOf(from.seq());
+        ChunkSegment.Stored chunk = first.read(from.seq());
+        long bytes = -chunk.bodyPosition();
+        for (ChunkSegment segment : known.segments().tailMap(first.firstSeq()).values()) {
+            bytes += segment.bytes();
+        }
+        return bytes * counterShards / chunk.header().counterShards();
+    }
+
     /** Gives the wanted slices of the chunks after a cursor. Stops after a seal, at the end, or at {@code enoughBytes}. */
     public Reading read(Cursor from, int[] counterShards, int enoughBytes) throws IOException {
         Chain known = chain;
