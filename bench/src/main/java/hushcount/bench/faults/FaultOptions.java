@@ -42,8 +42,8 @@ final class FaultOptions {
                             + " are checked on a sample of keys. A test clock then keeps step with the real one.")
     List<Pace.Stage> bulk = List.of();
 
-    @Option(names = "--bulk-listeners", converter = Amounts.Quantity.class, description = "They share it evenly.")
-    double bulkListeners = 1e6;
+    @Option(names = "--bulk-scale", description = "Its share of the listeners and tracks of the shape 'tidewell'.")
+    double bulkScale = 0.025;
 
     @Option(
             names = "--fault-log",

@@ -76,7 +76,7 @@ public final class FaultsBenchmark implements Callable<Integer> {
         try (BulkLoad bulk = new BulkLoad(
                 dir,
                 options.bulk,
-                options.bulkListeners,
+                options.bulkScale,
                 trial.clockAhead,
                 (due, answered) -> trial.bulkWaits.add(new Span(due, answered)))) {
             while (!bulk.awaitEnd(options.patience, PROGRESS_GAP)) {

@@ -1,5 +1,8 @@
 package hushcount.bench.fleet;
 
+import hushcount.generator.Quirks;
+import hushcount.generator.Shape;
+import hushcount.generator.Model;
 import hushcount.bench.Figures;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
@@ -23,12 +26,11 @@ import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 
 /**
- * A fleet's load from one process, for the fault checker. It keeps counts of a sample of keys and no record of single
+ * Tidewell's listeners at any rate, from one process, for the fault checker. It keeps counts of a sample of keys and no record of single
  * events, so it can be as heavy as the cluster bears.
  */
 public final class BulkLoad implements AutoCloseable {
-    /** Few enough for caps to refuse little, and enough for every lost entry to show in one count. */
-    private static final double HOT_SHARE = 0.01;
+    private static final Quirks ON_TIME = new Quirks(0, Quirks.USUAL.longestDelay(), 0, 0);
 
     /** Is told of each batch: when its first event was due, and when its last had a verdict. */
     public interface Waits {
@@ -46,16 +48,20 @@ public final class BulkLoad implements AutoCloseable {
     private final LoadDriver driver;
     private Score reported;
 
-    /** @param clockAhead how far the cluster's clock, which must run at the real pace, is ahead of this machine's */
-    public BulkLoad(Path dir, List<Pace.Stage> schedule, double listeners, Duration clockAhead, Waits waits)
+    /**
+     * @param scale the share of Tidewell's listeners and tracks
+     * @param clockAhead how far the cluster's clock, which must run at the real pace, is ahead of this machine's
+     */
+    public BulkLoad(Path dir, List<Pace.Stage> schedule, double scale, Duration clockAhead, Waits waits)
             throws IOException, InterruptedException {
         connection = CommandLine.populateCommand(new Connection(), "--dir", dir.toString());
         client = Clients.connect(connection, Share.ALL);
-        FleetLoad load = new FleetLoad(schedule, listeners, 0, HOT_SHARE);
+        Model model = new Model(Shape.TIDEWELL.scaled(scale), Instant.now().getEpochSecond());
         // Time enough to draw the sample.
         Instant begin = Instant.now().plusSeconds(3);
-        traffic = load.traffic(begin.plus(clockAhead));
-        span = load.span(begin.plus(clockAhead));
+        Instant start = begin.plus(clockAhead);
+        traffic = new Traffic(model, new Pace(schedule), ON_TIME, start.toEpochMilli());
+        span = Span.covering(start, start.plus(traffic.pace().length()));
         sample = new Sample(traffic);
         keeper = new Bookkeeper(sample, span);
         driver = LoadDriver.start(

@@ -40,15 +40,6 @@ final class FleetLoad {
     @Option(names = "--hot", description = "The share of events on one key.")
     private double hot = 0.3333;
 
-    FleetLoad() {}
-
-    FleetLoad(List<Pace.Stage> schedule, double listeners, double late, double hot) {
-        this.schedule = schedule;
-        this.listeners = listeners;
-        this.late = late;
-        this.hot = hot;
-    }
-
     /** The start is the seed too, so that runs on one cluster share no listener and no key. */
     Traffic traffic(Instant start) {
         return new Traffic(
