@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** The counter shards' part of a {@link Planner}'s round. With no consensus, a move ends when its new copy reports done. */
 record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool pool) {
-    private static final Throttle MOVES = new Throttle(8, 16);
+    private static final Throttle MOVES = new Throttle(8, 16, 2);
 
     /** Adds shards until there are so many. They count nothing until a day's plan has them, and move at no cost until then. */
     static ControllerState grow(ControllerState state, int counterShards) {

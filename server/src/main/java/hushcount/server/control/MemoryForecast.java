@@ -32,6 +32,11 @@ final class MemoryForecast {
                 > comingBytes.getOrDefault(node, 0L) + bytes;
     }
 
+    /** More than a fit: a node that fills as fast as the others would not soon have to pass the copy on. */
+    boolean fitsEasily(String node, long bytes) {
+        return fits(node, bytes + reported(node).map(NodeMemory::shareBytes).orElse(0L) / 16);
+    }
+
     /** Less than a fit: the node would not be nearly full at once. */
     boolean canSpare(String node, long bytes) {
         return afterTaking(node, bytes).filter(memory -> !memory.nearlyFull()).isPresent();

@@ -40,8 +40,9 @@ final class Mover {
      *
      * @param arrivals copies that it fetches
      * @param sources moving shards that it already holds, and so may have to send
+     * @param reliefs moves, in or out, beyond which none begins for the sake of memory. Nodes that fill are busy too.
      */
-    record Throttle(int arrivals, int sources) {}
+    record Throttle(int arrivals, int sources, int reliefs) {}
 
     private record Move(List<String> staying, String to) {}
 
@@ -54,6 +55,7 @@ final class Mover {
     private final int copies;
     private final Throttle throttle;
     private final Map<String, Integer> arrivals = new HashMap<>();
+    private final Map<String, Integer> departures = new HashMap<>();
     private final Map<String, Integer> sources = new HashMap<>();
 
     /**
@@ -90,6 +92,7 @@ final class Mover {
         if (!arriving.isEmpty()) {
             forecast.promise(arriving, cargo.neededBytes());
             placement.leaving().forEach(node -> forecast.release(node, cargo.bytes()));
+            placement.leaving().forEach(node -> departures.merge(node, 1, Integer::sum));
             arriving.forEach(node -> arrivals.merge(node, 1, Integer::sum));
             placement.members().stream().filter(nodeReports::up).forEach(node -> sources.merge(node, 1, Integer::sum));
         }
@@ -135,11 +138,13 @@ final class Mover {
                 .orElse(placement);
     }
 
-    /** Moves that member's copy to any node with room, even if the zones or the loads become less even. */
+    /** Moves that member's copy to any node with room to spare, even if the zones or the loads become less even. */
     Placement relieve(Placement placement, String from, Cargo cargo) {
         List<String> staying = without(placement.target(), from);
-        return isSteady(placement)
-                ? loads.best(staying, node -> !node.equals(from) && fits(node, cargo) && hasFreeTurn(node))
+        return isSteady(placement) && departures.getOrDefault(from, 0) < throttle.reliefs()
+                ? loads.best(staying, node -> !node.equals(from)
+                                && forecast.fitsEasily(node, cargo.neededBytes())
+                                && arrivals.getOrDefault(node, 0) < throttle.reliefs())
                         .map(node -> start(placement, new Move(staying, node), cargo))
                         .orElse(placement)
                 : placement;

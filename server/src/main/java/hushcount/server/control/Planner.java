@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * and forgets drained nodes. A shard is never moved and split at once.
  */
 final class Planner {
-    private static final Throttle LEDGER_MOVES = new Throttle(2, 3);
+    private static final Throttle LEDGER_MOVES = new Throttle(2, 3, 1);
 
     /** A shard splits when it owns more than this part of one node's even share of the listeners. */
     private static final double WIDEST_SHARE = 2.0 / 3;

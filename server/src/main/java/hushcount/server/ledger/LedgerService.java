@@ -221,8 +221,7 @@ public final class LedgerService implements AutoCloseable {
             if (orders != null) {
                 copy.reconciler.tend(
                         copy.shard,
-                        !clock.flows() || PlacementReconciler.isCalm(orders.timeMillis()),
-                        copy.proposer.isStrained() || !capacity.hasDisk());
+                        !clock.flows() || PlacementReconciler.isCalm(orders.timeMillis()));
             }
         }
         return UPKEEP_GAP;
@@ -264,6 +263,10 @@ public final class LedgerService implements AutoCloseable {
                 copy.proposer.standBy();
             } else {
                 restNanos = Math.min(restNanos, copy.proposer.lead(standing, orders));
+                // Here, since a slow disk holds up the upkeep.
+                if (copy.proposer.isStrained() || !capacity.hasDisk()) {
+                    copy.reconciler.seekRelief(copy.shard);
+                }
             }
         }
         return Duration.ofNanos(restNanos);

@@ -45,6 +45,26 @@ class FullMemoryTest {
     }
 
     @Test
+    void nothingMovesToNodesThatAreOnlyALittleLessFull() {
+        PaperCluster cluster = allAt(6, 11 * SHARD_BYTES);
+        cluster.settle();
+        cluster.ledgerLimits.put("n1", NEARLY_FULL);
+        cluster.report((_, _) -> List.of());
+        cluster.plan();
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).movingShards()).isZero();
+    }
+
+    @Test
+    void aNearlyFullNodeGivesUpFewCopiesAtATime() {
+        PaperCluster cluster = new PaperCluster(9, 3);
+        cluster.settle();
+        cluster.ledgerLimits.put("n1", NEARLY_FULL);
+        cluster.report((_, _) -> List.of());
+        cluster.plan();
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).movingShards()).isBetween(1, 3);
+    }
+
+    @Test
     void aNodeThatCanJustBearItsCopiesAgainMakesWayForAFullerOne() {
         PaperCluster cluster = new PaperCluster(3, 0);
         cluster.ledgerLimits.put("n1", 0L);

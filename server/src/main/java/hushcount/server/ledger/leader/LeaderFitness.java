@@ -14,20 +14,24 @@ import java.util.function.IntFunction;
 
 /** Tells other nodes whether this one could lead a shard well, and asks them the same. */
 public final class LeaderFitness {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
-    /** A replica that keeps up trails its own log by the entries in flight, and no more. */
+    /** A replica that keeps up trails the leader's log by the entries in flight, and no more. */
     private static final int MOST_UNAPPLIED = 6;
+    /** A node that was strained more recently relieves nobody, so nothing moves when all are overloaded. */
+    private static final Duration AT_EASE = Duration.ofSeconds(3);
 
     private final Clock clock;
     private final Peers peers;
     private final IntFunction<Optional<Replica>> replicas;
     private volatile long strainedNanos;
+    private volatile long relievedNanos;
 
     /** The function gives this node's replica of a shard. */
     public LeaderFitness(Clock clock, Peers peers, IntFunction<Optional<Replica>> replicas) {
         this.clock = clock;
         strainedNanos = clock.nanoTime() - Duration.ofDays(1).toNanos();
+        relievedNanos = strainedNanos;
         this.peers = peers;
         this.replicas = replicas;
         peers.register(PeerMethod.LEDGER_STAMINA, request -> CompletableFuture.completedFuture(answer(request)));
@@ -42,10 +46,15 @@ public final class LeaderFitness {
         strainedNanos = clock.nanoTime();
     }
 
-    /** Whether that node applies the shard's log as it comes, and has not been strained for so long. Never fails. */
-    CompletableFuture<Boolean> isFit(String node, int shard, Duration rest) {
+    /** Notes that this node gives a shard away for that reason. */
+    void relieved() {
+        relievedNanos = clock.nanoTime();
+    }
+
+    /** Whether that node is at ease, has applied nearly up to that entry, and has needed no relief for so long. Never fails. */
+    CompletableFuture<Boolean> isFit(String node, int shard, long lastIndex, Duration rest) {
         ByteWriter request =
-                new ByteWriter().writeByte(VERSION).writeVarint(shard).writeVarint(rest.toNanos());
+                new ByteWriter().writeByte(VERSION).writeVarint(shard).writeSignedVarint(lastIndex).writeVarint(rest.toNanos());
         return peers.call(Peers.Lane.CONTROL, node, PeerMethod.LEDGER_STAMINA, request.toByteArray(), TIMEOUT)
                 .thenApply(answer -> new ByteReader(answer).readBoolean())
                 .exceptionally(_ -> false);
@@ -54,12 +63,14 @@ public final class LeaderFitness {
     private byte[] answer(byte[] request) {
         ByteReader in = new ByteReader(request);
         in.expectVersion(VERSION, "a question about leading a ledger");
-        boolean keepsUp = replicas.apply(in.readVarint())
-                .map(Replica::status)
+        Optional<Replica> replica = replicas.apply(in.readVarint());
+        long lastIndex = in.readSignedVarint();
+        boolean keepsUp = replica.map(Replica::status)
                 .filter(status -> status.role() == ReplicaStatus.Role.FOLLOWER)
-                .filter(status -> status.lastIndex() - status.appliedIndex() <= MOST_UNAPPLIED)
+                .filter(status -> lastIndex - status.appliedIndex() <= MOST_UNAPPLIED)
                 .isPresent();
-        boolean rested = clock.nanoTime() - strainedNanos >= in.readVarlong();
+        long now = clock.nanoTime();
+        boolean rested = now - relievedNanos >= in.readVarlong() && now - strainedNanos >= AT_EASE.toNanos();
         return new ByteWriter().writeBoolean(keepsUp && rested).toByteArray();
     }
 }

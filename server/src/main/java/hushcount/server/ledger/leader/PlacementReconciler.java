@@ -1,5 +1,7 @@
 package hushcount.server.ledger.leader;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import hushcount.env.Clock;
 import hushcount.formats.Minutes;
 import hushcount.server.raft.Replica;
@@ -14,6 +16,8 @@ import java.util.concurrent.TimeUnit;
  * too slow. A slow follower holds nobody up, but a slow leader holds up every producer.
  */
 public final class PlacementReconciler {
+    private static final Logger LOG = LoggerFactory.getLogger(PlacementReconciler.class);
+
     // A hand-over that goes wrong costs an election, which must not fall on a seal.
     private static final long FIRST_CALM_MILLIS = 3_000;
     private static final long LAST_CALM_MILLIS = 52_000;
@@ -21,9 +25,11 @@ public final class PlacementReconciler {
     private static final long SHORTEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long LONGEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-    /** Before a node that was strained gets its shards back. */
+    private static final long ASKING_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Before a node that needed relief gets its shards back. */
     private static final Duration FULL_REST = Duration.ofMinutes(5);
-    /** Before it relieves another. When all are strained, nothing moves. */
+    /** Before it relieves another, so that two slow nodes do not pass a shard to and fro. */
     private static final Duration SHORT_REST = Duration.ofSeconds(20);
 
     private final Clock clock;
@@ -31,11 +37,12 @@ public final class PlacementReconciler {
     private final LeaderFitness fitness;
     private long gapNanos = SHORTEST_GAP_NANOS;
     private long lastTryNanos;
-    private int reliefTries;
+    private volatile long askedNanos;
 
     public PlacementReconciler(Clock clock, Replica replica, LeaderFitness fitness) {
         this.clock = clock;
         lastTryNanos = clock.nanoTime() - SHORTEST_GAP_NANOS;
+        askedNanos = lastTryNanos;
         this.replica = replica;
         this.fitness = fitness;
     }
@@ -46,32 +53,36 @@ public final class PlacementReconciler {
         return intoMinute >= FIRST_CALM_MILLIS && intoMinute <= LAST_CALM_MILLIS;
     }
 
-    /** A leader is strained if it has long given no prompt verdict, or has no room for events. */
-    public void tend(LedgerShard shard, boolean calm, boolean strained) {
-        if (strained) {
-            fitness.strained();
-        }
+    public void tend(LedgerShard shard, boolean calm) {
         List<String> target = shard.placement().target();
         // Only a leader that leaves has to hand over.
         if (calm || target.contains(fitness.self())) {
             replica.changeMembers(target);
         }
         ReplicaStatus status = replica.status();
-        if (!calm || !status.membersSettled() || !target.containsAll(status.members())) {
-            return;
-        }
-        List<String> others =
-                target.stream().filter(node -> !node.equals(fitness.self())).toList();
-        if (strained && !others.isEmpty()) {
-            offerLead(shard, others.get(Math.floorMod(reliefTries++, others.size())), SHORT_REST);
-        } else if (!target.getFirst().equals(fitness.self())) {
-            offerLead(shard, target.getFirst(), FULL_REST);
+        if (calm && status.membersSettled() && target.containsAll(status.members()) && !target.getFirst().equals(fitness.self())) {
+            offerLead(shard, target.getFirst(), FULL_REST, () -> {});
         }
     }
 
-    private void offerLead(LedgerShard shard, String node, Duration rest) {
-        var _ = fitness.isFit(node, shard.id(), rest).thenAccept(fit -> {
+    /** For a leader that gives no prompt verdicts, or has no room for events. It would hold up a seal too, so any time will do. */
+    public void seekRelief(LedgerShard shard) {
+        fitness.strained();
+        if (clock.nanoTime() - askedNanos >= ASKING_GAP_NANOS) {
+            askedNanos = clock.nanoTime();
+            shard.placement().target().stream()
+                    .filter(node -> !node.equals(fitness.self()) && !shard.isOnlyStoredBy(node))
+                    .forEach(node -> offerLead(shard, node, SHORT_REST, () -> {
+                        fitness.relieved();
+                        LOG.info("This node is too slow for ledger {}, and offers its lead to {}", shard.id(), node);
+                    }));
+        }
+    }
+
+    private void offerLead(LedgerShard shard, String node, Duration rest, Runnable whenTried) {
+        var _ = fitness.isFit(node, shard.id(), replica.status().lastIndex(), rest).thenAccept(fit -> {
             if (fit && mayTryHandOver()) {
+                whenTried.run();
                 replica.transferLeadership(node);
             }
         });

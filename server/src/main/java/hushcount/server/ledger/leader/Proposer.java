@@ -33,7 +33,7 @@ public final class Proposer {
 
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
-    private static final long STRAIN_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long STRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Ingest.Outcome BUSY = new Ingest.Busy();
 
     /**

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.leader;
 
+import hushcount.env.Clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
@@ -22,6 +23,21 @@ class PlacementReconcilerTest {
     private static final List<String> NODES = List.of("a", "b", "c");
     private static final LedgerShard SHARD = new LedgerShard(1, HashRange.ALL, Placement.on(NODES), 0, 0, null);
 
+    private static final class StandingClock implements Clock {
+        volatile long nanos;
+
+        @Override
+        public long nanoTime() {
+            return nanos;
+        }
+
+        @Override
+        public long currentTimeMillis() {
+            return 0;
+        }
+    }
+
+    private final StandingClock clock = new StandingClock();
     private final MemoryNetwork network = new MemoryNetwork();
     private final BlockingQueue<String> commands = new LinkedBlockingQueue<>();
     private final LeaderFitness a = node("a", 0);
@@ -30,22 +46,39 @@ class PlacementReconcilerTest {
 
     @Test
     void aStrainedLeaderHandsOverToAFollowerThatKeepsUpAndIsNotHandedBack() throws InterruptedException {
-        assertThat(c.isFit("a", 1, Duration.ofMinutes(5)).join()).isTrue();
-        PlacementReconciler reconciler = new PlacementReconciler(Environment.SYSTEM, replica(0), a);
-        reconciler.tend(SHARD, at(30_000), true);
-        reconciler.tend(SHARD, at(30_000), true);
+        assertThat(c.isFit("a", 1, 100, Duration.ofMinutes(5)).join()).isTrue();
+        new PlacementReconciler(Environment.SYSTEM, replica(0), a).seekRelief(SHARD);
         assertThat(commands.poll(30, TimeUnit.SECONDS)).isEqualTo("transferLeadership c");
-        assertThat(c.isFit("a", 1, Duration.ofMinutes(5)).join()).isFalse();
+        assertThat(c.isFit("a", 1, 100, Duration.ofMinutes(5)).join()).isFalse();
     }
 
     @Test
-    void membersChangeOnlyAwayFromTheMinutesEnd() {
+    void aFollowerWhoseSlowDiskKeepsItsLogShortIsNotFit() {
+        assertThat(c.isFit("a", 1, 120, Duration.ZERO).join()).isFalse();
+    }
+
+    @Test
+    void aNodeThatIsStrainedItselfRelievesNobodyUntilItIsAtEase() {
+        a.strained();
+        assertThat(c.isFit("a", 1, 100, Duration.ZERO).join()).isFalse();
+        clock.nanos += Duration.ofSeconds(4).toNanos();
+        assertThat(c.isFit("a", 1, 100, Duration.ofMinutes(5)).join()).isTrue();
+    }
+
+    @Test
+    void aLeaderLeavesOnlyAwayFromTheMinutesEnd() {
         LedgerShard moving = SHARD.with(new Placement(NODES, List.of("b", "c", "d")));
-        PlacementReconciler reconciler = new PlacementReconciler(Environment.SYSTEM, replica(0), b);
-        reconciler.tend(moving, at(58_000), false);
+        PlacementReconciler reconciler = new PlacementReconciler(Environment.SYSTEM, replica(0), a);
+        reconciler.tend(moving, at(58_000));
         assertThat(commands).isEmpty();
-        reconciler.tend(moving, at(70_000), false);
+        reconciler.tend(moving, at(70_000));
         assertThat(commands).containsExactly("changeMembers [b, c, d]");
+    }
+
+    @Test
+    void oneThatStaysChangesTheMembersAtAnyTime() {
+        new PlacementReconciler(Environment.SYSTEM, replica(0), b).tend(SHARD, at(58_000));
+        assertThat(commands).containsExactly("changeMembers [a, b, c]");
     }
 
     private static boolean at(long millis) {
@@ -53,7 +86,7 @@ class PlacementReconcilerTest {
     }
 
     private LeaderFitness node(String id, int unapplied) {
-        return new LeaderFitness(Environment.SYSTEM, network.join(id), _ -> Optional.of(replica(unapplied)));
+        return new LeaderFitness(clock, network.join(id), _ -> Optional.of(replica(unapplied)));
     }
 
     private Replica replica(int unapplied) {
