@@ -64,9 +64,10 @@ final class Readers {
         this.streamed = new ReleaseFeed(keys.whole(0), 1, keys, time, history);
     }
 
-    void start(Chores chores) {
+    /** A top or a download scans every key, of which a bulk load makes millions, so it then asks sparingly. */
+    void start(Chores chores, boolean sparingly) {
         chores.every(Duration.ofMillis(100), 60, this::readLatest);
-        chores.every(Duration.ofMillis(115), 80, this::readPublished);
+        chores.every(Duration.ofMillis(sparingly ? 1150 : 115), 80, this::readPublished);
         chores.every(Duration.ofMillis(250), 30, this::readAhead);
         chores.every(Duration.ofMillis(250), 1, () -> followStream(streamed, History.NO_MINUTE));
     }

@@ -96,7 +96,7 @@ final class Trial implements AutoCloseable {
         }
         watch.start(chores);
         senders.start(chores, watch);
-        readers.start(chores);
+        readers.start(chores, !options.bulk.isEmpty());
         chores.every(Duration.ofSeconds(2), 1, () -> nodes.status().ifPresent(this::noteSize));
         chores.every(Duration.ofSeconds(1), 5, () -> readPlan(today));
         chores.every(

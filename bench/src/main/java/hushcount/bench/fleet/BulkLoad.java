@@ -1,14 +1,14 @@
 package hushcount.bench.fleet;
 
-import hushcount.generator.Quirks;
-import hushcount.generator.Shape;
-import hushcount.generator.Model;
 import hushcount.bench.Figures;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.client.HushcountClient;
 import hushcount.generator.Event;
+import hushcount.generator.Model;
 import hushcount.generator.Pace;
+import hushcount.generator.Quirks;
+import hushcount.generator.Shape;
 import hushcount.generator.Traffic;
 import hushcount.generator.load.ClientSender;
 import hushcount.generator.load.LoadDriver;
@@ -21,6 +21,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
@@ -30,6 +32,9 @@ import picocli.CommandLine;
  * events, so it can be as heavy as the cluster bears.
  */
 public final class BulkLoad implements AutoCloseable {
+    /** A client has one batch in flight for each shard, so a lone one would limit the rate itself. */
+    private static final int PRODUCERS = 4;
+
     private static final Quirks ON_TIME = new Quirks(0, Quirks.USUAL.longestDelay(), 0, 0);
 
     /** Is told of each batch: when its first event was due, and when its last had a verdict. */
@@ -44,7 +49,7 @@ public final class BulkLoad implements AutoCloseable {
     private final Span span;
     private final Sample sample;
     private final Bookkeeper keeper;
-    private final HushcountClient client;
+    private final List<HushcountClient> clients = new ArrayList<>();
     private final LoadDriver driver;
     private Score reported;
 
@@ -55,7 +60,10 @@ public final class BulkLoad implements AutoCloseable {
     public BulkLoad(Path dir, List<Pace.Stage> schedule, double scale, Duration clockAhead, Waits waits)
             throws IOException, InterruptedException {
         connection = CommandLine.populateCommand(new Connection(), "--dir", dir.toString());
-        client = Clients.connect(connection, Share.ALL);
+        for (int producer = 0; producer < PRODUCERS; producer++) {
+            clients.add(Clients.connect(connection, Share.ALL.split(producer, PRODUCERS)));
+        }
+        Iterator<HushcountClient> unused = clients.iterator();
         Model model = new Model(Shape.TIDEWELL.scaled(scale), Instant.now().getEpochSecond());
         // Time enough to draw the sample.
         Instant begin = Instant.now().plusSeconds(3);
@@ -67,9 +75,9 @@ public final class BulkLoad implements AutoCloseable {
         driver = LoadDriver.start(
                 traffic,
                 Share.ALL,
-                LoadDriver.threadsFor(2 * traffic.pace().peakRate()),
+                PRODUCERS,
                 begin,
-                () -> timed(keeper.around(new ClientSender(client, traffic.model())), clockAhead, waits));
+                () -> timed(keeper.around(new ClientSender(unused.next(), traffic.model())), clockAhead, waits));
         reported = driver.score();
     }
 
@@ -109,7 +117,7 @@ public final class BulkLoad implements AutoCloseable {
     @Override
     public void close() {
         driver.close();
-        client.abort();
+        clients.forEach(HushcountClient::abort);
     }
 
     private static Sender timed(Sender sender, Duration clockAhead, Waits waits) {

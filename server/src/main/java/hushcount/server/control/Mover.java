@@ -142,9 +142,11 @@ final class Mover {
     Placement relieve(Placement placement, String from, Cargo cargo) {
         List<String> staying = without(placement.target(), from);
         return isSteady(placement) && departures.getOrDefault(from, 0) < throttle.reliefs()
-                ? loads.best(staying, node -> !node.equals(from)
-                                && forecast.fitsEasily(node, cargo.neededBytes())
-                                && arrivals.getOrDefault(node, 0) < throttle.reliefs())
+                ? loads.best(
+                                staying,
+                                node -> !node.equals(from)
+                                        && forecast.fitsEasily(node, cargo.neededBytes())
+                                        && arrivals.getOrDefault(node, 0) < throttle.reliefs())
                         .map(node -> start(placement, new Move(staying, node), cargo))
                         .orElse(placement)
                 : placement;

@@ -219,9 +219,7 @@ public final class LedgerService implements AutoCloseable {
             copy.checkRescue(view.progress().nextMinute());
             Proposer.Orders orders = ordersFor(copy);
             if (orders != null) {
-                copy.reconciler.tend(
-                        copy.shard,
-                        !clock.flows() || PlacementReconciler.isCalm(orders.timeMillis()));
+                copy.reconciler.tend(copy.shard, !clock.flows() || PlacementReconciler.isCalm(orders.timeMillis()));
             }
         }
         return UPKEEP_GAP;

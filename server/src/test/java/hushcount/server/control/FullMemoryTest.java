@@ -51,7 +51,8 @@ class FullMemoryTest {
         cluster.ledgerLimits.put("n1", NEARLY_FULL);
         cluster.report((_, _) -> List.of());
         cluster.plan();
-        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).movingShards()).isZero();
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).movingShards())
+                .isZero();
     }
 
     @Test
@@ -61,7 +62,8 @@ class FullMemoryTest {
         cluster.ledgerLimits.put("n1", NEARLY_FULL);
         cluster.report((_, _) -> List.of());
         cluster.plan();
-        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).movingShards()).isBetween(1, 3);
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).movingShards())
+                .isBetween(1, 3);
     }
 
     @Test

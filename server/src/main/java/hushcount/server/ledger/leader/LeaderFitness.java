@@ -53,8 +53,11 @@ public final class LeaderFitness {
 
     /** Whether that node is at ease, has applied nearly up to that entry, and has needed no relief for so long. Never fails. */
     CompletableFuture<Boolean> isFit(String node, int shard, long lastIndex, Duration rest) {
-        ByteWriter request =
-                new ByteWriter().writeByte(VERSION).writeVarint(shard).writeSignedVarint(lastIndex).writeVarint(rest.toNanos());
+        ByteWriter request = new ByteWriter()
+                .writeByte(VERSION)
+                .writeVarint(shard)
+                .writeSignedVarint(lastIndex)
+                .writeVarint(rest.toNanos());
         return peers.call(Peers.Lane.CONTROL, node, PeerMethod.LEDGER_STAMINA, request.toByteArray(), TIMEOUT)
                 .thenApply(answer -> new ByteReader(answer).readBoolean())
                 .exceptionally(_ -> false);

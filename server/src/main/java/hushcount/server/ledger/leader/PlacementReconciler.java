@@ -1,7 +1,5 @@
 package hushcount.server.ledger.leader;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import hushcount.env.Clock;
 import hushcount.formats.Minutes;
 import hushcount.server.raft.Replica;
@@ -10,6 +8,8 @@ import hushcount.server.view.LedgerShard;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * On a shard's leader, brings the members to where the placement wants them, and the leadership too, unless that node is
@@ -60,7 +60,10 @@ public final class PlacementReconciler {
             replica.changeMembers(target);
         }
         ReplicaStatus status = replica.status();
-        if (calm && status.membersSettled() && target.containsAll(status.members()) && !target.getFirst().equals(fitness.self())) {
+        if (calm
+                && status.membersSettled()
+                && target.containsAll(status.members())
+                && !target.getFirst().equals(fitness.self())) {
             offerLead(shard, target.getFirst(), FULL_REST, () -> {});
         }
     }
@@ -80,12 +83,13 @@ public final class PlacementReconciler {
     }
 
     private void offerLead(LedgerShard shard, String node, Duration rest, Runnable whenTried) {
-        var _ = fitness.isFit(node, shard.id(), replica.status().lastIndex(), rest).thenAccept(fit -> {
-            if (fit && mayTryHandOver()) {
-                whenTried.run();
-                replica.transferLeadership(node);
-            }
-        });
+        var _ = fitness.isFit(node, shard.id(), replica.status().lastIndex(), rest)
+                .thenAccept(fit -> {
+                    if (fit && mayTryHandOver()) {
+                        whenTried.run();
+                        replica.transferLeadership(node);
+                    }
+                });
     }
 
     /** Tries ever more rarely, so that a node that keeps losing the lead does not keep getting it. */

@@ -1,8 +1,8 @@
 package hushcount.server.ledger.leader;
 
-import hushcount.env.Clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Clock;
 import hushcount.env.Environment;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
