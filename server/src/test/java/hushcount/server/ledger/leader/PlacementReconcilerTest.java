@@ -61,7 +61,7 @@ class PlacementReconcilerTest {
     void aNodeThatIsStrainedItselfRelievesNobodyUntilItIsAtEase() {
         a.strained();
         assertThat(c.isFit("a", 1, 100, Duration.ZERO).join()).isFalse();
-        clock.nanos += Duration.ofSeconds(4).toNanos();
+        clock.nanos = Duration.ofSeconds(4).toNanos();
         assertThat(c.isFit("a", 1, 100, Duration.ofMinutes(5)).join()).isTrue();
     }
 
