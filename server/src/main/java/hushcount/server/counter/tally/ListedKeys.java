@@ -1,5 +1,8 @@
 package hushcount.server.counter.tally;
 
+import java.util.function.Consumer;
+import hushcount.privacy.Estimator;
+
 import hushcount.privacy.ExactCounts;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.counter.file.DayLog;
@@ -74,12 +77,12 @@ public final class ListedKeys {
     /** By row. */
     public ExactCounts countsAt(int minute) {
         long[] counts = countsBeforeSpanOf(minute);
-        raise(counts, byOrdinal, history.runsAround(minute), minute);
-        history.newestThrough(minute).ifPresent(newest -> {
-            for (long sought : byOrdinal) {
-                newest.points((int) (sought >>> Integer.SIZE), (_, count, _) -> counts[(int) sought] = count);
-            }
-        });
+        if (Estimator.anchor(minute) == minute) {
+            // Estimates read these minutes again for half an hour or more.
+            fillIn(counts, minute, keys -> raiseWithinSpan(counts, keys, minute));
+        } else {
+            raiseWithinSpan(counts, byOrdinal, minute);
+        }
         long[] byRow = new long[counts.length];
         for (int seniority = 0; seniority < counts.length; seniority++) {
             byRow[rowsBySeniority[seniority]] = counts[seniority];
@@ -87,19 +90,34 @@ public final class ListedKeys {
         return new ExactCounts(byRow);
     }
 
-    /** By seniority. Only keys that no earlier read has covered are sought. */
+    /** By seniority. */
     private long[] countsBeforeSpanOf(int minute) {
-        var name = new SpanTotals.Name(shard, history.plan().fingerprint(), keyIndex, minute / DayLog.LONG_SPAN);
+        long[] counts = new long[size()];
+        int before = minute / DayLog.LONG_SPAN * DayLog.LONG_SPAN - 1;
+        fillIn(counts, before, keys -> raise(counts, keys, history.runsBefore(minute), minute));
+        return counts;
+    }
+
+    /** Takes the counts at a minute from earlier reads. Only keys that none has covered are sought. */
+    private void fillIn(long[] counts, int minute, Consumer<long[]> seek) {
+        var name = new SpanTotals.Name(shard, history.plan().fingerprint(), keyIndex, minute);
         long[] known = totals.get(name);
-        long[] counts = Arrays.copyOf(known, size());
+        System.arraycopy(known, 0, counts, 0, Math.min(known.length, size()));
         if (known.length < size()) {
-            long[] newcomers = Arrays.stream(byOrdinal)
+            seek.accept(Arrays.stream(byOrdinal)
                     .filter(sought -> (int) sought >= known.length)
-                    .toArray();
-            raise(counts, newcomers, history.runsBefore(minute), minute);
+                    .toArray());
             totals.put(name, counts.clone());
         }
-        return counts;
+    }
+
+    private void raiseWithinSpan(long[] counts, long[] keys, int minute) {
+        raise(counts, keys, history.runsAround(minute), minute);
+        history.newestThrough(minute).ifPresent(newest -> {
+            for (long sought : keys) {
+                newest.points((int) (sought >>> Integer.SIZE), (_, count, _) -> counts[(int) sought] = count);
+            }
+        });
     }
 
     private static void raise(long[] counts, long[] keys, List<Section> runs, int minute) {

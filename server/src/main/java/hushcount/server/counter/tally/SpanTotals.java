@@ -3,7 +3,7 @@ package hushcount.server.counter.tally;
 import java.util.LinkedHashMap;
 
 /**
- * The exact counts of listed keys at the start of the long spans that were read last, so that a release late in the day
+ * The exact counts of listed keys at the ends of long spans and at the anchor minutes that were read last, so that a release late in the day
  * need not go through the whole day's points. What it holds follows from the listings and from what analysts asked.
  */
 public final class SpanTotals {
@@ -14,7 +14,7 @@ public final class SpanTotals {
     private long bytes;
 
     /** The plan's fingerprint stands for the day. */
-    record Name(int shard, long fingerprint, int keyIndex, int span) {}
+    record Name(int shard, long fingerprint, int keyIndex, int minute) {}
 
     /** Of the keys that were listed first; perhaps of none. Not to be changed. */
     synchronized long[] get(Name name) {
