@@ -19,6 +19,9 @@ record Rhythm(Belief earlyShare, double halfwayNoise, double laterExcess) {
     /** A lean this many standard deviations from 0 is followed. Following smaller ones adds more noise than it removes bias. */
     private static final double SURPRISE = 3;
 
+    /** Plays come about this many at a time, so by chance alone a key's halves differ more than single events would. */
+    private static final double RUN = 2;
+
     /** With less than this in either half, a key's lean cannot be told from the group's. */
     private static final double LEAST_SHARE = 0.05;
 
@@ -46,7 +49,7 @@ record Rhythm(Belief earlyShare, double halfwayNoise, double laterExcess) {
         double expected = share * counted;
         double ofExpected = Math.clamp((double) halfway / expected, 0, 1 / share);
         Belief measured = new Belief(
-                1 - ofExpected, halfwayNoise / square(expected) + square(ofExpected / share) * earlyShare.variance());
+                1 - ofExpected, halfwayNoise / square(expected) + RUN * (1 - share) / expected + square(ofExpected / share) * earlyShare.variance());
         double lean = new Belief(0, 0).given(measured, SURPRISE).mean();
         return new Timing(
                 lean * laterExcess, Math.max(0, measured.mean()), Math.max(0, -measured.mean()) * share / (1 - share));
