@@ -87,6 +87,11 @@ public final class Model {
         return catalogue.rank(track, region);
     }
 
+    /** The listener's region, without making its day. */
+    public int regionOf(int listener) {
+        return audience.regionOf(listener);
+    }
+
     /** Events a second in a UTC hour, over all regions. */
     double rateAt(int utcHour) {
         return Arrays.stream(audience.sessionRates(utcHour)).sum() * sessionLengths.mean() / 86_400;

@@ -49,7 +49,10 @@ record Rhythm(Belief earlyShare, double halfwayNoise, double laterExcess) {
         double expected = share * counted;
         double ofExpected = Math.clamp((double) halfway / expected, 0, 1 / share);
         Belief measured = new Belief(
-                1 - ofExpected, halfwayNoise / square(expected) + RUN * (1 - share) / expected + square(ofExpected / share) * earlyShare.variance());
+                1 - ofExpected,
+                halfwayNoise / square(expected)
+                        + RUN * (1 - share) / expected
+                        + square(ofExpected / share) * earlyShare.variance());
         double lean = new Belief(0, 0).given(measured, SURPRISE).mean();
         return new Timing(
                 lean * laterExcess, Math.max(0, measured.mean()), Math.max(0, -measured.mean()) * share / (1 - share));

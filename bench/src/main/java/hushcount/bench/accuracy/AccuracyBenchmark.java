@@ -18,8 +18,8 @@ public final class AccuracyBenchmark implements Runnable {
             description = "Decides the days and the noise. The settings were chosen on seed 1 of albums.")
     private long seed = 2;
 
-    @Option(names = "--sample", description = "Events from which each heavy day is projected.")
-    private int sampleEvents = 60_000_000;
+    @Option(names = "--region-events", description = "The most events that are simulated of one region of a heavy day.")
+    private double regionEvents = 2e9;
 
     @Override
     public void run() {
@@ -31,12 +31,12 @@ public final class AccuracyBenchmark implements Runnable {
         System.err.println("3/5 the albums day");
         figures.put("albums_day", new DayComparison(Shape.ALBUMS.withListeners(listeners), seed).addTo(new Figures()));
         System.err.println("4/5 the full-rate day");
-        HeavyDay fullRate = HeavyDay.of(Shape.FULL_RATE, seed, sampleEvents);
+        HeavyDay fullRate = HeavyDay.of(Shape.FULL_RATE, seed, regionEvents);
         figures.put("full_rate_useful_share", fullRate.second().usefulShare())
                 .put("full_rate_first_day_useful_share", fullRate.first().usefulShare())
                 .put("full_rate", fullRate.figures());
         System.err.println("5/5 Tidewell's day");
-        figures.put("tidewell", HeavyDay.of(Shape.TIDEWELL, seed, sampleEvents).figures());
+        figures.put("tidewell", HeavyDay.of(Shape.TIDEWELL, seed, regionEvents).figures());
         figures.print();
     }
 }

@@ -2,19 +2,22 @@ package hushcount.bench.accuracy;
 
 import hushcount.bench.Figures;
 import hushcount.cli.plan.Forecast;
+import hushcount.cli.plan.RegionByRegion;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
 import hushcount.privacy.Parameters;
 import java.util.List;
 
-/** A day of a hundred billion events at the default settings, projected from a sample of its listeners. */
+/** A day of a hundred billion events at the default settings, measured region by region. */
 record HeavyDay(Forecast first, Forecast second, Forecast third) {
-    static HeavyDay of(Shape shape, long seed, int sampleEvents) {
+    private static final int EVENTS_FOR_CAPS = 60_000_000;
+
+    static HeavyDay of(Shape shape, long seed, double regionEvents) {
         Model model = new Model(shape, seed);
-        Parameters second = Forecast.dayAfter(model, sampleEvents, Parameters.DEFAULT);
-        Parameters third = Forecast.dayAfter(model.onDay(1), sampleEvents, second);
+        Parameters second = Forecast.dayAfter(model, EVENTS_FOR_CAPS, Parameters.DEFAULT);
+        Parameters third = Forecast.dayAfter(model.onDay(1), EVENTS_FOR_CAPS, second);
         List<Forecast> days =
-                Forecast.projected(model.onDay(2), sampleEvents, List.of(Parameters.DEFAULT, second, third));
+                RegionByRegion.measure(model.onDay(2), regionEvents, List.of(Parameters.DEFAULT, second, third), seed);
         return new HeavyDay(days.get(0), days.get(1), days.get(2));
     }
 

@@ -37,13 +37,6 @@ public record Forecast(
         return trials.stream().map(trial -> of(simulation, trial)).toList();
     }
 
-    /** Forecasts a day that is too large to simulate whole, from about so many of its events, as {@code plan} does. */
-    public static List<Forecast> projected(Model model, int sampleEvents, List<Parameters> settings) {
-        return Projection.of(Audience.generated(model, sampleEvents), settings).stream()
-                .map(Outlook::forecast)
-                .toList();
-    }
-
     /** The settings of the day after the model's, from about so many of its events. */
     public static Parameters dayAfter(Model model, int sampleEvents, Parameters today) {
         Audience audience = Audience.generated(model, sampleEvents);
@@ -59,13 +52,19 @@ public record Forecast(
     }
 
     static Forecast of(Simulation simulation, Trial trial, UsefulShare estimates, UsefulShare counts, long listed) {
-        long[] raw = simulation.raw();
-        long[] counted = simulation.counted(simulation.indexOf(trial));
+        Parameters parameters = trial.plan().calibration().parameters();
+        return of(
+                parameters, simulation.raw(), simulation.counted(simulation.indexOf(trial)), estimates, counts, listed);
+    }
+
+    /** From the running totals of all raw and all counted events. */
+    static Forecast of(
+            Parameters parameters, long[] raw, long[] counted, UsefulShare estimates, UsefulShare counts, long listed) {
         return new Forecast(
-                trial.plan().calibration().parameters(),
-                estimates.of(simulation),
+                parameters,
+                estimates.of(raw),
                 estimates.rightShare(),
-                counts.of(simulation),
+                counts.of(raw),
                 listed,
                 capped(raw, counted, 0, MINUTES),
                 IntStream.range(0, 24)

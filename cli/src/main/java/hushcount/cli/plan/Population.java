@@ -1,7 +1,10 @@
 package hushcount.cli.plan;
 
 import hushcount.privacy.Parameters;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** One day's listeners, which several threads can read, each more than once. */
 public interface Population {
@@ -37,6 +40,23 @@ public interface Population {
             events += diary.size();
         }
         return events * stride;
+    }
+
+    /** Shows each listener's diary, with its repeats found, to one of several threads, and returns the threads' states. */
+    default <S> List<S> forEachDiary(Supplier<S> newState, BiConsumer<S, Diary> visit) {
+        record Reading<S>(S state, Reader reader, Diary diary) {}
+        return Workers.run(
+                        listeners(),
+                        256,
+                        () -> new Reading<>(newState.get(), reader(), new Diary()),
+                        (reading, listener) -> {
+                            reading.diary.load(reading.reader, listener);
+                            reading.diary.findRepeats();
+                            visit.accept(reading.state, reading.diary);
+                        })
+                .stream()
+                .map(Reading::state)
+                .toList();
     }
 
     /** Reads listeners. */

@@ -22,7 +22,8 @@ import java.util.stream.IntStream;
 public final class Releases {
     private final Trial trial;
     private final TallySource tallySource;
-    private final Simulation simulation;
+    private final int groups;
+    private final double scale;
     private final int bounding;
     private final int keyIndex;
     private final Calibration calibration;
@@ -46,10 +47,20 @@ public final class Releases {
     }
 
     Releases(Simulation simulation, Trial trial, TallySource tallySource) {
-        this.simulation = simulation;
+        this(trial, simulation.indexOf(trial), simulation.groups(), simulation.scale(), tallySource);
+    }
+
+    /** For keys of one group whose exact counts the caller has kept itself. */
+    Releases(Trial trial, double scale) {
+        this(trial, -1, 1, scale, trial::tally);
+    }
+
+    private Releases(Trial trial, int bounding, int groups, double scale, TallySource tallySource) {
+        this.groups = groups;
+        this.scale = scale;
         this.trial = trial;
         this.tallySource = tallySource;
-        bounding = simulation.indexOf(trial);
+        this.bounding = bounding;
         keyIndex = trial.keyIndex();
         calibration = trial.plan().calibration();
         publisher = new Publisher(trial.plan());
@@ -106,10 +117,14 @@ public final class Releases {
 
     /** By minute from {@code first} on, the estimates of the key last published; its counts if there are none. */
     public long[] estimates(KeyDay key, int first) {
+        return estimates(key.group(), first);
+    }
+
+    long[] estimates(int group, int first) {
         if (!calibration.parameters().estimation().enabled()) {
             return counts;
         }
-        Estimator estimator = estimatorOf(key);
+        Estimator estimator = estimatorFor(group);
         for (int minute = first; minute < MINUTES; minute++) {
             estimates[minute] = total(estimator, minute).value();
         }
@@ -118,12 +133,12 @@ public final class Releases {
 
     /** The estimate of the running total of the key last published. */
     public Estimate total(KeyDay key, int minute) {
-        return total(estimatorOf(key), minute);
+        return total(estimatorFor(key.group()), minute);
     }
 
     /** The estimate of its change. */
     public Estimate change(KeyDay key, int since, int minute) {
-        return estimatorOf(key).change(since, minute, counts[since], counts[minute]);
+        return estimatorFor(key.group()).change(since, minute, counts[since], counts[minute]);
     }
 
     private Estimate total(Estimator estimator, int minute) {
@@ -131,19 +146,17 @@ public final class Releases {
                 minute, Waypoints.of(minute, at -> at < readableFrom ? null : counts[at]), counts[minute]);
     }
 
-    private Estimator estimatorOf(KeyDay key) {
+    private Estimator estimatorFor(int groupOfKey) {
         Parameters parameters = calibration.parameters();
-        return estimatorOf(
-                parameters.estimation().groups(parameters.keys().get(keyIndex)) ? key.group() : simulation.groups());
+        return estimatorOf(parameters.estimation().groups(parameters.keys().get(keyIndex)) ? groupOfKey : groups);
     }
 
     private Estimator estimatorOf(int group) {
         Estimator estimator = estimators.get(group);
         if (estimator == null) {
-            estimator = group == simulation.groups()
+            estimator = group == groups
                     ? new Estimator(calibration, keyIndex, tallies(0, group, List.of()), activity())
-                    : estimatorOf(simulation.groups())
-                            .ofGroup(tallies(group, group + 1, List.of(Integer.toString(group))));
+                    : estimatorOf(groups).ofGroup(tallies(group, group + 1, List.of(Integer.toString(group))));
             estimators.put(group, estimator);
         }
         return estimator;
@@ -152,14 +165,13 @@ public final class Releases {
     private Estimator.Published tallies(int firstGroup, int endGroup, List<String> name) {
         return published(
                 Tallies.keys(calibration.parameters(), keyIndex, name),
-                tier -> tallySource.tally(firstGroup, endGroup, tier, simulation.scale()));
+                tier -> tallySource.tally(firstGroup, endGroup, tier, scale));
     }
 
     private Estimator.Published activity() {
         List<Integer> levels = HeavyListening.levels(calibration.parameters());
         return published(
-                HeavyListening.keys(calibration.parameters()),
-                position -> trial.activity(levels.get(position), simulation.scale()));
+                HeavyListening.keys(calibration.parameters()), position -> trial.activity(levels.get(position), scale));
     }
 
     private Estimator.Published published(List<byte[]> keys, IntFunction<long[]> exact) {

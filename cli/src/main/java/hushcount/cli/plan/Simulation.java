@@ -41,7 +41,7 @@ public final class Simulation {
         this.scale = scale;
         this.boundings = boundings;
         sample = new KeySample(population, heavy);
-        List<Pass> passes = Workers.run(population.listeners(), 256, Pass::new, Pass::add);
+        List<Pass> passes = population.forEachDiary(Pass::new, Pass::add);
         totals = new long[boundings.size() + 1][population.groups() * MINUTES];
         for (Pass pass : passes) {
             for (int row = 0; row < totals.length; row++) {
@@ -127,8 +127,6 @@ public final class Simulation {
 
     /** One thread's share of the listeners. */
     private final class Pass {
-        private final Population.Reader reader = population.reader();
-        private final Diary diary = new Diary();
         private final int[][] totals = new int[boundings.size() + 1][population.groups() * MINUTES];
         private final LongStream.Builder[] followed = new LongStream.Builder[PARTITIONS];
         private int[] cells = {};
@@ -140,9 +138,7 @@ public final class Simulation {
             Arrays.setAll(followed, _ -> LongStream.builder());
         }
 
-        void add(int listener) {
-            diary.load(reader, listener);
-            diary.findRepeats();
+        void add(Diary diary) {
             int size = diary.size();
             if (size > cells.length) {
                 cells = new int[2 * size];

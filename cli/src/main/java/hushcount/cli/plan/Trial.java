@@ -109,13 +109,8 @@ public final class Trial implements Bounding {
      */
     public static Parameters dayAfter(Parameters today, Population population, double scale, long seed) {
         Trial trial = new Trial(today, population, seed);
-        record Reading(Population.Reader reader, Diary diary) {}
-        Workers.run(
-                population.listeners(), 256, () -> new Reading(population.reader(), new Diary()), (state, listener) -> {
-                    state.diary.load(state.reader, listener);
-                    state.diary.findRepeats();
-                    trial.bound(state.diary, new int[state.diary.size()], new boolean[state.diary.size()]);
-                });
+        population.forEachDiary(
+                () -> trial, (_, diary) -> trial.bound(diary, new int[diary.size()], new boolean[diary.size()]));
         return trial.dayAfter(scale);
     }
 

@@ -40,7 +40,10 @@ public final class UsefulShare {
 
     /** The mean over the minutes by which there has been an event. */
     public double of(Simulation simulation) {
-        long[] raw = simulation.raw();
+        return of(simulation.raw());
+    }
+
+    double of(long[] raw) {
         double sum = 0;
         int minutes = 0;
         for (int minute = 0; minute < MINUTES; minute++) {

@@ -1,8 +1,6 @@
 package hushcount.server.counter.tally;
 
-import java.util.function.Consumer;
 import hushcount.privacy.Estimator;
-
 import hushcount.privacy.ExactCounts;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.counter.file.DayLog;
@@ -14,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
