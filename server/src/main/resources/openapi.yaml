@@ -207,6 +207,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/minute"
         - $ref: "#/components/parameters/n"
+        - $ref: "#/components/parameters/group_by"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/search"
         - $ref: "#/components/parameters/fields"
@@ -221,12 +222,42 @@ paths:
         - $ref: "#/components/parameters/minute"
         - {name: since, in: query, required: true, schema: {$ref: "#/components/schemas/Since"}, example: "2026-03-06T04:00:00Z"}
         - $ref: "#/components/parameters/n"
+        - $ref: "#/components/parameters/group_by"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/search"
         - $ref: "#/components/parameters/fields"
         - $ref: "#/components/parameters/format"
       responses:
         "200": {$ref: "#/components/responses/Rows"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/catalogue:
+    get:
+      summary: What the stored catalogue holds (role analyst)
+      responses:
+        "200": {$ref: "#/components/responses/Catalogue"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      summary: Replace the catalogue (role operator)
+      parameters:
+        - {name: field, in: query, description: The key field that it describes. By default the first., schema: {type: string}}
+        - {name: names, in: query, description: "For the field or a column, its name in the body, as in track=isrc.", style: form, explode: true, schema: {type: object, additionalProperties: {type: string}}}
+      requestBody:
+        description: Records with the field and any of title, artist, album, label and released. A track has one for each artist.
+        required: true
+        content:
+          text/csv: {}
+          application/x-ndjson: {}
+          application/json:
+            schema: {type: [array, object]}
+            example: {track: hit, title: Paper Lanterns, artist: Low Tide, released: "2026-03-06"}
+      responses:
+        "200": {$ref: "#/components/responses/Catalogue"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/catalogue/remove:
+    post:
+      summary: Remove the catalogue (role operator)
+      responses:
+        "200": {$ref: "#/components/responses/Catalogue"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/privacy:
     get:
@@ -384,12 +415,13 @@ components:
     to: {name: to, in: query, description: "A time in the last minute, or latest.", schema: {type: string}, example: latest}
     n: {name: n, in: query, description: "An answer has at most 10,000 rows.", schema: {type: integer, minimum: 1, default: 10}, example: 5}
     key: {name: key, in: query, description: "The fields of a rollup, with commas between.", schema: {type: string}, example: "track,region"}
-    search: {name: search, in: query, description: "Text that some field must contain, in any case.", schema: {type: string}, example: hit}
+    group_by: {name: group_by, in: query, description: "Key fields or the catalogue's columns, with commas between. The rows are then sums of listed keys.", schema: {type: string}}
+    search: {name: search, in: query, description: "Text that some field, title, artist, album or label must contain, in any case.", schema: {type: string}, example: hit}
     format: {name: format, in: query, schema: {enum: [json, ndjson, csv, parquet]}}
     fields:
       name: fields
       in: query
-      description: A value for each field of a key in a look-up, and for any of them in a listing.
+      description: A value for each field of a key in a look-up, and for any of them in a listing. The catalogue's columns filter a listing, and in place of the track they make a look-up the sum of their tracks.
       style: form
       explode: true
       schema: {type: object, additionalProperties: {type: string}}
@@ -409,6 +441,19 @@ components:
               status: {type: integer}
               detail: {type: string}
               results: {description: Of a request with events to send again., type: array, items: {$ref: "#/components/schemas/Result"}}
+    Catalogue:
+      description: It has no rows if there is none.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [field, columns, rows, stored]
+            additionalProperties: false
+            properties:
+              field: {type: [string, "null"]}
+              columns: {type: array, items: {enum: [title, artist, album, label, released]}}
+              rows: {type: integer}
+              stored: {type: [string, "null"], format: date-time}
     Rows:
       description: Rows. Only JSON has the members beside them.
       content:
@@ -455,7 +500,7 @@ components:
       description: The key's fields, and its published count. Numbers are null only for unlisted keys under lookups = "listed".
       type: object
       required: [count, stddev, low, high]
-      additionalProperties: {type: string}
+      additionalProperties: {description: "A field or label, or one of the catalogue's columns, which is left out where it says nothing.", type: string}
       properties:
         minute: {$ref: "#/components/schemas/Time"}
         count: {description: It may be negative., type: [integer, "null"]}
@@ -480,7 +525,7 @@ components:
         missing_minutes: {description: "How many minutes of the period asked for have no release, and so are not in the change.", type: integer}
         listed: {type: boolean}
         keys: {description: How many counts a sum or group adds up., type: integer}
-    GroupBy: {description: "Key fields, or labels that each key carries. The rows are then the groups.", type: array, maxItems: 8, items: {type: string}}
+    GroupBy: {description: "Key fields, the catalogue's columns, or labels that each key carries. The rows are then the groups.", type: array, maxItems: 8, items: {type: string}}
     Keys: {type: array, maxItems: 250000, items: {type: object, additionalProperties: {$ref: "#/components/schemas/Text"}}}
     Mover:
       description: A key's fields or a group's labels, and its events in two periods. They are estimates if both periods have them.

@@ -25,13 +25,13 @@ final class Backup {
 
     static Backup take(Cluster cluster) throws InterruptedException {
         Backup backup = new Backup();
-        DayBackups.Catalogue catalogue = cluster.insist(
+        DayBackups.Contents contents = cluster.insist(
                 "the closed days",
-                () -> cluster.any().ask(api -> api.services().backups.catalogue()));
-        backup.export(cluster, Objects.requireNonNull(catalogue.controller()));
-        for (LocalDate day : catalogue.days()) {
+                () -> cluster.any().ask(api -> api.services().backups.contents()));
+        backup.export(cluster, Objects.requireNonNull(contents.controller()));
+        for (LocalDate day : contents.days()) {
             backup.export(cluster, day + ".plan");
-            for (int shard = 0; shard < catalogue.counterShardsOf(day); shard++) {
+            for (int shard = 0; shard < contents.counterShardsOf(day); shard++) {
                 backup.export(cluster, day + "." + shard);
             }
         }

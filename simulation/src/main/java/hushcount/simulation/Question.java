@@ -2,6 +2,7 @@ package hushcount.simulation;
 
 import hushcount.formats.Json;
 import hushcount.formats.output.RowFormat;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.Cadence;
 import hushcount.server.read.KeyListBody;
@@ -65,16 +66,17 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
         int first = Math.max(release.firstOfDay(), release.view().schedule().firstMinute());
         Period period = Period.ofLength(PERIOD_MINUTES, release);
         return switch (kind) {
-            case LOOK_UP -> new LookUps(api.env(), counters).one(release, period, key);
-            case CATALOGUE -> new LookUps(api.env(), counters).many(release, null, catalogue(fields, Map.of()));
+            case LOOK_UP -> new LookUps(api.env(), counters, Catalogue.EMPTY).one(release, period, key);
+            case CATALOGUE ->
+                new LookUps(api.env(), counters, Catalogue.EMPTY).many(release, null, catalogue(fields, Map.of()));
             case SUM ->
-                new LookUps(api.env(), counters)
+                new LookUps(api.env(), counters, Catalogue.EMPTY)
                         .many(release, period, catalogue(fields, Map.of("group_by", fields.subList(1, fields.size()))));
             case SERIES ->
-                new LookUps(api.env(), counters)
+                new LookUps(api.env(), counters, Catalogue.EMPTY)
                         .series(Timeline.stepping(release.view(), Math.max(first, minute - 20), minute, 1), key);
             case PERIODS ->
-                new LookUps(api.env(), counters)
+                new LookUps(api.env(), counters, Catalogue.EMPTY)
                         .series(
                                 Timeline.per(
                                         release.view(),
@@ -82,16 +84,16 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
                                         minute,
                                         new Cadence(1, Cadence.Unit.MINUTES)),
                                 key);
-            case DOWNLOAD -> new Listings(api.env(), counters).all(release, all, false);
+            case DOWNLOAD -> new Listings(api.env(), counters, Catalogue.EMPTY).all(release, all, false);
             case SEARCH ->
-                new Listings(api.env(), counters)
+                new Listings(api.env(), counters, Catalogue.EMPTY)
                         .all(
                                 release,
                                 new Selection(
                                         Set.copyOf(fields), keyIndex == 0 ? Map.of("region", region) : Map.of(), "t"),
                                 true);
-            case TOP -> new Listings(api.env(), counters).top(release, all, 3);
-            case RISERS -> new Listings(api.env(), counters).risers(release, period, all, 3);
+            case TOP -> new Listings(api.env(), counters, Catalogue.EMPTY).top(release, all, 3);
+            case RISERS -> new Listings(api.env(), counters, Catalogue.EMPTY).risers(release, period, all, 3);
         };
     }
 

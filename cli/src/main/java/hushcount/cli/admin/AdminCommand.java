@@ -31,7 +31,7 @@ import tools.jackson.databind.JsonNode;
         name = "admin",
         header = "Change the cluster's nodes, tokens and settings.",
         description = "Needs an operator token. Every change is recorded in the audit log.",
-        subcommands = {TokenCommand.class, ConfigCommand.class})
+        subcommands = {TokenCommand.class, ConfigCommand.class, CatalogueCommand.class})
 public final class AdminCommand {
     private static final String NEEDS_DIR = " Needs --dir, which holds the key that signs certificates.";
     private static final String BACKUPS = "The folder of backups.";

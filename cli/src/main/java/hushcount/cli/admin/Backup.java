@@ -18,31 +18,44 @@ record Backup(BackupFolder backups, Api api) {
 
     /** With no day chosen, takes every closed day. Days that are here already are left alone. */
     void run(List<LocalDate> chosen) throws IOException {
-        DayBackups.Catalogue catalogue = backups.catalogue(api);
-        PrivateFiles.write(backups.label(), catalogue.cluster() + "\n");
+        DayBackups.Contents contents = backups.contents(api);
+        PrivateFiles.write(backups.label(), contents.cluster() + "\n");
         Parts parts = new Parts("backed up");
-        String controller = catalogue.controller();
+        String controller = contents.controller();
         // First, so that it is never older than a day here.
         if (controller == null) {
             System.err.println("The cluster is halted, so its settings and tokens are not backed up: they may be old.");
         } else {
-            parts.attempt(controller, () -> downloadController(controller));
+            parts.attempt(controller, () -> download(controller, DayBackups.CONTROLLER_SUFFIX));
         }
-        List<LocalDate> days = (chosen.isEmpty() ? catalogue.days() : chosen)
+        String catalogue = contents.catalogue();
+        if (catalogue != null && !Files.exists(backups.root().resolve(catalogue))) {
+            parts.attempt(catalogue, () -> replaceCatalogue(catalogue));
+        }
+        List<LocalDate> days = (chosen.isEmpty() ? contents.days() : chosen)
                 .stream().filter(day -> !Files.exists(backups.folder(day))).toList();
         for (LocalDate day : days) {
-            parts.attempt(day, () -> download(day, catalogue.counterShardsOf(day)));
+            parts.attempt(day, () -> download(day, contents.counterShardsOf(day)));
         }
         parts.requireAll();
         if (days.isEmpty()) {
             System.out.println(
-                    catalogue.days().isEmpty() ? "No day is closed yet." : backups.root() + " is up to date.");
+                    contents.days().isEmpty() ? "No day is closed yet." : backups.root() + " is up to date.");
         }
     }
 
-    private void downloadController(String file) throws IOException {
-        if (!file.matches("[-T\\d]+\\" + DayBackups.CONTROLLER_SUFFIX)) {
-            throw new Failure("that is not the name of a controller's file");
+    /** Only the newest is ever restored, and each may be large. */
+    private void replaceCatalogue(String file) throws IOException {
+        download(file, DayBackups.CATALOGUE_SUFFIX);
+        for (Path older :
+                backups.files(DayBackups.CATALOGUE_SUFFIX).stream().skip(1).toList()) {
+            Files.delete(older);
+        }
+    }
+
+    private void download(String file, String suffix) throws IOException {
+        if (!file.matches("[-T\\d]+\\" + suffix)) {
+            throw new Failure("that is not the name of a backup's file");
         }
         Path draft = backups.root().resolve(file + DRAFT);
         try {

@@ -15,19 +15,19 @@ import java.util.stream.Stream;
 
 /**
  * A folder of backups: {@code cluster} names their cluster, each day has a folder that appears only when whole, and the
- * controller's files lie beside them.
+ * files of the controller and the catalogue lie beside them.
  */
 record BackupFolder(Path root) {
     static final String PATH = "/v1/backups";
 
     /** What the cluster has to back up. Fails if this folder is another cluster's. */
-    DayBackups.Catalogue catalogue(Api api) throws IOException {
-        var catalogue = Json.MAPPER.treeToValue(api.read(PATH).require(), DayBackups.Catalogue.class);
-        if (Files.exists(label()) && !Files.readString(label()).strip().equals(catalogue.cluster())) {
+    DayBackups.Contents contents(Api api) throws IOException {
+        var contents = Json.MAPPER.treeToValue(api.read(PATH).require(), DayBackups.Contents.class);
+        if (Files.exists(label()) && !Files.readString(label()).strip().equals(contents.cluster())) {
             throw new Failure(
-                    root + " holds backups of another cluster than " + catalogue.cluster() + ", which answered");
+                    root + " holds backups of another cluster than " + contents.cluster() + ", which answered");
         }
-        return catalogue;
+        return contents;
     }
 
     Path label() {
@@ -44,9 +44,9 @@ record BackupFolder(Path root) {
                 .toList();
     }
 
-    /** The newest first. */
-    List<Path> controllerFiles() throws IOException {
-        return names().filter(name -> name.matches("\\d.*") && name.endsWith(DayBackups.CONTROLLER_SUFFIX))
+    /** Those beside the days, the newest first. */
+    List<Path> files(String suffix) throws IOException {
+        return names().filter(name -> name.matches("\\d.*") && name.endsWith(suffix))
                 .map(root::resolve)
                 .toList()
                 .reversed();

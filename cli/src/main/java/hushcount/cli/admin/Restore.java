@@ -32,9 +32,9 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
 
     /** With no day chosen, takes every day that is here. */
     void run(List<LocalDate> chosen) throws IOException {
-        DayBackups.Catalogue catalogue = backups.catalogue(api);
+        DayBackups.Contents contents = backups.contents(api);
         List<LocalDate> days = chosen.isEmpty() ? backups.days() : chosen;
-        List<Path> controllerFiles = backups.controllerFiles();
+        List<Path> controllerFiles = backups.files(DayBackups.CONTROLLER_SUFFIX);
         if (days.isEmpty() && controllerFiles.isEmpty()) {
             throw new Failure(backups.root() + " holds no backup. Give the folder that 'admin backup' was given.");
         }
@@ -44,8 +44,11 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
         for (Path file : controllerFiles) {
             parts.attempt(String.valueOf(file.getFileName()), () -> merged.add(merge(file, true)));
         }
+        for (Path file : backups.files(DayBackups.CATALOGUE_SUFFIX)) {
+            parts.attempt(String.valueOf(file.getFileName()), () -> upload(file, Map.of()));
+        }
         for (LocalDate day : days) {
-            parts.attempt(day, () -> upload(day, catalogue.counterShardsOf(day)));
+            parts.attempt(day, () -> upload(day, contents.counterShardsOf(day)));
         }
         finish(merged);
         parts.requireAll();
@@ -84,7 +87,7 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
     private void upload(LocalDate day, int fewestShards) throws IOException {
         upload(filesOf(day, fewestShards).getFirst(), Map.of());
         // Only the cluster can read from the plan how many shards the day has.
-        List<Path> files = filesOf(day, backups.catalogue(api).counterShardsOf(day));
+        List<Path> files = filesOf(day, backups.contents(api).counterShardsOf(day));
         for (Path file : files.subList(1, files.size())) {
             upload(file, Map.of());
         }

@@ -9,6 +9,7 @@ import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
             "Examples:",
             "  hushcount get track=trk:77 region=US",
             "  hushcount get track=trk:77 region=US --day 2026-03-06 --step 1h",
+            "  hushcount get 'artist=The Lanterns' region=US --group-by album",
             "  hushcount get --catalogue tracks.csv --key track --group-by album",
             "  hushcount get --catalogue tracks.csv --key track --since 7d --against 7d"
         },
@@ -43,7 +45,8 @@ public final class GetCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "FIELD=VALUE",
             arity = "0..*",
-            description = "Every field of the key, or of a rollup. With --catalogue, those that all of its keys share.")
+            description =
+                    "Every field of the key, or of a rollup. A stored artist, album or label in place of the track sums its tracks. With --catalogue, those that all of its keys share.")
     List<String> key = List.of();
 
     @Option(names = "--minute", paramLabel = "MINUTE", description = MINUTE)
@@ -95,9 +98,20 @@ public final class GetCommand implements Callable<Integer> {
     @Nullable
     String per;
 
-    @ArgGroup(exclusive = false, heading = "%nTo read many keys at once:%n")
+    @Option(
+            names = "--group-by",
+            paramLabel = "COLUMNS",
+            split = ",",
+            hideParamSyntax = true,
+            description = "A sum for each value of these columns of the stored catalogue or the file, such as album.")
+    List<String> groupBy = new ArrayList<>();
+
+    @Option(names = "--sum", description = "Only the sum over all of the keys.")
+    boolean sumOnly;
+
+    @ArgGroup(exclusive = false, heading = "%nTo read the keys of a file:%n")
     @Nullable
-    Catalogue catalogue;
+    KeyFile file;
 
     @Mixin
     Display display = new Display();
@@ -112,7 +126,10 @@ public final class GetCommand implements Callable<Integer> {
             throw new Failure(
                     "--minute and --since ask for one row, and --day, --from, --to, --step and --per for many: choose one");
         }
-        if (catalogue == null && key.isEmpty()) {
+        if (sumOnly && !groupBy.isEmpty()) {
+            throw new Failure("choose --sum or --group-by");
+        }
+        if (file == null && key.isEmpty()) {
             throw new Failure("name a key, such as track=trk:77 region=US, or give --catalogue");
         }
         if (against != null && since == null) {
@@ -120,7 +137,7 @@ public final class GetCommand implements Callable<Integer> {
         }
         Api api = connection.api(Role.ANALYST);
         String path = series ? "/v1/series" : against != null ? "/v1/movers" : "/v1/counts";
-        if (catalogue != null || against != null) {
+        if (file != null || against != null || sumOnly || !groupBy.isEmpty()) {
             display.print(api, path, body(api, series));
             return 0;
         }
@@ -135,14 +152,18 @@ public final class GetCommand implements Callable<Integer> {
     private ObjectNode body(Api api, boolean series) throws IOException {
         Instant release = releaseOfKeys(api);
         Map<String, String> fields = Question.about(key).parameters();
-        ObjectNode body = catalogue != null
-                ? catalogue.request(api, fields, release)
-                : Json.MAPPER.valueToTree(Map.of("keys", List.of(fields)));
+        ObjectNode body = Json.MAPPER.createObjectNode();
+        body.set(
+                "keys",
+                file != null ? file.keys(api, fields, groupBy, release) : Json.MAPPER.valueToTree(List.of(fields)));
+        if (sumOnly || !groupBy.isEmpty()) {
+            groupBy.forEach(body.putArray("group_by")::add);
+        }
         options().forEach(body::put);
         return series ? body : body.put("minute", release.toString());
     }
 
-    /** The release whose keys a catalogue is read for. A series may end in the future. */
+    /** The release whose keys a file is read for. A series may end in the future. */
     private Instant releaseOfKeys(Api api) {
         if (minute != null && !minute.equals("latest")) {
             return new Times.Through().convert(minute);

@@ -10,7 +10,7 @@ final class KeyChoice {
     @Parameters(
             paramLabel = "FIELD=VALUE",
             arity = "0..*",
-            description = "Only keys with these values, such as region=US.")
+            description = "Only keys with these values, such as region=US, or label=Harbour from the stored catalogue.")
     List<String> filters = List.of();
 
     @Option(
@@ -20,7 +20,10 @@ final class KeyChoice {
     @Nullable
     String key;
 
-    @Option(names = "--search", paramLabel = "TEXT", description = "Only keys with a field that contains this.")
+    @Option(
+            names = "--search",
+            paramLabel = "TEXT",
+            description = "Only keys with a field, title, artist, album or label that contains this.")
     @Nullable
     String search;
 

@@ -12,16 +12,23 @@ import tools.jackson.databind.node.ObjectNode;
 /** An answer's rows, made narrow enough for a terminal, and what a reader must know about them. */
 record TerminalRows(List<JsonNode> rows) {
     private static final List<String> COVERAGE = List.of("change_since", "missing_minutes");
+    /** Answers end with the catalogue's columns, and a reader looks for them first. */
+    private static final List<String> NAMES = List.of("title", "artist");
+
     private static final List<String> ABOUT_COUNT = List.of("stddev", "low", "high");
     private static final List<String> ABOUT_ESTIMATE =
             List.of("estimate_low", "estimate_high", "refused_percent", "saturated");
 
     Table table() {
         boolean gaps = hasGaps();
+        List<String> names = NAMES.stream()
+                .filter(name -> rows.stream().anyMatch(row -> row.has(name)))
+                .toList();
         ArrayNode narrow = Json.MAPPER.createArrayNode();
         for (JsonNode row : rows) {
             ObjectNode shown = narrow.addObject();
             String prefix = prefixOf(row);
+            names.forEach(name -> shown.put(name, ""));
             row.forEachEntry((name, value) -> {
                 if (name.equals(prefix + "estimate_low")) {
                     shown.put(prefix + "estimate_range", range(row, prefix));

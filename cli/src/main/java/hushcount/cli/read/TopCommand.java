@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
             "",
             "Examples:",
             "  hushcount top region=US -n 20",
+            "  hushcount top region=US --group-by artist",
             "  hushcount top --key track --since 2026-03-06T05:00:00Z"
         },
         sortOptions = false)
@@ -39,6 +40,14 @@ public final class TopCommand implements Callable<Integer> {
     @Nullable
     String since;
 
+    @Option(
+            names = "--group-by",
+            paramLabel = "COLUMNS",
+            description =
+                    "Rank sums of listed keys, for each value of these fields or of the stored catalogue's columns.")
+    @Nullable
+    String groupBy;
+
     @Mixin
     KeyChoice keys = new KeyChoice();
 
@@ -50,7 +59,11 @@ public final class TopCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Question question = keys.question().with("n", n).with("minute", minute).with("since", since);
+        Question question = keys.question()
+                .with("n", n)
+                .with("minute", minute)
+                .with("since", since)
+                .with("group_by", groupBy);
         display.print(connection.api(Role.ANALYST), since == null ? "/v1/top" : "/v1/risers", question);
         return 0;
     }

@@ -1,5 +1,6 @@
 package hushcount.cli.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,10 +11,16 @@ import hushcount.client.HushcountClient;
 import hushcount.fixtures.Eventually;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -38,6 +45,7 @@ class KnownKeysIT {
 
     private final Tally tally = new Tally();
     private LocalCluster cluster;
+    private Cli cli;
     private long usualThreshold;
 
     @BeforeAll
@@ -47,6 +55,8 @@ class KnownKeysIT {
                 .testClock(EVE)
                 .javaOptions(LocalCluster.QUICK_START)
                 .start();
+        cli = Cli.in(work);
+        storeCatalogue(work.resolve("catalogue.csv.gz"));
         JsonNode privacy = analyst().read("/v1/privacy").require();
         assertThat(privacy.required("known_keys").asBoolean()).isFalse();
         int large = (int) (privacy.required("max_threshold").asLong()
@@ -71,10 +81,31 @@ class KnownKeysIT {
         try (HushcountClient client = cluster.client().connect()) {
             tally.send(client, crowds("old", "US", small, MIDNIGHT));
             tally.send(client, crowds("old", "DE", small, MIDNIGHT));
+            tally.send(client, crowds("new", "DE", small * 2 / 3, MIDNIGHT));
             tally.send(client, crowds("unknown", "US", small, MIDNIGHT));
         }
         cluster.setClock(FIRST_TEST.plus(ofMinutes(1)));
         cluster.awaitPublished(FIRST_TEST);
+    }
+
+    private void storeCatalogue(Path file) throws IOException {
+        try (Writer out = new OutputStreamWriter(new GZIPOutputStream(Files.newOutputStream(file)), UTF_8)) {
+            out.write("ISRC,Title,Artist,Release date\n");
+            for (int i = 0; i < TRACKS; i++) {
+                out.write("old%1$d,Évergreen %1$d,Ada,1999\nnew%1$d,Début %1$d,Bo,2026-03-07\n".formatted(i));
+            }
+            out.write("old0,Évergreen 0,Bo,1999\n");
+        }
+        assertThat(run(
+                        "admin",
+                        "catalogue",
+                        "store",
+                        file,
+                        "--field",
+                        "track=isrc",
+                        "--field",
+                        "released=release_date"))
+                .contains("81 records of track, with title, artist, released");
     }
 
     @AfterAll
@@ -92,6 +123,29 @@ class KnownKeysIT {
     }
 
     @Test
+    @Order(1)
+    void theCataloguesNewReleasesAreListedSoonerStill() {
+        assertThat(listedEarly(analyst())).anyMatch(key -> key.matches("new.* DE"));
+    }
+
+    @Test
+    @Order(1)
+    void commandsShowTheCatalogueAndGroupByIt() {
+        String eve = "--minute=2026-03-06T22:55:00Z";
+        assertThat(run("top", eve, "--search", "vergreen 0")).containsPattern("Évergreen 0 +Ada; Bo +old0 +US");
+        assertThat(run("top", eve, "--group-by", "artist", "region=US", "--format", "csv")
+                        .lines()
+                        .skip(1))
+                .satisfiesExactly(
+                        line -> assertThat(line).startsWith("Ada,").endsWith("," + TRACKS),
+                        line -> assertThat(line).startsWith("Bo,").endsWith(",1"));
+        assertThat(run("get", "artist=Bo", "region=US", "--format", "json")).contains("\"keys\":" + (TRACKS + 1));
+        assertThat(run("get", "artist=Bo", "region=US", "--group-by", "released", "--format", "csv")
+                        .lines())
+                .hasSize(3);
+    }
+
+    @Test
     @Order(2)
     void theNodeThatLostItsDiskGivesTheSameRelease() {
         String path = "/v1/releases/" + FIRST_TEST + "/counts";
@@ -101,6 +155,12 @@ class KnownKeysIT {
         cluster.awaitPublished(FIRST_TEST.plus(ofMinutes(32)));
         assertThat(cluster.api(cluster.nodes().get(1), Role.ANALYST).read(path).text())
                 .isEqualTo(release);
+    }
+
+    private String run(Object... words) {
+        return cli.run(Stream.concat(Stream.of(words), Stream.of("--dir", cluster.directory()))
+                        .toArray())
+                .ok();
     }
 
     private List<String> listedEarly(Api analyst) {

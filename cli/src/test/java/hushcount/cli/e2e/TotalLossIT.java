@@ -41,6 +41,8 @@ class TotalLossIT {
             drill.playMinute();
             Path tighter = Files.writeString(work.resolve("tighter.toml"), Drill.NOISY.replace("20", "10"));
             drill.run("admin", "config", "apply", tighter).ok();
+            Path titles = Files.writeString(work.resolve("titles.csv"), "track,title\nunplayed,Silence\n");
+            drill.run("admin", "catalogue", "store", titles).ok();
             String successor = drill.run("admin", "token", "create", "successor", "--role", "operator")
                     .ok()
                     .strip();
@@ -67,6 +69,15 @@ class TotalLossIT {
             assertThat(drill.run("admin", "restore", backups).ok()).contains("withheld", "had been revoked");
 
             drill.run("status").failsWith("revoked");
+            assertThat(drill.api(Role.ANALYST)
+                            .read("/v1/counts?minute=" + START + "&track=unplayed&region=US")
+                            .text())
+                    .contains("Silence");
+            operator.run("admin", "catalogue", "remove", "--dir", dir).ok();
+            operator.run("admin", "restore", backups, "--dir", dir).ok();
+            assertThat(operator.run("admin", "catalogue", "show", "--dir", dir).ok())
+                    .as("an old backup undoes nothing")
+                    .contains("no catalogue");
             drill.assertUnchanged(START, START);
             drill.assertTakesNoEvents();
             assertThat(operator.run("admin", "audit", "--dir", dir).ok()).contains("revoke-token operator");

@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class BadInputException extends IOException {
     private static final long serialVersionUID = 1;
 
-    BadInputException(String message) {
+    public BadInputException(String message) {
         super(message);
     }
 }

@@ -5,10 +5,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The names of a CSV file's columns, and which of them holds each of a layout's sources. */
 final class CsvHeader {
+    /** The column of an optional source that the file lacks. */
+    static final int ABSENT = -1;
+
     static final String SEPARATORS = ",;\t|";
 
     private static final Pattern ANY_SEPARATOR = Pattern.compile("[" + SEPARATORS + "]");
@@ -28,7 +32,9 @@ final class CsvHeader {
             int[] columns = IntStream.range(0, names.size())
                     .filter(i -> fits.test(names.get(i)))
                     .toArray();
-            if (columns.length != 1) {
+            if (columns.length == 0 && layout.isOptional(source)) {
+                columns = new int[] {ABSENT};
+            } else if (columns.length != 1) {
                 String fault = columns.length == 0 ? "no column" : "more than one column";
                 String advice = columns.length == 0 && namedSources(names, layout) == 0
                         ? ". The header must come first, with no title or comment above it"
@@ -38,7 +44,10 @@ final class CsvHeader {
                                 line,
                                 fault,
                                 wanted,
-                                String.join(", ", layout.sources()),
+                                IntStream.range(0, columnOfSource.length)
+                                        .filter(other -> !layout.isOptional(other))
+                                        .mapToObj(layout.sources()::get)
+                                        .collect(Collectors.joining(", ")),
                                 Excerpts.ofNames(names),
                                 advice,
                                 columns.length == 0 ? layout.adviceIfMissing(source) : ""));

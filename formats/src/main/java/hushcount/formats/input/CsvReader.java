@@ -214,6 +214,9 @@ final class CsvReader implements EventReader {
             row.cutToFirstLine();
         } else {
             for (int source = 0; source < layout.sources().size(); source++) {
+                if (columns.columnOf(source) == CsvHeader.ABSENT) {
+                    continue;
+                }
                 Value value = event.open(source);
                 row.copy(columns.columnOf(source), value);
                 if (layout.listsKeys() && columns.isOfCounts()) {
@@ -236,7 +239,7 @@ final class CsvReader implements EventReader {
         if (!EventRules.isWellFormed(value.bytes, 0, value.length)) {
             return "is not valid UTF-8; save the file as CSV UTF-8";
         }
-        if (event.isTime(source) || (layout.listsKeys() && columns.isOfCounts())) {
+        if (event.isTime(source) || layout.isOptional(source) || (layout.listsKeys() && columns.isOfCounts())) {
             return null;
         }
         boolean quoted = row.isQuoted(columns.columnOf(source));

@@ -1,6 +1,7 @@
 package hushcount.formats.input;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ public final class EventLayout {
     private final List<String> sources = new ArrayList<>();
     private final int sourcesOfParts;
     private final TimeFormat timeFormat;
+    private final BitSet optional = new BitSet();
     /** For each of an event's parts, the sources that may hold it, in the order that they are tried. */
     final int[][] choices;
 
@@ -61,11 +63,20 @@ public final class EventLayout {
                 conditions.stream().map(Condition::name).mapToInt(this::source).toArray();
     }
 
-    /** For records that are not events, such as a list of keys. Only {@link ParsedEvent#field} is read. */
-    public static EventLayout ofFieldsOnly(List<String> fields, Map<String, String> renamed) {
+    /**
+     * For records that are not events, such as a list of keys. Only {@link ParsedEvent#field} is read.
+     *
+     * @param optional those of the fields that are free text, and empty where a record lacks them
+     */
+    public static EventLayout ofFields(List<String> fields, List<String> optional, Map<String, String> renamed) {
         Map<String, List<String>> names = new HashMap<>();
         renamed.forEach((field, name) -> names.put(field, List.of(name)));
-        return new EventLayout(List.of(), fields, names, List.of(), TimeFormat.RFC_3339);
+        EventLayout layout = new EventLayout(List.of(), fields, names, List.of(), TimeFormat.RFC_3339);
+        optional.forEach(field -> layout.optional.set(layout.sources(field, names)[0]));
+        fields.stream()
+                .filter(field -> !optional.contains(field))
+                .forEach(field -> layout.optional.clear(layout.sources(field, names)[0]));
+        return layout;
     }
 
     /** The layout that the HTTP interface takes: fields under their own names, and RFC 3339 times. */
@@ -98,6 +109,10 @@ public final class EventLayout {
     /** Whether only conditions read it. */
     boolean onlySelects(int source) {
         return source >= sourcesOfParts;
+    }
+
+    boolean isOptional(int source) {
+        return optional.get(source);
     }
 
     boolean mayHold(int source, int part) {

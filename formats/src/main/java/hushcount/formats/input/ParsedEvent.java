@@ -198,6 +198,9 @@ public final class ParsedEvent {
             }
         }
         int first = sources[0];
+        if (layout.isOptional(first)) {
+            return first;
+        }
         int length = values[first].length;
         missingSource = problem == null && length == MISSING ? first : missingSource;
         fail(first, length == MISSING ? "is missing" : length == NULL ? "is null" : "is empty");

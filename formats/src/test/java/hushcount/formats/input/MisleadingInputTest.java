@@ -40,7 +40,7 @@ class MisleadingInputTest {
         EventReader reader = EventReader.open(
                 new ByteArrayInputStream(text.getBytes(UTF_8)),
                 null,
-                EventLayout.ofFieldsOnly(List.of("track", "region"), Map.of()));
+                EventLayout.ofFields(List.of("track", "region"), List.of(), Map.of()));
         List<String> keys = new ArrayList<>();
         for (ParsedEvent key = reader.next(); key != null; key = reader.next()) {
             keys.add(key.problem() != null ? key.problem() : key.field(0) + "|" + key.field(1));

@@ -15,10 +15,11 @@ import tools.jackson.databind.annotation.JsonNaming;
 /**
  * Takes backups out of the cluster and puts them back. A closed day is one file {@code DAY.plan} and one file {@code
  * DAY.SHARD} for each counter shard. Settings, tokens, the audit log and the spent budget are the file {@code
- * TIME.controller}. The methods block, and throw {@link Refusal}.
+ * TIME.controller}, and the catalogue is {@code TIME.catalogue}. The methods block, and throw {@link Refusal}.
  */
 public interface DayBackups {
     String CONTROLLER_SUFFIX = ".controller";
+    String CATALOGUE_SUFFIX = ".catalogue";
     /** Carries {@link Upload#fileKey}. */
     String KEY_HEADER = "Hushcount-File-Key";
     /** With the value {@code true}, asks for {@link Upload#keepOwnToken}. */
@@ -31,14 +32,16 @@ public interface DayBackups {
      * @param days the closed ones that have a release, oldest first
      * @param controller the name of the controller's file; null while the cluster is halted. A cluster that is created
      *     again or abandons a day takes a new name, so a backup of it replaces no record of what it has lost.
+     * @param catalogue the name of the catalogue's file; null if none was ever stored
      */
     @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
-    record Catalogue(
+    record Contents(
             String cluster,
             int counterShards,
             List<LocalDate> days,
             Map<LocalDate, Integer> counterShardsByDay,
-            @Nullable String controller) {
+            @Nullable String controller,
+            @Nullable String catalogue) {
         /** For a day that is not listed, the fewest that it can have. */
         public int counterShardsOf(LocalDate day) {
             return counterShardsByDay.getOrDefault(day, counterShards);
@@ -57,7 +60,7 @@ public interface DayBackups {
     @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     record RestoredController(Instant taken, boolean ownTokenRevoked, boolean halted) {}
 
-    Catalogue catalogue();
+    Contents contents();
 
     void export(String file, OutputStream out) throws IOException;
 

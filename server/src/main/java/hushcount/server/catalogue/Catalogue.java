@@ -8,8 +8,12 @@ import hushcount.server.view.View;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -35,6 +39,16 @@ public final class Catalogue {
     public record Row(String item, List<String> details) {
         public String get(String column) {
             return details.get(DETAILS.indexOf(column));
+        }
+
+        /** Its details, but for the date. */
+        public Stream<String> names() {
+            return details.subList(0, DETAILS.indexOf(RELEASED)).stream();
+        }
+
+        public boolean has(Map<String, String> wanted) {
+            return wanted.entrySet().stream()
+                    .allMatch(detail -> get(detail.getKey()).equals(detail.getValue()));
         }
     }
 
@@ -91,19 +105,37 @@ public final class Catalogue {
         return summary.rows;
     }
 
+    /** Whether a name means one of the columns, for keys with these fields. */
+    public boolean describes(String name, Collection<String> keyFields) {
+        return columns().contains(name) && keyFields.contains(field()) && !keyFields.contains(name);
+    }
+
+    /** The details that a key gives in place of its item, and so stand for all items that have them. */
+    public Map<String, String> chosenBy(Map<String, String> key, Collection<String> keyFields) {
+        return key.containsKey(field())
+                ? Map.of()
+                : key.entrySet().stream()
+                        .filter(given -> describes(given.getKey(), keyFields))
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
     /** In the order in which they were stored; none if the item is not here. */
     public List<Row> rowsOf(String item) {
-        return find(0, 0, item).toList();
+        return find(0, item).filter(row -> row.item.equals(item)).toList();
     }
 
-    /** The rows with exactly this value in one of the {@link #DETAILS}, in the order in which they were stored. */
-    public Stream<Row> rowsWith(String column, String value) {
-        int index = summary.columns.indexOf(column);
-        return index < 0 ? Stream.empty() : find(1 + index, 1 + DETAILS.indexOf(column), value);
-    }
-
-    public Stream<String> itemsWith(String column, String value) {
-        return rowsWith(column, value).map(Row::item).distinct();
+    /** The items that have a row with all of these details, of which there must be one, in the order of those rows. */
+    public Stream<String> itemsWith(Map<String, String> wanted) {
+        if (!columns().containsAll(wanted.keySet())) {
+            return Stream.empty();
+        }
+        // The columns are in the order of how few rows share a value.
+        String column =
+                columns().stream().filter(wanted::containsKey).findFirst().orElseThrow();
+        return find(1 + columns().indexOf(column), Objects.requireNonNull(wanted.get(column)))
+                .filter(row -> row.has(wanted))
+                .map(Row::item)
+                .distinct();
     }
 
     public Stream<String> items() {
@@ -112,7 +144,8 @@ public final class Catalogue {
                 .distinct();
     }
 
-    private Stream<Row> find(int index, int cell, String value) {
+    /** The rows whose cell in an index's column has this value's hash. */
+    private Stream<Row> find(int index, String value) {
         int hash = hash(value.getBytes(UTF_8));
         int low = 0;
         for (int high = rows(); low < high; ) {
@@ -124,8 +157,7 @@ public final class Catalogue {
             }
         }
         return IntStream.iterate(low, place -> place < rows() && hashAt(index, place) == hash, place -> place + 1)
-                .mapToObj(place -> rowAt((int) entry(index, place)))
-                .filter(row -> value.equals(cell == 0 ? row.item : row.details.get(cell - 1)));
+                .mapToObj(place -> rowAt((int) entry(index, place)));
     }
 
     private int hashAt(int index, int place) {

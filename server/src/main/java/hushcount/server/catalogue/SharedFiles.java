@@ -1,11 +1,14 @@
 package hushcount.server.catalogue;
 
 import hushcount.env.Environment;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
+import hushcount.server.view.Cells;
 import hushcount.server.view.ClusterView;
+import hushcount.server.view.Roster;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
 import hushcount.wire.ByteReader;
@@ -22,7 +25,7 @@ import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,8 +54,8 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     /** A file outlives its naming by this long, for the readers of an older view and for a change that is under way. */
     private static final Duration GRACE = Duration.ofMinutes(10);
 
-    /** Asking a few others first spares the controller's nodes, which are sure to have the file, in a large cluster. */
-    private static final int STRANGERS_FIRST = 3;
+    /** A cell's heads may still be copying the file themselves. */
+    private static final int TRIES_WITHIN_CELL = 5;
 
     private final Environment env;
     private final Path root;
@@ -63,7 +67,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     private final Map<String, MemorySegment> held = new ConcurrentHashMap<>();
     private final Map<String, Long> wantedNanos = new ConcurrentHashMap<>();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-    private final Set<String> missed = new HashSet<>();
+    private final Map<String, Integer> misses = new HashMap<>();
     private final AtomicLong draftCount = new AtomicLong();
 
     public SharedFiles(Environment env, Path directory, ClusterView views, Peers peers, FileCopier copier)
@@ -151,12 +155,12 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
             return AFTER_MISS;
         }
         List<String> named = view.sharedFiles();
-        missed.retainAll(named);
+        misses.keySet().retainAll(named);
         boolean whole = true;
         for (String id : named) {
-            if (!held.containsKey(id) && !load(id) && holders(view).stream().noneMatch(node -> fetch(id, node))) {
+            if (!held.containsKey(id) && !load(id) && holders(view, id).stream().noneMatch(node -> fetch(id, node))) {
                 whole = false;
-                if (missed.add(id)) {
+                if (misses.merge(id, 1, Integer::sum) == 2 * TRIES_WITHIN_CELL) {
                     LOG.warn("No node that answers has the shared file {}. Releases or reads may wait for it.", id);
                 }
             }
@@ -184,14 +188,18 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         }
     }
 
-    private List<String> holders(View view) {
-        List<String> nodes = new ArrayList<>();
-        view.topology().roster().nodes().forEach(node -> nodes.add(node.id()));
-        Collections.shuffle(nodes, env.random());
-        nodes.addAll(
-                Math.min(nodes.size(), STRANGERS_FIRST),
-                view.topology().roster().controller().members());
-        return nodes.stream()
+    /** The controller's nodes are sure to have the file, but a cell's heads spare them in a large cluster. */
+    private List<String> holders(View view, String id) {
+        Roster roster = view.topology().roster();
+        List<String> heads = Cells.of(roster).heads(peers.self());
+        List<String> controller = new ArrayList<>(roster.controller().members());
+        Collections.shuffle(controller, env.random());
+        Stream<String> rest =
+                heads.isEmpty() || heads.contains(peers.self()) || misses.getOrDefault(id, 0) >= TRIES_WITHIN_CELL
+                        ? Stream.concat(
+                                controller.stream(), roster.nodes().stream().map(NodeAddress::id))
+                        : Stream.empty();
+        return Stream.concat(heads.stream(), rest)
                 .distinct()
                 .filter(node -> !node.equals(peers.self()))
                 .toList();

@@ -13,6 +13,7 @@ import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
+import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.Topology;
 import java.time.Duration;
 import java.time.Instant;
@@ -69,6 +70,20 @@ record Administration(
     Decision restore(ClosedDay backup) {
         String day = Minutes.formatDay(backup.day().number());
         return new Decision(backup.restoreInto(state), "restore " + day, Map.of("restored", day));
+    }
+
+    Decision store(Protocol.NewCatalogue order) {
+        StoredCatalogue old = state.schedule().catalogue();
+        Instant restored = order.restoredFrom();
+        if (old != null && (old.file().equals(order.file()) || (restored != null && !restored.isAfter(old.stored())))) {
+            return unchanged(Map.of());
+        }
+        long afterOld = old == null ? 0 : old.stored().toEpochMilli() + 1;
+        Instant stored = restored != null ? restored : Instant.ofEpochMilli(Math.max(nowMillis, afterOld));
+        return new Decision(
+                state.with(state.schedule().with(new StoredCatalogue(order.file(), stored))),
+                (restored == null ? "store" : "restore") + " the catalogue " + order.file(),
+                Map.of());
     }
 
     Decision backUp(Genesis genesis) {

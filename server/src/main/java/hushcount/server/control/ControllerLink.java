@@ -114,6 +114,10 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         return order(PeerMethod.RESTORE_CONTROLLER, restoration);
     }
 
+    CompletableFuture<JsonNode> store(Protocol.NewCatalogue catalogue) {
+        return order(PeerMethod.STORE_CATALOGUE, catalogue);
+    }
+
     CompletableFuture<ControllerBackup> backUp() {
         return order(PeerMethod.BACK_UP_CONTROLLER, List.of())
                 .thenApply(answer -> Json.MAPPER.treeToValue(answer, ControllerBackup.class));

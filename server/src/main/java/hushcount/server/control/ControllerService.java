@@ -107,6 +107,7 @@ public final class ControllerService implements AutoCloseable {
         peers.registerForAnyCertificate(PeerMethod.STATUS, _ -> status());
         peers.register(PeerMethod.ADMIN, request -> carryOut(Json.read(request, Order.class)));
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
+        peers.register(PeerMethod.STORE_CATALOGUE, request -> store(Json.read(request, Protocol.NewCatalogue.class)));
         peers.register(PeerMethod.BACK_UP_CONTROLLER, _ -> backUp());
         peers.register(
                 PeerMethod.RESTORE_CONTROLLER,
@@ -212,6 +213,10 @@ public final class ControllerService implements AutoCloseable {
 
     private CompletableFuture<byte[]> restore(Protocol.ControllerRestoration order) {
         return ask(leader -> leader.carryOut(order.caller().name(), admin -> admin.restore(order)));
+    }
+
+    private CompletableFuture<byte[]> store(Protocol.NewCatalogue order) {
+        return ask(leader -> leader.carryOut(order.operator(), admin -> admin.store(order)));
     }
 
     private CompletableFuture<byte[]> backUp() {

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -151,9 +152,9 @@ final class KnownKeysPlanner {
         boolean fits = parameters.fields().contains(catalogue.field());
         List<String> releases = DAYS_TO_RELEASE.stream()
                 .filter(_ -> fits)
-                .flatMap(ahead -> catalogue.itemsWith(
+                .flatMap(ahead -> catalogue.itemsWith(Map.of(
                         Catalogue.RELEASED,
-                        LocalDate.ofEpochDay((long) day + ahead).toString()))
+                        LocalDate.ofEpochDay((long) day + ahead).toString())))
                 .limit(KnownKeys.MOST_IN_SET)
                 .toList();
         List<String> all = fits && catalogue.rows() <= KnownKeys.MOST_IN_SET

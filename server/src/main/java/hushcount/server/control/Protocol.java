@@ -4,6 +4,8 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerMethod;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The messages of the controller's {@link PeerMethod}s, all in JSON. A node that does not lead fails the leader's methods. */
@@ -24,6 +26,10 @@ final class Protocol {
     record Restoration(String operator, ClosedDay day) {}
 
     record ControllerRestoration(Token caller, boolean keepOwnToken, ControllerBackup backup) {}
+
+    /** See {@link hushcount.server.catalogue.CatalogueStore#store}. Only a node that has shared the file may ask. */
+    record NewCatalogue(
+            String operator, String file, @Nullable Instant restoredFrom) {}
 
     /** @param status an HTTP status; unless it is 200, the body is the text of the refusal */
     record Outcome(int status, JsonNode body) {}

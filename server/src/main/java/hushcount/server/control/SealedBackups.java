@@ -4,6 +4,7 @@ import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.counter.copy.Backups;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.identity.Genesis;
@@ -51,9 +52,16 @@ public final class SealedBackups implements DayBackups {
     private final Genesis genesis;
     private final ControllerLink controller;
     private final Backups archives;
+    private final CatalogueBackups catalogues;
     private final BackupCipher cipher;
 
-    public SealedBackups(Genesis genesis, PublicKey authority, ControllerLink controller, Backups archives) {
+    public SealedBackups(
+            Genesis genesis,
+            PublicKey authority,
+            ControllerLink controller,
+            Backups archives,
+            CatalogueStore catalogue) {
+        catalogues = new CatalogueBackups(catalogue);
         this.genesis = genesis;
         this.controller = controller;
         this.archives = archives;
@@ -65,27 +73,30 @@ public final class SealedBackups implements DayBackups {
     }
 
     @Override
-    public Catalogue catalogue() {
+    public Contents contents() {
         View view = await(controller.freshView());
         Map<LocalDate, Integer> shardsByDay = new TreeMap<>();
         view.schedule().days().stream()
                 .filter(day -> day.closing() != null)
                 .forEach(day -> shardsByDay.put(LocalDate.ofEpochDay(day.number()), day.counterShards()));
-        return new Catalogue(
+        return new Contents(
                 genesis.clusterId(),
                 genesis.counterShards(),
                 List.copyOf(shardsByDay.keySet()),
                 shardsByDay,
                 view.progress().halted()
                         ? null
-                        : controllerFile(view.topology().origin().firstMinute()));
+                        : controllerFile(view.topology().origin().firstMinute()),
+                catalogues.fileOf(view).orElse(null));
     }
 
     @Override
     public void export(String file, OutputStream out) throws IOException {
         try (InputStream plain = file.endsWith(CONTROLLER_SUFFIX)
                 ? readController(file)
-                : read(parse(file), await(controller.freshView()))) {
+                : file.endsWith(CATALOGUE_SUFFIX)
+                        ? catalogues.read(file, await(controller.freshView()))
+                        : read(parse(file), await(controller.freshView()))) {
             cipher.seal(file, plain, out);
         }
     }
@@ -100,6 +111,10 @@ public final class SealedBackups implements DayBackups {
                 // This node must refuse a revoked token from its answer on.
                 await(controller.freshView());
                 return answer;
+            }
+            if (file.endsWith(CATALOGUE_SUFFIX)) {
+                catalogues.restore(upload, out -> cipher.open(file, fileKey(upload), in, out));
+                return Map.of("restored", file);
             }
             Part part = parse(file);
             if (part.shard() == PLAN) {

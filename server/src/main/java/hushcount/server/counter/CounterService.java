@@ -63,7 +63,7 @@ public final class CounterService implements AutoCloseable {
         checkpointer = new Checkpointer(env, copies, views, driver::wake);
         maintenance = new ArchiveMaintenance(env, copies, views, peerFiles, driver::wake);
         server = new ReadServer(
-                env, peers, views, hasher, shard -> copies.get(shard).map(ShardCopy::store));
+                env, peers, views, hasher, files, shard -> copies.get(shard).map(ShardCopy::store));
         reader = new ClusterReader(env, genesis, peers);
         backups = new Backups(env, directory.resolve("backups"), peers, copier, peerFiles, views, hasher, copies::get);
         gauge(

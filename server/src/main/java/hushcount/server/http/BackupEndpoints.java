@@ -14,7 +14,7 @@ record BackupEndpoints(DayBackups backups) {
                 Route.get(
                         "/v1/backups",
                         RequestClass.OPERATE,
-                        exchange -> exchange.reply().json(backups.catalogue())),
+                        exchange -> exchange.reply().json(backups.contents())),
                 Route.get("/v1/backups/{file}", RequestClass.OPERATE, this::export),
                 Route.post("/v1/backups/{file}", RequestClass.OPERATE, this::restore));
     }

@@ -4,10 +4,12 @@ import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.DayBackups;
+import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.read.CapFit;
+import hushcount.server.read.Catalogues;
 import hushcount.server.read.Releases;
 import hushcount.server.view.ClusterView;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -60,15 +62,17 @@ public final class HttpApi implements AutoCloseable {
             CounterReader counters,
             IngestService ingest,
             DayBackups backups,
+            CatalogueStore catalogue,
             LongFunction<CompletableFuture<Void>> awaitTime,
             NodeHealth health,
             PrometheusRegistry registry)
             throws IOException {
         Releases releases = new Releases(Environment.SYSTEM, views, controller);
+        Catalogues catalogues = new Catalogues(releases, catalogue);
         routes = Stream.of(
                         new IngestEndpoints(ingest).routes(),
-                        new ReadEndpoints(releases, counters).routes(),
-                        new ReleaseStream(releases, counters).routes(),
+                        new ReadEndpoints(releases, counters, catalogues).routes(),
+                        new ReleaseStream(releases, counters, catalogues).routes(),
                         new OperatorEndpoints(
                                         releases,
                                         controller,
@@ -79,6 +83,7 @@ public final class HttpApi implements AutoCloseable {
                                         health,
                                         registry)
                                 .routes(),
+                        new CatalogueEndpoints(releases, catalogues, catalogue).routes(),
                         new BackupEndpoints(backups).routes(),
                         new FileEndpoints().routes())
                 .flatMap(List::stream)

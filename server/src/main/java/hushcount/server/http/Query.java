@@ -78,9 +78,16 @@ final class Query {
 
     /** Takes all that remains, so it comes last. */
     Selection selection() {
-        String key = option("key");
+        List<String> key = names("key");
         String search = Objects.requireNonNullElse(option("search"), "");
-        return new Selection(key == null ? null : Set.copyOf(List.of(key.split(",", -1))), left, search);
+        return new Selection(key == null ? null : Set.copyOf(key), left, search);
+    }
+
+    /** Apart by commas. */
+    @Nullable
+    List<String> names(String name) {
+        String text = option(name);
+        return text == null ? null : List.of(text.split(",", -1));
     }
 
     RowFormat format(RowFormat usual) {

@@ -4,8 +4,10 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.Cadence;
+import hushcount.server.read.Catalogues;
 import hushcount.server.read.KeyListBody;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
@@ -30,25 +32,28 @@ final class ReadEndpoints {
     /** Two pages of rows, and a Parquet row group. */
     static final long DOWNLOAD_HEAP_BYTES = 12 << 20;
 
-    private static final int MOST_CATALOGUE_MEBIBYTES = 32;
-    private static final int HEAP_PER_CATALOGUE_BYTE = 3;
+    private static final int MOST_BODY_MEBIBYTES = 32;
+    private static final int HEAP_PER_BODY_BYTE = 3;
     private static final int HEAP_PER_KEY = 420;
     private static final int HEAP_PER_POINT = 320;
     /** Smaller reads never queue behind large ones. */
     private static final int BULK_ROWS = 2000;
 
+    /** What a ranking of groups is taken to hold, since the number of listed keys is not known before. */
+    private static final int GROUPED_KEYS = 100_000;
+
     private static final int BULK_TOP_ROWS = 100;
     private static final int USUAL_TOP_ROWS = 10;
 
     private final Releases releases;
-    private final LookUps lookUps;
-    private final Listings listings;
+    private final CounterReader counters;
+    private final Catalogues catalogues;
     private final PrivacyReport privacy;
 
-    ReadEndpoints(Releases releases, CounterReader counters) {
+    ReadEndpoints(Releases releases, CounterReader counters, Catalogues catalogues) {
         this.releases = releases;
-        lookUps = new LookUps(Environment.SYSTEM, counters);
-        listings = new Listings(Environment.SYSTEM, counters);
+        this.counters = counters;
+        this.catalogues = catalogues;
         privacy = new PrivacyReport(releases);
     }
 
@@ -83,17 +88,24 @@ final class ReadEndpoints {
         exchange.reply().requireChunks();
         exchange.reserve(DOWNLOAD_HEAP_BYTES);
         exchange.reply().takeTurn();
-        send(exchange, listings.all(release, query.selection(), withMinute), format);
+        send(exchange, listings().all(release, query.selection(), withMinute), format);
     }
 
-    private void lookUpOne(Exchange exchange) throws IOException {
+    private void lookUpOne(Exchange exchange) throws IOException, InterruptedException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
         Integer minute = minute(query.option("minute"));
         String since = query.option("since");
-        Function<Release, Table> lookUp =
-                release -> lookUps.one(named(exchange, release), Query.since(since, release), query.fields());
-        Table row = minute == null ? releases.ofLatest(lookUp) : lookUp.apply(releases.at(minute));
+        Catalogue catalogue = catalogues.current();
+        Table row;
+        if (asksForSum(query, catalogue)) {
+            Release release = named(exchange, minute == null ? releases.latest() : releases.at(minute));
+            row = many(exchange, release, Query.since(since, release), KeyListBody.ofSum(query.fields()));
+        } else {
+            Function<Release, Table> lookUp = release ->
+                    lookUps(catalogue).one(named(exchange, release), Query.since(since, release), query.fields());
+            row = minute == null ? releases.ofLatest(lookUp) : lookUp.apply(releases.at(minute));
+        }
         // In JSON the one row stands by itself, which is one line of NDJSON.
         row.writeTo(
                 exchange.reply().start(200, format.mediaType()), format == RowFormat.JSON ? RowFormat.NDJSON : format);
@@ -101,47 +113,69 @@ final class ReadEndpoints {
 
     private void lookUpMany(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
-        KeyListBody catalogue = catalogue(exchange, List.of("minute", "since"));
-        Release release = release(exchange, catalogue.options().get("minute"));
-        Period period = Query.since(catalogue.options().get("since"), release);
-        makeRoom(exchange, catalogue.size(), 0);
-        send(exchange, lookUps.many(release, period, catalogue), format);
+        KeyListBody body = keyList(exchange, List.of("minute", "since"));
+        Release release = release(exchange, body.options().get("minute"));
+        Period period = Query.since(body.options().get("since"), release);
+        send(exchange, many(exchange, release, period, body), format);
+    }
+
+    private Table many(Exchange exchange, Release release, @Nullable Period period, KeyListBody body)
+            throws InterruptedException {
+        Catalogue catalogue = catalogues.current();
+        makeRoom(exchange, body.size(releases.keyFields(), catalogue), 0);
+        return lookUps(catalogue).many(release, period, body);
+    }
+
+    private boolean asksForSum(Query query, Catalogue catalogue) {
+        return !catalogue.chosenBy(query.fields(), releases.keyFields()).isEmpty();
     }
 
     private void movers(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
-        KeyListBody catalogue = catalogue(exchange, List.of("minute", "since", "against"));
-        Release release = release(exchange, catalogue.options().get("minute"));
-        Period period = Query.since(catalogue.options().get("since"), release);
+        KeyListBody body = keyList(exchange, List.of("minute", "since", "against"));
+        Release release = release(exchange, body.options().get("minute"));
+        Period period = Query.since(body.options().get("since"), release);
         if (period == null) {
             throw new Refusal(400, "Movers need since: an earlier minute, a date, or a length of time such as 7d.");
         }
-        String against = catalogue.options().get("against");
+        String against = body.options().get("against");
         Period earlier = period.shiftedBack(against == null ? period.length() : Query.against(against, release));
-        makeRoom(exchange, catalogue.size(), catalogue.size());
-        send(exchange, lookUps.movers(earlier, period, catalogue), format);
+        Catalogue catalogue = catalogues.current();
+        int keys = body.size(releases.keyFields(), catalogue);
+        makeRoom(exchange, keys, keys);
+        send(exchange, lookUps(catalogue).movers(earlier, period, body), format);
     }
 
     private void series(Exchange exchange) throws IOException, InterruptedException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
         Timeline timeline = timeline(query);
+        Catalogue catalogue = catalogues.current();
+        if (asksForSum(query, catalogue)) {
+            send(exchange, seriesOfMany(exchange, timeline, KeyListBody.ofSum(query.fields())), format);
+            return;
+        }
         makeRoom(exchange, 1, timeline.values());
-        send(exchange, lookUps.series(timeline, query.fields()), format);
+        send(exchange, lookUps(catalogue).series(timeline, query.fields()), format);
     }
 
     private void seriesOfMany(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
-        KeyListBody catalogue = catalogue(exchange, List.of("day", "from", "to", "step", "per"));
-        Timeline timeline = timeline(new Query(catalogue.options()));
-        long values = (long) catalogue.size() * timeline.values();
+        KeyListBody body = keyList(exchange, List.of("day", "from", "to", "step", "per"));
+        send(exchange, seriesOfMany(exchange, timeline(new Query(body.options())), body), format);
+    }
+
+    private Table seriesOfMany(Exchange exchange, Timeline timeline, KeyListBody body) throws InterruptedException {
+        Catalogue catalogue = catalogues.current();
+        int keys = body.size(releases.keyFields(), catalogue);
+        long values = (long) keys * timeline.values();
         if (values > KeyListBody.MOST_KEYS) {
             throw new Refusal(
                     413,
                     "A series has at most 250,000 points over all of its keys. Ask for fewer keys or longer periods.");
         }
-        makeRoom(exchange, catalogue.size(), (int) values);
-        send(exchange, lookUps.series(timeline, catalogue), format);
+        makeRoom(exchange, keys, (int) values);
+        return lookUps(catalogue).series(timeline, body);
     }
 
     private Timeline timeline(Query query) {
@@ -173,10 +207,10 @@ final class ReadEndpoints {
         return format;
     }
 
-    private static KeyListBody catalogue(Exchange exchange, List<String> options)
+    private static KeyListBody keyList(Exchange exchange, List<String> options)
             throws IOException, InterruptedException {
         return KeyListBody.parse(
-                exchange.body(MOST_CATALOGUE_MEBIBYTES, HEAP_PER_CATALOGUE_BYTE).readAllBytes(), options);
+                exchange.body(MOST_BODY_MEBIBYTES, HEAP_PER_BODY_BYTE).readAllBytes(), options);
     }
 
     private static void makeRoom(Exchange exchange, int keys, int points) throws InterruptedException {
@@ -191,10 +225,16 @@ final class ReadEndpoints {
         RowFormat format = query.format(RowFormat.JSON);
         int n = query.integer("n", USUAL_TOP_ROWS);
         Release release = release(exchange, query.option("minute"));
+        List<String> groupBy = query.names("group_by");
+        if (groupBy != null) {
+            makeRoom(exchange, GROUPED_KEYS, 0);
+            send(exchange, listings().topGroups(release, null, query.selection(), groupBy, n), format);
+            return;
+        }
         if (n > BULK_TOP_ROWS) {
             exchange.reply().takeTurn();
         }
-        send(exchange, listings.top(release, query.selection(), n), format);
+        send(exchange, listings().top(release, query.selection(), n), format);
     }
 
     private void risers(Exchange exchange) throws IOException, InterruptedException {
@@ -207,8 +247,22 @@ final class ReadEndpoints {
         }
         Release release = release(exchange, query.option("minute"));
         Period period = Objects.requireNonNull(Query.since(given, release));
+        List<String> groupBy = query.names("group_by");
+        if (groupBy != null) {
+            makeRoom(exchange, GROUPED_KEYS, 0);
+            send(exchange, listings().topGroups(release, period, query.selection(), groupBy, n), format);
+            return;
+        }
         exchange.reply().takeTurn();
-        send(exchange, listings.risers(release, period, query.selection(), n), format);
+        send(exchange, listings().risers(release, period, query.selection(), n), format);
+    }
+
+    private LookUps lookUps(Catalogue catalogue) {
+        return new LookUps(Environment.SYSTEM, counters, catalogue);
+    }
+
+    private Listings listings() {
+        return new Listings(Environment.SYSTEM, counters, catalogues.current());
     }
 
     private void privacy(Exchange exchange) {

@@ -6,6 +6,7 @@ import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.CounterReader;
+import hushcount.server.read.Catalogues;
 import hushcount.server.read.Listings;
 import hushcount.server.read.Release;
 import hushcount.server.read.Releases;
@@ -29,11 +30,13 @@ final class ReleaseStream {
     private static final Duration HEARTBEAT = Duration.ofSeconds(10);
 
     private final Releases releases;
-    private final Listings listings;
+    private final CounterReader counters;
+    private final Catalogues catalogues;
 
-    ReleaseStream(Releases releases, CounterReader counters) {
+    ReleaseStream(Releases releases, CounterReader counters, Catalogues catalogues) {
         this.releases = releases;
-        listings = new Listings(Environment.SYSTEM, counters);
+        this.counters = counters;
+        this.catalogues = catalogues;
     }
 
     List<Route> routes() {
@@ -49,7 +52,7 @@ final class ReleaseStream {
         if (selection == null) {
             query.requireNoMore();
         } else {
-            selection.checkIn(releases.view(), from);
+            selection.checkIn(releases.view(), from, catalogues.current());
         }
         Reply reply = exchange.reply();
         reply.requireChunks();
@@ -92,7 +95,9 @@ final class ReleaseStream {
             throws IOException, InterruptedException {
         exchange.reserve(ReadEndpoints.DOWNLOAD_HEAP_BYTES);
         exchange.reply().takeTurn();
-        long rows = listings.all(release, selection, true).writeTo(exchange.reply(), RowFormat.NDJSON);
+        long rows = new Listings(Environment.SYSTEM, counters, catalogues.current())
+                .all(release, selection, true)
+                .writeTo(exchange.reply(), RowFormat.NDJSON);
         exchange.reply().endTurn();
         exchange.release();
         return rows;

@@ -67,6 +67,7 @@ public final class Node implements AutoCloseable {
                 services.counter.reader(),
                 services.ingest,
                 services.backups,
+                services.catalogue,
                 services.ledger::awaitTime,
                 new SelfCheck(services),
                 metrics));

@@ -10,6 +10,7 @@ import hushcount.server.control.LastKnownTokens;
 import hushcount.server.control.RosterKeeper;
 import hushcount.server.control.SampledClock;
 import hushcount.server.control.SealedBackups;
+import hushcount.server.control.SharedCatalogue;
 import hushcount.server.control.SurvivorCheck;
 import hushcount.server.counter.CounterService;
 import hushcount.server.identity.Genesis;
@@ -55,12 +56,12 @@ public final class Services implements AutoCloseable {
     final LastKnownTokens tokens;
 
     public final DiskGuard disk;
-    public final SharedFiles files;
     public final ControllerLink link;
     public final LedgerService ledger;
     public final CounterService counter;
     public final ControllerService controller;
     public final IngestService ingest;
+    public final SharedCatalogue catalogue;
     public final SealedBackups backups;
     public final Readiness ready;
 
@@ -98,7 +99,7 @@ public final class Services implements AutoCloseable {
                     new LedgerService(env, genesis, data.resolve("ledger"), raft, anyCell, link, clock, disk, metrics));
             // Replicas must stop before the ledger frees the memory that they apply entries to.
             running.keep(raft);
-            files = running.keep(new SharedFiles(env, data.resolve("shared"), link, peers, copier));
+            SharedFiles files = running.keep(new SharedFiles(env, data.resolve("shared"), link, peers, copier));
             counter = running.keep(new CounterService(
                     env, genesis, data.resolve("counter"), link, anyCell, ledger.feed(), copier, files, metrics));
             files.onArrival(counter::wake);
@@ -127,7 +128,8 @@ public final class Services implements AutoCloseable {
             link.onChange(tokenSaver::wake);
             tokenSaver.start();
             ready = new Readiness(env, self, link, controller::ready, ledger::report);
-            backups = new SealedBackups(genesis, authority, link, counter.backups());
+            catalogue = new SharedCatalogue(files, link);
+            backups = new SealedBackups(genesis, authority, link, counter.backups(), catalogue);
         } catch (IOException | RuntimeException e) {
             running.close();
             throw e;

@@ -27,6 +27,8 @@ public final class PeerMethod {
     public static final int RELEASE_FILES = 22;
     /** A shared file and a node that has it, answered once this node has synced a copy. */
     public static final int KEEP_SHARED_FILE = 23;
+    /** To the controller's leader: the shared file that is the catalogue from now on. */
+    public static final int STORE_CATALOGUE = 24;
 
     /** Which of a node's ledgers have reached a time. */
     public static final int LEDGER_TIME = 31;

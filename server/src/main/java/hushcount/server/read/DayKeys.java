@@ -4,8 +4,10 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.view.Day;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,8 +34,14 @@ record DayKeys(Day day) {
                 specs().stream().map(KeySpec::fields).map(Object::toString).collect(Collectors.joining(", "));
         return new Refusal(
                 400,
-                "The fields %s match no key. The keys of %s are %s."
-                        .formatted(fields, Minutes.formatDay(day.number()), keys));
+                "The fields %s match no key. The keys of %s are %s.%s"
+                        .formatted(
+                                fields,
+                                Minutes.formatDay(day.number()),
+                                keys,
+                                Collections.disjoint(fields, Catalogue.DETAILS)
+                                        ? ""
+                                        : " A catalogue's column can stand for a track only if the operator has stored it."));
     }
 
     byte[] encode(Map<String, String> values) {

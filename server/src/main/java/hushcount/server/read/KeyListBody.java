@@ -2,14 +2,15 @@ package hushcount.server.read;
 
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.wire.EventRules;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -36,15 +37,13 @@ public final class KeyListBody {
                     .build())
             .build();
 
-    /** @param groups each key's values of {@code group_by} */
-    record Keys(List<byte[]> encoded, List<List<String>> groups) {}
-
     private final byte[] body;
     private final Set<String> members = new HashSet<>();
     private final List<String> optionNames;
     private final Map<String, String> options = new HashMap<>();
     private @Nullable List<String> groupBy;
     private int size;
+    private boolean fromQuery;
 
     private KeyListBody(byte[] body, List<String> optionNames) {
         this.optionNames = optionNames;
@@ -55,8 +54,15 @@ public final class KeyListBody {
         if (!EventRules.isWellFormed(body, 0, body.length)) {
             throw new Refusal(400, "The body is not valid UTF-8.");
         }
-        KeyListBody catalogue = new KeyListBody(body, optionNames);
-        return catalogue.read(catalogue::readOptions);
+        KeyListBody parsed = new KeyListBody(body, optionNames);
+        return parsed.read(parsed::readOptions);
+    }
+
+    /** Asks for one row: the sum over the keys that a query's parameters stand for. */
+    public static KeyListBody ofSum(Map<String, String> query) {
+        KeyListBody sum = parse(Json.write(Map.of(KEYS, List.of(query), "group_by", query.keySet())), List.of());
+        sum.fromQuery = true;
+        return sum;
     }
 
     /** The members that are given, of those that {@link #parse} allowed. */
@@ -64,9 +70,21 @@ public final class KeyListBody {
         return options;
     }
 
-    /** The number of keys. */
-    public int size() {
-        return size;
+    /** The number of keys, with each item that the catalogue adds, and before repeats are merged. */
+    public int size(Set<String> keyFields, Catalogue catalogue) {
+        if (catalogue.columns().isEmpty()) {
+            return size;
+        }
+        int[] keys = {0};
+        forEachKey(given -> {
+            Map<String, String> wanted = catalogue.chosenBy(given, keyFields);
+            keys[0] += wanted.isEmpty()
+                    ? 1
+                    : Math.toIntExact(
+                            catalogue.itemsWith(wanted).limit(MOST_KEYS + 1).count());
+            requireRoom(keys[0]);
+        });
+        return keys[0];
     }
 
     @Nullable
@@ -124,46 +142,40 @@ public final class KeyListBody {
         while (json.nextToken() != JsonToken.END_ARRAY) {
             require(json.isExpectedStartObjectToken(), rule);
             json.skipChildren();
-            if (++size > MOST_KEYS) {
-                throw new Refusal(
-                        413,
-                        "A look-up takes at most 250,000 keys. Sums of separate look-ups add up, as do their variances.");
-            }
+            requireRoom(++size);
         }
     }
 
-    Keys keysOf(Release release) {
-        return read(json -> {
+    static void requireRoom(int keys) {
+        if (keys > MOST_KEYS) {
+            throw new Refusal(
+                    413,
+                    "A look-up takes at most 250,000 keys. Sums of separate look-ups add up, as do their variances.");
+        }
+    }
+
+    KeyList keysOf(Release release, Catalogue catalogue) {
+        KeyList keys = new KeyList(release, catalogue, groupBy == null ? List.of() : groupBy);
+        forEachKey(keys::add);
+        return keys;
+    }
+
+    private void forEachKey(Consumer<Map<String, String>> action) {
+        read(json -> {
             while (!KEYS.equals(json.nextName())) {
                 json.nextToken();
                 json.skipChildren();
             }
             json.nextToken();
-            return readKeys(json, release);
-        });
-    }
-
-    private Keys readKeys(JsonParser json, Release release) {
-        List<String> groupNames = groupBy == null ? List.of() : groupBy;
-        List<String> labels = new ArrayList<>(groupNames);
-        labels.removeAll(release.parameters().fields());
-        Keys keys = new Keys(new ArrayList<>(size), new ArrayList<>(size));
-        Set<ByteBuffer> seen = HashSet.newHashSet(size);
-        Map<Set<String>, Integer> keyIndexes = new HashMap<>();
-        while (json.nextToken() != JsonToken.END_ARRAY) {
-            try {
-                Map<String, String> values = readMembers(json);
-                keys.groups().add(groupOf(values, groupNames));
-                labels.forEach(values::remove);
-                byte[] key = release.keys()
-                        .encode(keyIndexes.computeIfAbsent(values.keySet(), release.keys()::keyIndex), values);
-                require(seen.add(ByteBuffer.wrap(key)), "It repeats an earlier key, whose noise would count twice.");
-                keys.encoded().add(key);
-            } catch (Refusal e) {
-                throw new Refusal(e.status(), "keys[" + keys.encoded().size() + "]: " + e.getMessage());
+            for (int index = 0; json.nextToken() != JsonToken.END_ARRAY; index++) {
+                try {
+                    action.accept(readMembers(json));
+                } catch (Refusal e) {
+                    throw fromQuery ? e : new Refusal(e.status(), "keys[" + index + "]: " + e.getMessage());
+                }
             }
-        }
-        return keys;
+            return this;
+        });
     }
 
     private static Map<String, String> readMembers(JsonParser json) {
@@ -176,18 +188,6 @@ public final class KeyListBody {
             require(values.size() <= MOST_MEMBERS, "It has more fields than any key.");
         }
         return values;
-    }
-
-    private static List<String> groupOf(Map<String, String> values, List<String> names) {
-        List<String> group = new ArrayList<>(names.size());
-        for (String name : names) {
-            String value = values.get(name);
-            if (value == null) {
-                throw new Refusal(400, "It lacks \"" + name + "\", which group_by names.");
-            }
-            group.add(value);
-        }
-        return List.copyOf(group);
     }
 
     private static String text(JsonParser json, String name) {

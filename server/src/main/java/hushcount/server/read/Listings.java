@@ -2,7 +2,9 @@ package hushcount.server.read;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.privacy.KeyCodec;
 import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
@@ -10,7 +12,9 @@ import hushcount.server.counter.query.Row;
 import hushcount.server.read.RowLayout.Extra;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -34,8 +39,10 @@ public final class Listings {
 
     private final Environment env;
     private final CounterReader counters;
+    private final Catalogue catalogue;
 
-    public Listings(Environment env, CounterReader counters) {
+    public Listings(Environment env, CounterReader counters, Catalogue catalogue) {
+        this.catalogue = catalogue;
         this.env = env;
         this.counters = counters;
     }
@@ -45,24 +52,78 @@ public final class Listings {
      * release that cannot be read is refused before any of it is sent.
      */
     public Table all(Release release, Selection selection, boolean minuteInRows) {
-        KeyFilter filter = selection.in(release.keys());
+        KeyFilter filter = selection.in(release.keys(), catalogue);
         Pages pages = new Pages(release, filter);
         return table(
                 release, filter, minuteInRows ? Set.of(Extra.MINUTE) : Set.of(), StreamSupport.stream(pages, false));
     }
 
     public Table top(Release release, Selection selection, int n) {
-        KeyFilter filter = selection.in(release.keys());
+        KeyFilter filter = selection.in(release.keys(), catalogue);
         List<Reading> readings = readings(release, null, () -> largest(new Span(null, release), filter, n, n));
         return table(release, filter, Set.of(), readings.stream());
     }
 
     public Table risers(Release release, Period period, Selection selection, int n) {
-        KeyFilter filter = selection.in(release.keys());
+        KeyFilter filter = selection.in(release.keys(), catalogue);
         Stream<Reading> readings = period.spans().size() > 1
                 ? risersOverDays(period, filter, n)
                 : readings(release, period, () -> largest(period.spans().getFirst(), filter, n, n)).stream();
         return table(release, filter, Set.of(Extra.CHANGE), readings);
+    }
+
+    /** The groups whose listed keys add up to most or, with a period, rose most. Keys that are not listed are left out. */
+    public Table topGroups(Release release, @Nullable Period period, Selection selection, List<String> groupBy, int n) {
+        KeyFilter filter = selection.in(release.keys(), catalogue);
+        List<String> fields = release.keyFields().get(filter.keyIndex());
+        Details details = new Details(catalogue);
+        if (Set.copyOf(groupBy).size() < groupBy.size()
+                || !groupBy.stream().allMatch(name -> fields.contains(name) || catalogue.describes(name, fields))) {
+            throw new Refusal(
+                    400,
+                    "group_by may name each of these once: "
+                            + Stream.concat(
+                                            fields.stream(),
+                                            catalogue.columns().stream()
+                                                    .filter(name -> catalogue.describes(name, fields)))
+                                    .collect(Collectors.joining(", "))
+                            + ".");
+        }
+        Stop stop = new Stop(release, period);
+        FigureColumns figures = layout(release, filter, period == null ? Set.of() : Set.of(Extra.CHANGE))
+                .figures();
+        Map<List<String>, Sum> sums = new LinkedHashMap<>();
+        everyListed(stop, filter).forEachOrdered(reading -> {
+            Map<String, String> own = new HashMap<>();
+            KeyCodec.decode(reading.key()).forEach(value -> own.put(fields.get(own.size()), value));
+            details.groupsOf(own, filter.details(), groupBy)
+                    .forEach(group -> sums.computeIfAbsent(group, _ -> new Sum(figures, stop))
+                            .add(reading));
+            KeyListBody.requireRoom(sums.size());
+        });
+        return details.addTo(new Table(
+                summary(release),
+                Sum.columns(figures, groupBy),
+                sums.entrySet().stream()
+                        .sorted(Comparator.comparingLong(
+                                group -> -group.getValue().size()))
+                        .limit(n)
+                        .map(group -> group.getValue().cells(group.getKey()))));
+    }
+
+    /** The keys that are listed at the end of a stop, or of any of its days. */
+    private Stream<Reading> everyListed(Stop stop, KeyFilter filter) {
+        if (stop.period() == null) {
+            return StreamSupport.stream(new Pages(stop.release(), filter), false);
+        }
+        SortedSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        for (Span span : stop.spans()) {
+            StreamSupport.stream(new Pages(span.end(), filter), false).forEach(reading -> {
+                keys.add(reading.key());
+                Readings.requireRoom(keys.size(), stop.values());
+            });
+        }
+        return new Readings(new SteadyLookUp(env, counters), List.of(stop), _ -> List.copyOf(keys)).at(stop);
     }
 
     /** Keys are listed by the day, so each day names its own risers, and these are ranked by their whole change. */
@@ -98,9 +159,16 @@ public final class Listings {
         return rows;
     }
 
-    private static Table table(Release release, KeyFilter filter, Set<Extra> extras, Stream<Reading> readings) {
-        return new RowLayout(release.parameters(), Set.of(filter.keyIndex()), extras)
-                .table(Map.of("minute", Minutes.format(release.minute())), readings);
+    private Table table(Release release, KeyFilter filter, Set<Extra> extras, Stream<Reading> readings) {
+        return new Details(catalogue).addTo(layout(release, filter, extras).table(summary(release), readings));
+    }
+
+    private static RowLayout layout(Release release, KeyFilter filter, Set<Extra> extras) {
+        return new RowLayout(release.parameters(), Set.of(filter.keyIndex()), extras);
+    }
+
+    private static Map<String, String> summary(Release release) {
+        return Map.of("minute", Minutes.format(release.minute()));
     }
 
     /**

@@ -2,6 +2,7 @@ package hushcount.server.read;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -15,8 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class LookUps {
     private final Environment env;
     private final CounterReader counters;
+    private final Catalogue catalogue;
+    private final Details details;
 
-    public LookUps(Environment env, CounterReader counters) {
+    public LookUps(Environment env, CounterReader counters, Catalogue catalogue) {
+        this.catalogue = catalogue;
+        details = new Details(catalogue);
         this.env = env;
         this.counters = counters;
     }
@@ -26,10 +31,10 @@ public final class LookUps {
         return rowsOfKey(List.of(new Stop(release, period)), key);
     }
 
-    /** A row for each key or, if the catalogue names groups, for each group in the order of its first key. */
-    public Table many(Release release, @Nullable Period period, KeyListBody catalogue) {
+    /** A row for each key or, if the body names groups, for each group in the order of its first key. */
+    public Table many(Release release, @Nullable Period period, KeyListBody body) {
         Stop stop = new Stop(release, period);
-        KeyListBody.Keys keys = catalogue.keysOf(release);
+        KeyList keys = body.keysOf(release, catalogue);
         Readings readings = read(List.of(stop), _ -> keys.encoded());
         RowLayout layout = readings.layout();
         Sum sum = new Sum(layout.figures(), stop);
@@ -37,10 +42,12 @@ public final class LookUps {
         Map<String, Object> summary = new LinkedHashMap<>();
         summary.put("minute", Minutes.format(release.minute()));
         summary.put("sum", sum.members());
-        List<String> groupBy = catalogue.groupBy();
-        return groupBy == null
-                ? layout.table(summary, readings.at(stop))
-                : new Table(summary, Sum.columns(layout.figures(), groupBy), groups(readings, layout, stop, keys));
+        List<String> groupBy = body.groupBy();
+        return details.addTo(
+                groupBy == null
+                        ? layout.table(summary, readings.at(stop))
+                        : new Table(
+                                summary, Sum.columns(layout.figures(), groupBy), groups(readings, layout, stop, keys)));
     }
 
     public Table series(Timeline timeline, Map<String, String> key) {
@@ -48,28 +55,28 @@ public final class LookUps {
     }
 
     /** For each of the timeline's minutes in turn, the rows that {@link #many} gives. */
-    public Table series(Timeline timeline, KeyListBody catalogue) {
+    public Table series(Timeline timeline, KeyListBody body) {
         List<Stop> stops = timeline.stops();
-        Readings readings = read(stops, day -> catalogue.keysOf(day).encoded());
+        Readings readings = read(stops, day -> body.keysOf(day, catalogue).encoded());
         RowLayout layout = readings.layout();
-        List<String> groupBy = catalogue.groupBy();
+        List<String> groupBy = body.groupBy();
         if (groupBy == null) {
-            return layout.table(Map.of(), stops.stream().flatMap(readings::at));
+            return details.addTo(layout.table(Map.of(), stops.stream().flatMap(readings::at)));
         }
-        KeyListBody.Keys keys = catalogue.keysOf(stops.getFirst().release());
-        return new Table(
+        KeyList keys = body.keysOf(stops.getFirst().release(), catalogue);
+        return details.addTo(new Table(
                 Map.of(),
                 Stream.concat(Stream.of(RowLayout.MINUTE), Sum.columns(layout.figures(), groupBy).stream())
                         .toList(),
                 stops.stream()
-                        .flatMap(stop -> groups(readings, layout, stop, keys).map(cells -> after(stop, cells))));
+                        .flatMap(stop -> groups(readings, layout, stop, keys).map(cells -> after(stop, cells)))));
     }
 
     /** Which keys or groups had more or fewer events in a period than in an earlier one of the same length. */
-    public Table movers(Period earlier, Period period, KeyListBody catalogue) {
+    public Table movers(Period earlier, Period period, KeyListBody body) {
         Movers movers = new Movers(earlier, period);
-        KeyListBody.Keys keys = catalogue.keysOf(period.end());
-        return movers.rank(read(movers.stops(), _ -> keys.encoded()), keys, catalogue.groupBy());
+        KeyList keys = body.keysOf(period.end(), catalogue);
+        return details.addTo(movers.rank(read(movers.stops(), _ -> keys.encoded()), keys, body.groupBy()));
     }
 
     private Readings read(List<Stop> stops, Function<Release, List<byte[]>> keysOf) {
@@ -78,17 +85,18 @@ public final class LookUps {
 
     private Table rowsOfKey(List<Stop> stops, Map<String, String> key) {
         Readings readings = read(stops, day -> List.of(day.keys().encode(key)));
-        return readings.layout().table(Map.of(), stops.stream().flatMap(readings::at));
+        return details.addTo(readings.layout().table(Map.of(), stops.stream().flatMap(readings::at)));
     }
 
-    private static Stream<@Nullable Object[]> groups(
-            Readings readings, RowLayout layout, Stop stop, KeyListBody.Keys keys) {
+    private static Stream<@Nullable Object[]> groups(Readings readings, RowLayout layout, Stop stop, KeyList keys) {
         Map<List<String>, Sum> groups = new LinkedHashMap<>();
-        Iterator<List<String>> groupOfKey = keys.groups().iterator();
-        readings.at(stop)
-                .forEachOrdered(reading -> groups.computeIfAbsent(
-                                groupOfKey.next(), _ -> new Sum(layout.figures(), stop))
-                        .add(reading));
+        Iterator<Reading> ofKeys = readings.at(stop).iterator();
+        for (int key = 0; ofKeys.hasNext(); key++) {
+            Reading reading = ofKeys.next();
+            keys.groupsOf(key)
+                    .forEach(group -> groups.computeIfAbsent(group, _ -> new Sum(layout.figures(), stop))
+                            .add(reading));
+        }
         return groups.entrySet().stream().map(group -> group.getValue().cells(group.getKey()));
     }
 

@@ -64,20 +64,22 @@ final class Movers {
     }
 
     /** Those that moved come first, and the larger movements first among them and among the rest. */
-    Table rank(Readings readings, KeyListBody.Keys keys, @Nullable List<String> groupBy) {
+    Table rank(Readings readings, KeyList keys, @Nullable List<String> groupBy) {
         List<String> labels = groupBy != null ? groupBy : fieldsOf(readings);
         Map<List<@Nullable String>, Sums> sums = new LinkedHashMap<>();
         for (int key = 0; key < readings.keys(); key++) {
             Figure before = readings.at(new Stop(earlier), key).change();
             Figure after = readings.at(new Stop(later), key).change();
-            Sums sum = sums.computeIfAbsent(
-                    groupBy != null
-                            ? new ArrayList<>(keys.groups().get(key))
-                            : valuesOf(keys.encoded().get(key), labels),
-                    _ -> new Sums(new FigureSum(), new FigureSum()));
-            if (before != null && after != null) {
-                sum.earlier.add(before);
-                sum.later.add(after);
+            List<? extends List<? extends @Nullable String>> groups = groupBy != null
+                    ? keys.groupsOf(key)
+                    : List.of(valuesOf(keys.encoded().get(key), labels));
+            for (List<? extends @Nullable String> group : groups) {
+                Sums sum =
+                        sums.computeIfAbsent(new ArrayList<>(group), _ -> new Sums(new FigureSum(), new FigureSum()));
+                if (before != null && after != null) {
+                    sum.earlier.add(before);
+                    sum.later.add(after);
+                }
             }
         }
         double correlation = correlation();

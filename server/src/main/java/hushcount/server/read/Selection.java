@@ -3,6 +3,7 @@ package hushcount.server.read;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeySpec;
 import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.view.View;
 import java.util.HashMap;
@@ -16,35 +17,46 @@ import org.jspecify.annotations.Nullable;
  * Which listed keys an analyst wants.
  *
  * @param key the fields of the key or rollup; null for the first that has all of the filters' fields
- * @param filters the values that fields must have
+ * @param filters the values that fields, or the catalogue's columns, must have
  * @param search text that some field must contain; empty for none
  */
 public record Selection(@Nullable Set<String> key, Map<String, String> filters, String search) {
     /** Refuses a selection that will not fit the keys of a minute, which need not be published yet. */
-    public void checkIn(View view, int minute) {
-        view.schedule().day(Minutes.day(minute)).ifPresent(day -> in(new DayKeys(day)));
+    public void checkIn(View view, int minute, Catalogue catalogue) {
+        view.schedule().day(Minutes.day(minute)).ifPresent(day -> in(new DayKeys(day), catalogue));
     }
 
-    KeyFilter in(DayKeys day) {
+    KeyFilter in(DayKeys day, Catalogue catalogue) {
         List<KeySpec> keys = day.specs();
         int keyIndex = key != null
                 ? day.keyIndex(key)
                 : IntStream.range(0, keys.size())
-                        .filter(index -> keys.get(index).fields().containsAll(filters.keySet()))
+                        .filter(index -> filters.keySet().stream()
+                                .allMatch(name -> keys.get(index).fields().contains(name)
+                                        || catalogue.describes(
+                                                name, keys.get(index).fields())))
                         .findFirst()
                         .orElseThrow(() -> day.noKeyWith(filters.keySet()));
         List<String> fields = keys.get(keyIndex).fields();
         Map<Integer, String> byPosition = new HashMap<>();
-        filters.forEach((field, value) -> {
-            if (!fields.contains(field)) {
-                throw new Refusal(400, "The key " + fields + " has no field \"" + field + "\" to filter by.");
+        Map<String, String> wanted = new HashMap<>();
+        filters.forEach((name, value) -> {
+            if (!fields.contains(name) && !catalogue.describes(name, fields)) {
+                throw new Refusal(400, "The key " + fields + " has no field \"" + name + "\" to filter by.");
             }
             if (value.isEmpty()) {
                 throw new Refusal(
-                        400, "The filter \"" + field + "\" must not be empty. Leave it out to get every value.");
+                        400, "The filter \"" + name + "\" must not be empty. Leave it out to get every value.");
             }
-            byPosition.put(fields.indexOf(field), value);
+            if (fields.contains(name)) {
+                byPosition.put(fields.indexOf(name), value);
+            } else {
+                wanted.put(name, value);
+            }
         });
-        return new KeyFilter(keyIndex, byPosition, search);
+        int itemField = fields.indexOf(catalogue.field());
+        return itemField < 0 || (search.isEmpty() && wanted.isEmpty())
+                ? new KeyFilter(keyIndex, byPosition, search)
+                : new KeyFilter(keyIndex, byPosition, search, catalogue.id(), itemField, wanted);
     }
 }

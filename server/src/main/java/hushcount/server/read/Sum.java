@@ -24,6 +24,11 @@ final class Sum {
         changes.add(reading.change());
     }
 
+    /** What it is ranked by: its change if it has one, or else its count. */
+    long size() {
+        return (stop.period() == null ? totals : changes).total(0).count().count();
+    }
+
     static List<Column> columns(FigureColumns figures, List<String> labels) {
         List<Column> columns =
                 new ArrayList<>(labels.stream().map(RowLayout::fieldColumn).toList());

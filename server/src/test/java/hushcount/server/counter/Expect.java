@@ -6,6 +6,7 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Waypoints;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
@@ -86,7 +87,7 @@ final class Expect {
 
     private List<Row> listed(int since, int minute, KeyFilter filter, boolean rising) {
         return reference.keys().stream()
-                .filter(key -> filter.matches(key, 0, key.length))
+                .filter(key -> filter.matches(key, 0, key.length, Catalogue.EMPTY))
                 .filter(key -> reference.firstListed(key) <= Minutes.ofDay(anyKey ? minute : since))
                 .map(key -> new Row(
                         key,

@@ -12,9 +12,9 @@ import java.util.Map;
 /** Has one day, whose files hold their names. */
 final class StagedBackups implements DayBackups {
     @Override
-    public Catalogue catalogue() {
+    public Contents contents() {
         LocalDate day = LocalDate.of(2026, 3, 5);
-        return new Catalogue("staged", 1, List.of(day), Map.of(day, 1), "2026-03-05T0000.controller");
+        return new Contents("staged", 1, List.of(day), Map.of(day, 1), "2026-03-05T0000.controller", null);
     }
 
     @Override

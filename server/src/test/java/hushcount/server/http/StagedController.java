@@ -20,6 +20,7 @@ import hushcount.server.view.Publication;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.StagedViews;
+import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import hushcount.wire.HashRange;
@@ -42,6 +43,7 @@ final class StagedController extends StagedViews implements ControllerClient {
     final List<Token> tokens = new CopyOnWriteArrayList<>();
     final List<AdminRequest> requests = new CopyOnWriteArrayList<>();
     final List<DayPlan> plans = new ArrayList<>();
+    volatile StoredCatalogue catalogue;
     volatile int published = LATEST;
     volatile int firstRetainedDay;
     volatile List<Integer> unrecordedDays = List.of();
@@ -106,7 +108,7 @@ final class StagedController extends StagedViews implements ControllerClient {
                                 .toList(),
                         new Schedule(version, FIRST, 0, days).expiredBefore(firstRetainedDay),
                         unrecordedDays,
-                        null),
+                        catalogue),
                 new Progress(
                         published < FIRST ? null : new Publication(published, List.of()),
                         published + 1,

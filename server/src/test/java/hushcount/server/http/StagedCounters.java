@@ -6,6 +6,8 @@ import hushcount.privacy.Lookups;
 import hushcount.privacy.Publisher;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.Waypoints;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
@@ -29,6 +31,12 @@ final class StagedCounters implements CounterReader {
 
     final AtomicInteger callsUntilFailure = new AtomicInteger(Integer.MAX_VALUE);
     private final NavigableMap<byte[], Long> playsAMinute = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+
+    private final LocalFiles files;
+
+    StagedCounters(LocalFiles files) {
+        this.files = files;
+    }
 
     private record Surge(int from, long perMinute) {}
 
@@ -78,7 +86,11 @@ final class StagedCounters implements CounterReader {
         Publisher publisher = new Publisher(day.day().plan());
         int midnight = minute - Minutes.ofDay(minute);
         return playsAMinute.tailMap(after, false).keySet().stream()
-                .filter(key -> filter.matches(key, 0, key.length))
+                .filter(key -> filter.matches(
+                        key,
+                        0,
+                        key.length,
+                        Catalogue.of(filter.catalogue(), files).orElseThrow()))
                 .map(key -> new Row(
                         key,
                         count(publisher, key, minute),

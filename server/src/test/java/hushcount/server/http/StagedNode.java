@@ -85,7 +85,8 @@ final class StagedNode implements AutoCloseable {
     }
 
     final StagedController controller;
-    final StagedCounters counters = new StagedCounters();
+    final StagedCatalogue catalogue;
+    final StagedCounters counters;
     final Set<Long> countedIds = ConcurrentHashMap.newKeySet();
     final List<Long> awaitedTimes = new CopyOnWriteArrayList<>();
     final List<String> problems = new CopyOnWriteArrayList<>();
@@ -109,6 +110,8 @@ final class StagedNode implements AutoCloseable {
     private StagedNode(int port, Path directory, Parameters parameters, boolean plain) throws Exception {
         address = new NodeAddress("n1", "127.0.0.1", port, "");
         controller = new StagedController(address, parameters);
+        catalogue = new StagedCatalogue(controller, directory);
+        counters = new StagedCounters(catalogue);
         for (Role role : Role.values()) {
             String name = role.name().toLowerCase(Locale.ROOT);
             controller.tokens.add(Token.of(name, role, name));
@@ -140,6 +143,7 @@ final class StagedNode implements AutoCloseable {
                 counters,
                 ingest,
                 new StagedBackups(),
+                catalogue,
                 millis -> CompletableFuture.runAsync(() -> awaitedTimes.add(millis)),
                 new StagedHealth(),
                 registry);

@@ -1,6 +1,7 @@
 package hushcount.server.counter.query;
 
 import hushcount.privacy.KeyCodec;
+import hushcount.server.catalogue.Catalogue;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -10,23 +11,38 @@ import java.util.Map;
  *
  * @param keyIndex the main key (0) or a rollup
  * @param fields the values that fields must have, by their position in that key
- * @param search text that some field must contain, in any case; empty for no search
+ * @param search text that some field, or some detail of the item, must contain in any case; empty for no search
+ * @param catalogue the id of the one that gives the items' details; empty if they are not to be read
+ * @param itemField the position of its field in the key
+ * @param details the values that one of the item's rows must have
  */
-public record KeyFilter(int keyIndex, Map<Integer, String> fields, String search) {
+public record KeyFilter(
+        int keyIndex,
+        Map<Integer, String> fields,
+        String search,
+        String catalogue,
+        int itemField,
+        Map<String, String> details) {
     public KeyFilter {
+        details = Map.copyOf(details);
         fields = Map.copyOf(fields);
         search = search.toLowerCase(Locale.ROOT);
+    }
+
+    public KeyFilter(int keyIndex, Map<Integer, String> fields, String search) {
+        this(keyIndex, fields, search, "", 0, Map.of());
     }
 
     public static KeyFilter all(int keyIndex) {
         return new KeyFilter(keyIndex, Map.of(), "");
     }
 
-    public boolean matches(byte[] key, int offset, int length) {
+    /** Takes the catalogue that it names. */
+    public boolean matches(byte[] key, int offset, int length, Catalogue named) {
         if (KeyCodec.keyIndex(key, offset) != keyIndex) {
             return false;
         }
-        if (fields.isEmpty() && search.isEmpty()) {
+        if (fields.isEmpty() && search.isEmpty() && details.isEmpty()) {
             return true;
         }
         List<String> values = KeyCodec.decode(key, offset, length);
@@ -36,8 +52,17 @@ public record KeyFilter(int keyIndex, Map<Integer, String> fields, String search
             if (!fields.getOrDefault(field, value).equals(value)) {
                 return false;
             }
-            found = found || value.toLowerCase(Locale.ROOT).contains(search);
+            found = found || isSought(value);
         }
-        return found;
+        if (found && details.isEmpty()) {
+            return true;
+        }
+        List<Catalogue.Row> rows = named.rowsOf(values.get(itemField));
+        return (details.isEmpty() || rows.stream().anyMatch(row -> row.has(details)))
+                && (found || rows.stream().flatMap(Catalogue.Row::names).anyMatch(this::isSought));
+    }
+
+    private boolean isSought(String text) {
+        return text.toLowerCase(Locale.ROOT).contains(search);
     }
 }

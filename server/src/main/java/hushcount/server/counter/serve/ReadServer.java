@@ -3,6 +3,8 @@ package hushcount.server.counter.serve;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.counter.copy.ShardStore;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyHasher;
@@ -35,6 +37,7 @@ public final class ReadServer implements AutoCloseable {
     private final Environment env;
     private final ClusterView views;
     private final KeyHasher hasher;
+    private final LocalFiles files;
     private final IntFunction<Optional<ShardStore>> stores;
     private final ReadLinks links;
     private final ShardReleases releases;
@@ -52,6 +55,7 @@ public final class ReadServer implements AutoCloseable {
             Peers peers,
             ClusterView views,
             KeyHasher hasher,
+            LocalFiles files,
             IntFunction<Optional<ShardStore>> stores) {
         this.env = env;
         releases = new ShardReleases(env.maxHeapBytes() / 8);
@@ -59,6 +63,7 @@ public final class ReadServer implements AutoCloseable {
         bulk = new Queue(env, "counter-bulk-read", Urgency.VERDICT);
         this.views = views;
         this.hasher = hasher;
+        this.files = files;
         this.stores = stores;
         peers.register(PeerMethod.READ_COUNTS, bytes -> handle(ReadRequest.decode(bytes)));
         links = new ReadLinks(env, peers, views);
@@ -128,6 +133,8 @@ public final class ReadServer implements AutoCloseable {
         if (scan.minute() > lastPublished || scan.since() > scan.minute()) {
             throw new IllegalArgumentException("a scan's minutes must rise, and be published");
         }
-        return releases.get(shard, history, scan).scan(scan).encode();
+        Catalogue catalogue = Catalogue.of(scan.filter().catalogue(), files)
+                .orElseThrow(() -> new IllegalStateException("this node has no copy of the catalogue yet"));
+        return releases.get(shard, history, scan).scan(scan, catalogue).encode();
     }
 }

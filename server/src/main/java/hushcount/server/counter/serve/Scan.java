@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,11 @@ record Scan(
         ByteWriter out = new ByteWriter().writeVarint(minute).writeInt(since);
         out.writeVarint(filter.keyIndex()).writeVarint(filter.fields().size());
         filter.fields().forEach((field, value) -> out.writeVarint(field).writeString(value));
-        out.writeString(filter.search()).writeBoolean(largestFirst).writeVarint(limit);
+        out.writeVarint(filter.details().size());
+        new TreeMap<>(filter.details())
+                .forEach((name, value) -> out.writeString(name).writeString(value));
+        out.writeString(filter.search()).writeString(filter.catalogue()).writeVarint(filter.itemField());
+        out.writeBoolean(largestFirst).writeVarint(limit);
         if (after != null) {
             writeRow(out, after);
         }
@@ -72,7 +77,11 @@ record Scan(
         for (int left = in.readCount(); left > 0; left--) {
             fields.put(in.readVarint(), in.readString());
         }
-        KeyFilter filter = new KeyFilter(keyIndex, fields, in.readString());
+        Map<String, String> details = new HashMap<>();
+        for (int left = in.readCount(); left > 0; left--) {
+            details.put(in.readString(), in.readString());
+        }
+        KeyFilter filter = new KeyFilter(keyIndex, fields, in.readString(), in.readString(), in.readVarint(), details);
         boolean largestFirst = in.readBoolean();
         int limit = in.readVarint();
         return new Scan(minute, since, filter, largestFirst, in.hasRemaining() ? readRow(in) : null, limit);

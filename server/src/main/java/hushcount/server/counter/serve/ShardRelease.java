@@ -5,6 +5,7 @@ import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
 import hushcount.privacy.Waypoints;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.Row;
 import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.ListedKeys;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.IntPredicate;
 
 /** One shard's listed keys of one key index at one minute, in order, with their published counts. It never changes. */
 final class ShardRelease {
@@ -64,8 +66,10 @@ final class ShardRelease {
                 + (long) Long.BYTES * (counts.length * (1 + atWaypoints.size()) + earlier.length);
     }
 
-    Scan.Answer scan(Scan scan) {
-        List<Row> rows = scan.largestFirst() ? largest(scan) : following(scan);
+    Scan.Answer scan(Scan scan, Catalogue catalogue) {
+        IntPredicate matches =
+                row -> scan.filter().matches(keys, starts[row], starts[row + 1] - starts[row], catalogue);
+        List<Row> rows = scan.largestFirst() ? largest(scan, matches) : following(scan, matches);
         int size = 0;
         for (long room = (long) scan.limit() * ROW_BYTES; size < Math.min(rows.size(), scan.limit()) && room > 0; ) {
             room -= rows.get(size++).key().length;
@@ -91,27 +95,27 @@ final class ShardRelease {
     }
 
     /** One more than the limit, if there are so many. */
-    private List<Row> following(Scan scan) {
+    private List<Row> following(Scan scan, IntPredicate matches) {
         Row after = scan.after();
         List<Row> rows = new ArrayList<>();
         for (int i = after == null ? 0 : firstAfter(after.key());
                 i < counts.length && rows.size() <= scan.limit();
                 i++) {
-            if (matches(scan, i)) {
+            if (matches.test(i)) {
                 rows.add(row(i));
             }
         }
         return rows;
     }
 
-    private List<Row> largest(Scan scan) {
+    private List<Row> largest(Scan scan, IntPredicate matches) {
         Row after = scan.after();
         PriorityQueue<Row> best = new PriorityQueue<>(Row.LARGEST_FIRST.reversed());
         for (int i = 0; i < counts.length; i++) {
             // Keys rise, so a tie with the worst row that is kept loses.
             boolean goodEnough = best.size() <= scan.limit()
                     || counts[i] - earlier(i) > best.element().rise();
-            if (goodEnough && matches(scan, i) && (after == null || Row.LARGEST_FIRST.compare(row(i), after) > 0)) {
+            if (goodEnough && matches.test(i) && (after == null || Row.LARGEST_FIRST.compare(row(i), after) > 0)) {
                 best.add(row(i));
                 if (best.size() > scan.limit() + 1) {
                     best.remove();
@@ -132,10 +136,6 @@ final class ShardRelease {
             }
         }
         return low;
-    }
-
-    private boolean matches(Scan scan, int row) {
-        return scan.filter().matches(keys, starts[row], starts[row + 1] - starts[row]);
     }
 
     private Row row(int row) {

@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import hushcount.server.catalogue.Catalogue;
 import static hushcount.server.counter.serve.ShardDays.HASHER;
 import static hushcount.server.counter.serve.ShardDays.KEYS;
 import static hushcount.server.counter.serve.ShardDays.MIDNIGHT;
@@ -176,7 +177,7 @@ class CountedDayTest {
             Scan scan = new Scan(1, Scan.NO_MINUTE, KeyFilter.all(0), false, null, 1 << 16);
             assertThat(new ShardReleases(1 << 28)
                             .get(0, History.ofArchive(PLAN, archive.contents()), scan)
-                            .scan(scan)
+                            .scan(scan, Catalogue.EMPTY)
                             .rows())
                     .extracting(Row::key)
                     .containsExactlyInAnyOrderElementsOf(keys);

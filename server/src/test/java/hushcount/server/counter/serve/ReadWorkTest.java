@@ -6,6 +6,7 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.Reference;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayLog;
@@ -129,7 +130,7 @@ class ReadWorkTest {
     }
 
     private static byte[] scan(ShardReleases releases, History history, Scan scan) {
-        return releases.get(0, history, scan).scan(scan).encode();
+        return releases.get(0, history, scan).scan(scan, Catalogue.EMPTY).encode();
     }
 
     private static Scan top(int minute) {

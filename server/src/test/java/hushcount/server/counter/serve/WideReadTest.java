@@ -11,6 +11,7 @@ import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
 import hushcount.rpc.RpcHandler;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
@@ -143,7 +144,7 @@ class WideReadTest implements Peers {
     private static byte[] scan(ReadRequest.Part part) {
         Scan scan = Scan.decode(new ByteReader(part.question()));
         List<Row> rows = ROWS.get(part.shard()).stream()
-                .filter(row -> scan.filter().matches(row.key(), 0, row.key().length))
+                .filter(row -> scan.filter().matches(row.key(), 0, row.key().length, Catalogue.EMPTY))
                 .filter(row -> scan.after() == null || scan.order().compare(row, scan.after()) > 0)
                 .sorted(scan.order())
                 .toList();

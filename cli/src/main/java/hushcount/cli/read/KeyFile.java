@@ -29,8 +29,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A file of keys, and how their counts are summed. */
-final class Catalogue {
+/** An analyst's own file of keys. */
+final class KeyFile {
     private static final int MOST_KEYS = 250_000;
 
     @Option(
@@ -55,30 +55,13 @@ final class Catalogue {
             description = "The file's name for a field, such as track=isrc.")
     List<String> fieldNames = new ArrayList<>();
 
-    @Option(
-            names = "--group-by",
-            paramLabel = "COLUMNS",
-            split = ",",
-            hideParamSyntax = true,
-            description = "A sum for each value of these columns of the file, such as album.")
-    List<String> groupBy = new ArrayList<>();
-
-    @Option(names = "--sum", description = "Only the sum over all of the keys.")
-    boolean sumOnly;
-
     /**
-     * The members of a request that name the keys and their groups. The shared fields are added to each of the file's keys.
+     * The file's keys with their labels. The shared fields are added to each.
      *
+     * @param groupBy columns of the file, or of the stored catalogue
      * @param release one whose day has these keys
      */
-    ObjectNode request(Api api, Map<String, String> shared, Instant release) throws IOException {
-        if (sumOnly && !groupBy.isEmpty()) {
-            throw new Failure("choose --sum or --group-by");
-        }
-        ObjectNode request = Json.MAPPER.createObjectNode();
-        if (sumOnly || !groupBy.isEmpty()) {
-            groupBy.forEach(request.putArray("group_by")::add);
-        }
+    ArrayNode keys(Api api, Map<String, String> shared, List<String> groupBy, Instant release) throws IOException {
         JsonNode day = api.read("/v1/privacy?day=" + LocalDate.ofInstant(release, ZoneOffset.UTC))
                 .require();
         List<String> columns = Stream.concat((key != null ? key : fields(day)).stream(), groupBy.stream())
@@ -92,15 +75,24 @@ final class Catalogue {
                             ? "the fields given leave nothing to read from " + file
                             : "--field may only name " + String.join(", ", columns));
         }
-        ArrayNode keys = request.putArray("keys");
-        for (List<String> values : read(EventLayout.ofFieldsOnly(columns, renamed), columns.size(), day)) {
+        List<String> stored = api.read("/v1/catalogue")
+                .require()
+                .required("columns")
+                .valueStream()
+                .map(JsonNode::asString)
+                .filter(column -> columns.contains(column) && !renamed.containsKey(column))
+                .toList();
+        ArrayNode keys = Json.MAPPER.createArrayNode();
+        for (List<String> values : read(EventLayout.ofFields(columns, stored, renamed), columns.size(), day)) {
             ObjectNode each = keys.addObject();
             shared.forEach(each::put);
             for (int column = 0; column < columns.size(); column++) {
-                each.put(columns.get(column), values.get(column));
+                if (!values.get(column).isEmpty()) {
+                    each.put(columns.get(column), values.get(column));
+                }
             }
         }
-        return request;
+        return keys;
     }
 
     private static List<String> fields(JsonNode keyed) {

@@ -1,0 +1,104 @@
+package hushcount.cli.admin;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Failure;
+import hushcount.cli.send.FieldNames;
+import hushcount.cli.send.Totals;
+import hushcount.server.identity.Role;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParentCommand;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "catalogue", header = "Store the tracks' titles, artists, albums, labels and release dates.")
+final class CatalogueCommand {
+    private static final String PATH = "/v1/catalogue";
+    private static final byte[] GZIP = {0x1f, (byte) 0x8b};
+
+    @ParentCommand
+    AdminCommand admin = new AdminCommand();
+
+    @Command(
+            name = "store",
+            header = "Replace the catalogue with a file's.",
+            description =
+                    "Answers show it at once. Its new releases are listed sooner from the first day whose plan is not"
+                            + " frozen yet. Every analyst can read it, so it must not be made from plays.")
+    void store(
+            @Parameters(
+                            paramLabel = "FILE",
+                            description =
+                                    "CSV with a header, NDJSON or JSON, perhaps in gzip. A record has track, and any"
+                                            + " of title, artist, album, label and released. Repeat a track for each of its artists.")
+                    Path file,
+            @Option(
+                            names = "--describes",
+                            paramLabel = "FIELD",
+                            description = "The key field that it describes (default: the first, such as track).")
+                    @Nullable
+                    String field,
+            @Option(
+                            names = "--field",
+                            paramLabel = "FIELD=NAME",
+                            description = "The file's name for a column, such as track=isrc or 'title=Track Name'.")
+                    @Nullable
+                    List<String> names)
+            throws IOException {
+        if (!Files.isRegularFile(file)) {
+            throw new Failure(file + " is not a file");
+        }
+        Map<String, String> query = new LinkedHashMap<>(FieldNames.parse(names == null ? List.of() : names));
+        if (field != null) {
+            query.put("_field", field);
+        }
+        try (InputStream in = Files.newInputStream(file)) {
+            String encoding = Arrays.equals(in.readNBytes(GZIP.length), GZIP) ? "gzip" : "identity";
+            print(api().upload(Api.withQuery(PATH, query), file, Map.of("Content-Encoding", encoding)));
+        }
+    }
+
+    @Command(name = "show", header = "Say what the catalogue holds.")
+    void show() throws IOException {
+        print(api().read(PATH).require());
+    }
+
+    @Command(name = "remove", header = "Remove the catalogue.")
+    void remove() throws IOException {
+        print(api().query(PATH + "/remove", Map.of()).require());
+    }
+
+    private Api api() throws IOException {
+        return admin.connection.api(Role.OPERATOR);
+    }
+
+    private static void print(JsonNode catalogue) {
+        long rows = catalogue.required("rows").asLong();
+        if (rows == 0) {
+            System.out.println("The cluster has no catalogue.");
+            return;
+        }
+        String columns = catalogue
+                .required("columns")
+                .valueStream()
+                .map(JsonNode::asString)
+                .collect(Collectors.joining(", "));
+        System.out.println("The catalogue has " + Totals.grouped(rows) + " records of "
+                + catalogue.required("field").asString() + ", with " + (columns.isEmpty() ? "nothing else" : columns)
+                + ".");
+        if (!columns.contains("title") || !columns.contains("released")) {
+            System.out.println("It can hold title, artist, album, label and released. If the file has one under another"
+                    + " name, give that with --field, such as released=release_date.");
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package hushcount.server.catalogue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** Where a node finds the cluster's catalogue, and replaces it. */
+public interface CatalogueStore extends LocalFiles {
+    /** Writes a {@link Catalogue}'s file. */
+    interface Draft {
+        void writeTo(Path file) throws IOException;
+    }
+
+    /**
+     * Blocks until the change would survive the loss of any node. Throws {@link hushcount.server.admin.Refusal}.
+     *
+     * @param restoredFrom when a backup's catalogue was first stored: it replaces only an older one. Null for a new one.
+     */
+    void store(String operator, @Nullable Instant restoredFrom, Draft draft) throws IOException;
+}

@@ -1,0 +1,83 @@
+package hushcount.server.http;
+
+import hushcount.privacy.Parameters;
+import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.catalogue.CatalogueInput;
+import hushcount.server.catalogue.CatalogueStore;
+import hushcount.server.catalogue.CatalogueWriter;
+import hushcount.server.read.Catalogues;
+import hushcount.server.read.Releases;
+import hushcount.server.view.Day;
+import hushcount.server.view.StoredCatalogue;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Stores, describes and removes the catalogue. */
+record CatalogueEndpoints(Releases releases, Catalogues catalogues, CatalogueStore store) {
+    private static final int MOST_BODY_MEBIBYTES = 16 << 10;
+
+    List<Route> routes() {
+        return List.of(
+                Route.get("/v1/catalogue", RequestClass.READ, this::describe),
+                Route.post("/v1/catalogue", RequestClass.OPERATE, this::replace),
+                Route.post("/v1/catalogue/remove", RequestClass.OPERATE, this::remove));
+    }
+
+    private void describe(Exchange exchange) {
+        Catalogue catalogue = catalogues.current();
+        StoredCatalogue stored = releases.view().schedule().catalogue();
+        Map<String, @Nullable Object> answer = new LinkedHashMap<>();
+        answer.put("field", catalogue.rows() == 0 ? null : catalogue.field());
+        answer.put("columns", catalogue.columns());
+        answer.put("rows", catalogue.rows());
+        answer.put("stored", stored != null && stored.file().equals(catalogue.id()) ? stored.stored() : null);
+        exchange.reply().json(answer);
+    }
+
+    private void replace(Exchange exchange) throws IOException, InterruptedException {
+        List<Day> days = releases.freshView().schedule().days();
+        if (days.isEmpty()) {
+            throw new Refusal(503, "The cluster is still starting. Try again.");
+        }
+        Parameters parameters = days.getLast().plan().calibration().parameters();
+        Query query = new Query(exchange, Set.of());
+        String field = Objects.requireNonNullElse(
+                query.option("field"), parameters.fields().getFirst());
+        if (!parameters.fields().contains(field)) {
+            throw new Refusal(400, "A catalogue describes one of the key's fields: " + parameters.fields() + ".");
+        }
+        List<String> details = Catalogue.DETAILS.stream()
+                .filter(detail -> !parameters.fields().contains(detail))
+                .toList();
+        CatalogueInput input = new CatalogueInput(field, details, query.fields());
+        InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);
+        store.store(exchange.token().name(), null, file -> {
+            try (CatalogueWriter writer = new CatalogueWriter(file, field)) {
+                input.copy(body, writer);
+                exchange.reserve((long) Long.BYTES * writer.rows());
+                writer.finish();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException();
+            }
+        });
+        describe(exchange);
+    }
+
+    private void remove(Exchange exchange) throws IOException {
+        store.store(exchange.token().name(), null, file -> {
+            try (CatalogueWriter writer = new CatalogueWriter(file, "")) {
+                writer.finish();
+            }
+        });
+        describe(exchange);
+    }
+}

@@ -1,0 +1,72 @@
+package hushcount.server.read;
+
+import hushcount.formats.output.Column;
+import hushcount.server.catalogue.Catalogue;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Joins answers with the stored catalogue. */
+record Details(Catalogue catalogue) {
+    /** Between an item's artists. Names have commas and ampersands of their own. */
+    private static final String SEPARATOR = "; ";
+
+    /** If the rows name items, each gets its item's details at its end. */
+    Table addTo(Table table) {
+        int item = table.columns().indexOf(RowLayout.fieldColumn(catalogue.field()));
+        List<Column> added = catalogue.columns().stream()
+                .map(RowLayout::fieldColumn)
+                .filter(column -> !table.columns().contains(column))
+                .toList();
+        if (item < 0 || added.isEmpty()) {
+            return table;
+        }
+        return new Table(
+                table.summary(),
+                Stream.concat(table.columns().stream(), added.stream()).toList(),
+                table.rows().map(cells -> extended(cells, cells[item] instanceof String name ? name : "", added)));
+    }
+
+    private @Nullable Object[] extended(@Nullable Object[] cells, String item, List<Column> added) {
+        List<Catalogue.Row> rows = catalogue.rowsOf(item);
+        @Nullable Object[] longer = Arrays.copyOf(cells, cells.length + added.size());
+        for (int i = 0; i < added.size() && !rows.isEmpty(); i++) {
+            String column = added.get(i).name();
+            String text = rows.size() == 1
+                    ? rows.getFirst().get(column)
+                    : rows.stream()
+                            .map(row -> row.get(column))
+                            .filter(value -> !value.isEmpty())
+                            .distinct()
+                            .collect(Collectors.joining(SEPARATOR));
+            longer[cells.length + i] = text.isEmpty() ? null : text;
+        }
+        return longer;
+    }
+
+    /**
+     * The groups that a key counts in: one for each of its item's artists, say. What the catalogue does not tell is empty
+     * text.
+     *
+     * @param own the key's fields and labels, which have every name that is not one of the catalogue's columns
+     * @param wanted details that the item's rows must have
+     */
+    List<List<String>> groupsOf(Map<String, String> own, Map<String, String> wanted, List<String> names) {
+        List<Catalogue.Row> rows =
+                own.keySet().containsAll(names) ? List.of() : catalogue.rowsOf(own.getOrDefault(catalogue.field(), ""));
+        if (rows.isEmpty()) {
+            return List.of(
+                    names.stream().map(name -> own.getOrDefault(name, "")).toList());
+        }
+        return rows.stream()
+                .filter(row -> row.has(wanted))
+                .map(row -> names.stream()
+                        .map(name -> own.containsKey(name) ? own.get(name) : row.get(name))
+                        .toList())
+                .distinct()
+                .toList();
+    }
+}

@@ -1,0 +1,192 @@
+package hushcount.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+class CatalogueTest extends WithStagedNode {
+    /** The hit is a duet, and nobody plays the demo. */
+    private static final String CATALOGUE = """
+            \uFEFFISRC;Title;Artist;Label;Price\r
+            hit;"Paper; Lanterns";Ada;Harbour;1\r
+            hit;"Paper; Lanterns"; Bo ;Harbour;1\r
+            b-side;=Velvet;Ada;;1\r
+            demo;1e+05;Bo;Attic;1\r
+            """;
+
+    @BeforeEach
+    void store() throws Exception {
+        node.counters.play(300, 0, "stranger", "US");
+        assertThat(store("?track=isrc", CATALOGUE).json().toString())
+                .contains("\"field\":\"track\",\"columns\":[\"title\",\"artist\",\"label\"],\"rows\":4");
+    }
+
+    @Test
+    void everyRowOfATrackEndsWithItsDetails() throws Exception {
+        assertThat(cells(node.get("/v1/top?region=US"), "track", "title", "artist", "label"))
+                .containsExactly("hit|Paper; Lanterns|Ada; Bo|Harbour", "stranger|-|-|-", "b-side|=Velvet|Ada|-");
+        assertThat(node.get("/v1/counts?track=demo").json().get("title").asString())
+                .isEqualTo("1e+05");
+        assertThat(node.get("/v1/releases/latest/counts?format=csv").text().lines())
+                .anyMatch(line -> line.endsWith("high,title,artist,label"))
+                .anyMatch(line -> line.endsWith(",'=Velvet,Ada,"));
+        for (String path : List.of("/v1/series", "/v1/counts", "/v1/movers")) {
+            String since = path.equals("/v1/series") ? "'per':'1d'" : "'since':'1h'";
+            assertThat(cells(node.ask(path, "{" + since + ",'keys':[{'track':'hit'}]}"), "artist"))
+                    .containsOnly("Ada; Bo");
+        }
+    }
+
+    @Test
+    void listingsFilterAndSearchByDetails() throws Exception {
+        assertThat(cells(node.get("/v1/top?artist=Bo"), "track", "region")).containsExactly("hit|US", "hit|DE");
+        assertThat(cells(node.get("/v1/risers?since=1h&artist=Ada&region=US"), "track"))
+                .containsExactly("hit", "b-side");
+        assertThat(cells(node.get("/v1/top?search=VELV"), "track")).containsExactly("b-side");
+        assertThat(cells(node.get("/v1/top?search=stran"), "track")).containsExactly("stranger");
+        assertThat(cells(node.get("/v1/top?search=bo&artist=Ada&region=US"), "track"))
+                .containsExactly("hit");
+        assertThat(node.get("/v1/top?album=x").refusal()).startsWith("400").contains("operator has stored");
+    }
+
+    @Test
+    void aDuetCountsForBothArtistsAndOnceInTheirSum() throws Exception {
+        long hit = count(HIT);
+        long side = count("track=b-side&region=US");
+        long demo = count("track=demo&region=US");
+        StagedNode.Answer both = node.lookUp(
+                "{'group_by':['artist'],'keys':[{'artist':'Ada','region':'US'},{'artist':'Bo','region':'US'}]}");
+
+        assertThat(cells(both, "artist", "count", "keys"))
+                .containsExactly("Ada|" + (hit + side) + "|2", "Bo|" + (hit + demo) + "|2");
+        assertThat(both.json().at("/sum/count").asLong()).isEqualTo(hit + side + demo);
+        assertThat(cells(
+                        node.lookUp("{'group_by':['artist'],'keys':[{'label':'Harbour','region':'US'}]}"),
+                        "artist",
+                        "count"))
+                .containsExactly("Ada|" + hit, "Bo|" + hit);
+        assertThat(cells(
+                        node.lookUp("{'group_by':['label'],'keys':[{'track':'hit','region':'US'}]}"), "label", "count"))
+                .containsExactly("Harbour|" + hit);
+    }
+
+    @Test
+    void anAnalystsOwnLabelsOutrankTheCatalogueAndMayRepeatATrackInAnotherGroup() throws Exception {
+        String keys = "{'track':'hit','artist':'X'},{'track':'hit','artist':'%s'}";
+        assertThat(cells(
+                        node.lookUp("{'group_by':['artist'],'keys':[" + keys.formatted("Y") + "]}"), "artist", "count"))
+                .containsExactly("X|" + count("track=hit"), "Y|" + count("track=hit"));
+        assertThat(node.lookUp("{'group_by':['artist'],'keys':[" + keys.formatted("X") + "]}")
+                        .refusal())
+                .startsWith("400 keys[1]: It repeats");
+    }
+
+    @Test
+    void anArtistInPlaceOfTheTrackGivesTheSumWithItsInterval() throws Exception {
+        JsonNode hit = node.get("/v1/counts?" + HIT).json();
+        JsonNode sum = node.get("/v1/counts?artist=Bo&region=US").json();
+
+        assertThat(sum.get("count").asLong()).isEqualTo(count(HIT) + count("track=demo&region=US"));
+        assertThat(sum.get("stddev").asDouble())
+                .isCloseTo(Math.sqrt(2) * hit.get("stddev").asDouble(), within(0.2));
+        assertThat(cells(node.get("/v1/series?artist=Bo&region=US&per=1d"), "artist", "count"))
+                .containsExactly("Bo|" + sum.get("count"));
+        assertThat(node.get("/v1/counts?artist=bo&region=US").refusal())
+                .startsWith("404 The catalogue has no track with artist \"bo\"");
+    }
+
+    @Test
+    void groupsAreRankedByTheirListedKeys() throws Exception {
+        long side = count("track=b-side&region=US");
+        assertThat(cells(node.get("/v1/top?region=US&group_by=artist"), "artist", "count", "keys"))
+                .containsExactly(
+                        "Ada|" + (count(HIT) + side) + "|2",
+                        "Bo|" + count(HIT) + "|1",
+                        "|" + count("track=stranger&region=US") + "|1");
+        assertThat(cells(node.get("/v1/top?artist=Bo&group_by=artist,region"), "artist", "region"))
+                .containsExactly("Bo|US", "Bo|DE");
+
+        node.counters.surge(node.controller.published - 20, 9000, "b-side", "US");
+        assertThat(cells(node.get("/v1/risers?since=1h&group_by=title&n=1"), "title"))
+                .containsExactly("=Velvet");
+        assertThat(node.get("/v1/top?group_by=album").refusal()).contains("track, region, title, artist, label");
+    }
+
+    @Test
+    void aLabelWithTooManyTracksIsRefused() throws Exception {
+        store(
+                "",
+                IntStream.rangeClosed(0, 250_000)
+                        .mapToObj(i -> i + ",Giant\n")
+                        .collect(Collectors.joining("", "track,label\n", "")));
+        assertThat(node.get("/v1/counts?label=Giant").refusal())
+                .startsWith("413")
+                .contains("250,000");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ''          | id,title\\n1,a                       | no column "track". It needs track, and has "id"
+            ''          | track,title\\n,a                     | line 2: "track" is empty
+            ''          | track,released\\na,3/6/2026          | line 2: "released" (3/6/2026) must be a date
+            ''          | track,released\\na,2026-02-30        | must be a date
+            ''          | track,title\\n                       | it has no records
+            ''          | {"track":"a","artist":["x","y"]}     | "artist"
+            ?genre=g    | track\\na                            | Only these columns
+            ?field=user | user\\na                             | one of the key's fields
+            """)
+    void aBadCatalogueIsRefusedWithItsCauseAndTheOldOneStays(String query, String body, String cause) throws Exception {
+        assertThat(store(query, body.replace("\\n", "\n")).refusal())
+                .startsWith("400")
+                .contains(cause);
+        assertThat(node.get("/v1/catalogue").json().get("rows").asInt()).isEqualTo(4);
+    }
+
+    @Test
+    void jsonMayLeaveDetailsOutAndDatesMayBeRough() throws Exception {
+        store("", """
+                {"track":"hit","released":"2026-03-06 00:00:00","title":null}
+                {"track":"b-side","released":1999,"album":"Old"}
+                """);
+        assertThat(cells(node.get("/v1/top?region=US"), "released", "album"))
+                .containsExactly("2026-03-06|-", "-|-", "1999|Old");
+    }
+
+    @Test
+    void aNodeThatLacksTheNewestAnswersFromTheOneBeforeAndNeverWithoutNames() throws Exception {
+        node.catalogue.name("on its way");
+        assertThat(cells(node.get("/v1/top?n=1"), "artist")).containsExactly("Ada; Bo");
+
+        node.post("operator", "/v1/catalogue/remove", "application/json", "{}");
+        assertThat(node.get("/v1/counts?" + HIT).json().has("title")).isFalse();
+        node.catalogue.name("on its way");
+        assertThat(node.get("/v1/top").refusal()).startsWith("503");
+    }
+
+    private StagedNode.Answer store(String query, String body) throws Exception {
+        return node.post("operator", "/v1/catalogue" + query, "text/csv", body);
+    }
+
+    private long count(String key) throws Exception {
+        return node.get("/v1/counts?" + key).json().get("count").asLong();
+    }
+
+    private static List<String> cells(StagedNode.Answer answer, String... columns) {
+        assertThat(answer.status()).as(answer.text()).isEqualTo(200);
+        return answer.json()
+                .get("rows")
+                .valueStream()
+                .map(row -> List.of(columns).stream()
+                        .map(column -> row.path(column).asString("-"))
+                        .collect(Collectors.joining("|")))
+                .toList();
+    }
+}

@@ -1,0 +1,42 @@
+package hushcount.server.http;
+
+import hushcount.server.catalogue.CatalogueStore;
+import hushcount.server.view.StoredCatalogue;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Keeps catalogues in memory, and has the staged controller name the newest. */
+final class StagedCatalogue implements CatalogueStore {
+    private final Map<String, MemorySegment> files = new ConcurrentHashMap<>();
+    private final StagedController controller;
+    private final Path directory;
+
+    StagedCatalogue(StagedController controller, Path directory) {
+        this.controller = controller;
+        this.directory = directory;
+    }
+
+    @Override
+    public Optional<MemorySegment> content(String id) {
+        return Optional.ofNullable(files.get(id));
+    }
+
+    @Override
+    public void store(String operator, Instant restoredFrom, Draft draft) throws IOException {
+        Path file = Files.createTempFile(directory, "catalogue", "");
+        draft.writeTo(file);
+        files.put(file.toString(), MemorySegment.ofArray(Files.readAllBytes(file)));
+        name(file.toString());
+    }
+
+    void name(String id) {
+        controller.catalogue = new StoredCatalogue(id, Instant.EPOCH);
+        controller.announce();
+    }
+}
