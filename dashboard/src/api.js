@@ -40,8 +40,13 @@ export async function request(url, init = { signal: AbortSignal.timeout(PATIENCE
   throw new Problem(response.status, problem.detail ?? `The request failed with status ${response.status}.`);
 }
 
+/** @param {string} url */
+export const readFresh = async (url) => (await request(url)).json();
+
 /** @type {Map<string, Promise<any>>} */
 const remembered = new Map();
+
+export const forgetAnswers = () => remembered.clear();
 
 /**
  * Reads something published. That never changes, so recent answers are used again.

@@ -23,6 +23,7 @@ export const loadSpent = ({ minute }) => read(urlOf("privacy/budget", { to: form
  */
 export function showBudget({ privacy, view }, spent) {
   const { epsilon, delta, caps, lookups } = privacy;
+  const sooner = privacy.known_keys ? " Those that were public already, such as yesterday's, are listed sooner." : "";
   const odds = (1 / delta).toLocaleString("en", { notation: "compact", compactDisplay: "long" });
   const promise =
     epsilon > LARGEST_REAL_EPSILON
@@ -46,7 +47,7 @@ export function showBudget({ privacy, view }, spent) {
     ),
     part(
       `Listed from about ${formatNumber(view.min_threshold)}`,
-      `Smaller keys stay out of rankings and searches, since a name alone could give a listener away. ${lookups === "any" ? "You can still look one up exactly." : "Their counts are not published."}`,
+      `Smaller keys stay out of rankings and searches, since a name alone could give a listener away.${sooner} ${lookups === "any" ? "You can still look one up exactly." : "Their counts are not published."}`,
     ),
   );
 }

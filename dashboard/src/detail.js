@@ -1,5 +1,6 @@
 import { choice } from "./address.js";
 import { ifAbsent, read, readRows, urlOf } from "./api.js";
+import { detailOf, detailsOf } from "./catalogue.js";
 import { showChart } from "./chart.js";
 import { byId, el, fill, say } from "./dom.js";
 import {
@@ -60,11 +61,13 @@ export function showDetail(scene, detail) {
   byId("detail").hidden = !detail;
   if (!detail) return;
   kind.show();
-  const [subject, ...others] = labelsOf(detail.key);
+  const newest = detail.today.at(-1);
+  const [subject, ...others] = labelsOf(detail.key, detailOf(scene, newest, "title"));
   const worldwide = nameOfView(scene.view, scene.privacy) === "Worldwide";
   fill(byId("key-name"), subject, ...others, worldwide && el("span", {}, "Worldwide"));
+  fill(byId("key-details"), ...detailsOf(scene, newest, ["artist", "album", "label", "released"]));
   say("exact-key", [...detail.key].map(([field, value]) => `${field} = ${JSON.stringify(value)}`).join(", "));
-  const count = figureOf(detail.today.at(-1), "count");
+  const count = figureOf(newest, "count");
   say("caveat", caveatsFor(detail).filter(Boolean).join(" "));
   fill(byId("figures"), ...(count ? tiles(count, detail) : []));
   showChart(pointsOf(detail), detail.hourly);

@@ -31,8 +31,10 @@ export function showDownloads(scene, charted) {
   const { minute, view, filters, search } = scene;
   const time = formatMinute(minute);
   const selection = [idOfView(view), ...filters.values(), search];
-  offer("ranking", fileName([nameOfRanking(), ...selection], time), (format) =>
-    rankingUrl(scene, MOST_RANKED, { format }),
+  offer(
+    "ranking",
+    fileName([nameOfRanking(), ...(scene.group ? ["by", scene.group] : []), ...selection], time),
+    (format) => rankingUrl(scene, MOST_RANKED, { format }),
   );
   offer(
     "series",

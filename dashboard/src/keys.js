@@ -69,6 +69,18 @@ export function codeOfPlace(field, text) {
 /**
  * A node for each value, isolated so that right-to-left text cannot reorder its neighbours.
  * @param {Key} key
+ * @param {string} [title] stands for the subject
  */
-export const labelsOf = (key) =>
-  [...key].map(([field, value]) => el("bdi", { title: `${field}: ${value}` }, nameOfValue(field, value)));
+export const labelsOf = (key, title) =>
+  [...key].map(([field, value], place) =>
+    el("bdi", { title: `${field}: ${value}` }, (place === 0 && title) || nameOfValue(field, value)),
+  );
+
+/** @param {View} view */
+export function whatIsCounted({ key, caps }) {
+  if (caps.per_key === 1)
+    return `Counts listeners, each once a day for a ${key.join(" and ")}. Estimates are of events.`;
+  return key.includes("type")
+    ? "Counts events of each type."
+    : "Counts events of every type that was sent, such as plays, skips and saves.";
+}

@@ -1,10 +1,15 @@
 // Any key can be read by name, and one that nobody played reads as noise. So typed text is matched to the known values.
 import { linkTo } from "./address.js";
+import { readRows, urlOf } from "./api.js";
+import { detailOf } from "./catalogue.js";
 import { byId, el, fill, keep } from "./dom.js";
-import { codeOfPlace, nameOfValue, valueOf } from "./keys.js";
+import { codeOfPlace, nameOfValue, subjectOf, valueOf } from "./keys.js";
+import { formatMinute } from "./time.js";
 
 /** @type {Row[]} */
 let knownRows = [];
+/** @type {Scene | undefined} */
+let shown;
 
 /** @param {string} text */
 const plain = (text) => text.trim().toLowerCase();
@@ -27,11 +32,29 @@ function resolve(field, typed) {
   return alike ?? (usesCodes ? codeOfPlace(field, plain(typed)) : undefined) ?? typed.trim();
 }
 
+/**
+ * The most played track that has the subject as its title, if it is not a known track itself.
+ * @param {Key} key
+ */
+async function trackTitled(key) {
+  const [[field, title] = ["", ""], ...others] = key;
+  if (!shown?.columns.includes("title") || knownValues(field).includes(title)) return undefined;
+  const listed = knownRows.find((row) => plain(String(row.title ?? "")) === plain(title));
+  const keys = [Object.fromEntries([["title", listed?.title ?? title], ...others])];
+  // Without an answer the text is looked up as it is, and the page then says what is wrong.
+  const rows = await readRows(urlOf("counts"), { minute: formatMinute(shown.minute), keys }).catch(() => []);
+  const largest = rows.toSorted((one, other) => Number(other.count) - Number(one.count))[0];
+  return largest && valueOf(largest, field);
+}
+
 export function watchLookUp() {
-  byId("look-up-form").onsubmit = (event) => {
+  byId("look-up-form").onsubmit = async (event) => {
     event.preventDefault();
     inputs().forEach((input) => (input.value = resolve(input.name, input.value)));
-    location.assign(linkTo({}, new Map(inputs().map((input) => [input.name, input.value]))));
+    const key = new Map(inputs().map((input) => [input.name, input.value]));
+    const track = await trackTitled(key);
+    if (track) key.set(String(inputs()[0]?.name), track);
+    location.assign(linkTo({}, key));
     byId("detail").scrollIntoView({ block: "nearest" });
   };
 }
@@ -40,14 +63,19 @@ export function watchLookUp() {
  * @param {Scene} scene
  * @param {Row[]} largestRows
  */
-export function showLookUp({ view, search, filters }, largestRows) {
+export function showLookUp(scene, largestRows) {
+  const { view, search, filters } = scene;
+  shown = scene;
+  const titles = new Map(largestRows.map((row) => [valueOf(row, subjectOf(view)), detailOf(scene, row, "title")]));
   knownRows = largestRows;
   keep(
     byId("look-up-fields"),
     view.key.map((id) => ({ id })),
     createField,
     (label, { id }) => {
-      const options = knownValues(id).map((value) => el("option", { value, label: nameOfValue(id, value) }));
+      const options = knownValues(id).map((value) =>
+        el("option", { value, label: (id === subjectOf(view) && titles.get(value)) || nameOfValue(id, value) }),
+      );
       const input = /** @type {HTMLInputElement} */ (label.querySelector("input"));
       // New options would disturb a list that is open.
       if (input !== document.activeElement) fill(/** @type {Element} */ (label.lastElementChild), ...options);

@@ -8,7 +8,7 @@ import { byId, el, fill, say } from "./dom.js";
 import { showDownloads, watchDownloads } from "./downloads.js";
 import { checkFreshness, isLive, latestMinute, showFreshness } from "./freshness.js";
 import { showLookUp, watchLookUp } from "./lookup.js";
-import { loadRanking, showRanking } from "./ranking.js";
+import { firstKey, loadRanking, showRanking } from "./ranking.js";
 import { loadScene, minuteToShow } from "./scene.js";
 import { showSession, signOut, takeTokenFromAddress, token, watchSession } from "./session.js";
 import { watchTheme } from "./theme.js";
@@ -33,7 +33,7 @@ async function showRelease(minute, isWanted) {
     loadLargestRows(scene),
     loadSpent(scene),
   ]);
-  const charted = scene.chosen ?? entries[0]?.key;
+  const charted = scene.chosen ?? (await firstKey(scene, entries));
   const [detail, breakdowns] = charted
     ? await Promise.all([loadDetail(scene, charted), loadBreakdowns(scene, charted)])
     : [];

@@ -1,8 +1,9 @@
-import { choice, linkTo } from "./address.js";
+import { choice, FILTER, linkTo } from "./address.js";
 import { ifAbsent, readRows, urlOf } from "./api.js";
+import { detailOf, detailsOf, showGroups } from "./catalogue.js";
 import { bar, byId, el, say, showLinks } from "./dom.js";
 import { compareDays, estimateOf, figureOf, formatChange, formatMargin, formatNumber, standsClear } from "./figures.js";
-import { idOfKey, keyOf, labelsOf } from "./keys.js";
+import { idOfKey, keyOf, labelsOf, whatIsCounted } from "./keys.js";
 import { listing } from "./scene.js";
 import { DAY, formatLength, formatMinute } from "./time.js";
 
@@ -30,7 +31,12 @@ export const nameOfRanking = () => (isRising() ? `rising-${period.current().sinc
  * @param {Record<string, string>} [more]
  */
 export function rankingUrl(scene, rows, more) {
-  const options = { ...listing(scene, rows), search: scene.search, ...more };
+  const options = {
+    ...listing(scene, rows),
+    search: scene.search,
+    ...(scene.group && { group_by: scene.group }),
+    ...more,
+  };
   return isRising()
     ? urlOf("risers", { ...options, since: period.current().since }, scene.filters)
     : urlOf("top", options, scene.filters);
@@ -41,20 +47,29 @@ export function rankingUrl(scene, rows, more) {
  * @returns {Promise<Entry[]>}
  */
 export async function loadRanking(scene) {
-  const { minute, view } = scene;
+  const { minute, view, group } = scene;
   const rising = isRising();
   const rows = await readRows(rankingUrl(scene, ROWS));
   const keys = rows.map((row) => Object.fromEntries(keyOf(row, view)));
-  const dayBefore = rising
-    ? undefined
-    : await readRows(urlOf("counts"), { minute: formatMinute(minute - DAY), keys }).catch(ifAbsent);
+  const dayBefore =
+    rising || group
+      ? undefined
+      : await readRows(urlOf("counts"), { minute: formatMinute(minute - DAY), keys }).catch(ifAbsent);
   return rows.map((row, place) => ({
-    key: keyOf(row, view),
+    key: group ? new Map([[group, String(row[group])]]) : keyOf(row, view),
     row,
     figure: /** @type {Figure} */ (figureOf(row, rising ? "change" : "count")),
     before: dayBefore?.[place],
   }));
 }
+
+/**
+ * The key that is charted until one is chosen. A group is no key, so then it is the first that would be ranked.
+ * @param {Scene} scene
+ * @param {Entry[]} entries
+ */
+export const firstKey = async (scene, entries) =>
+  (scene.group ? await loadRanking({ ...scene, group: undefined }) : entries)[0]?.key;
 
 /**
  * @param {Scene} scene
@@ -65,6 +80,9 @@ export function showRanking(scene, entries, charted) {
   const rising = isRising();
   list.show();
   period.show();
+  showGroups(scene);
+  const sums = scene.group ? ` Each ${scene.group} adds up listed keys only, so it is too low.` : "";
+  say("counted", whatIsCounted(scene.view) + sums);
   byId("windows").hidden = !rising;
   const missing = entries[0]?.row.missing_minutes;
   const compared = entries.some(({ row, before }) => compareDays(row, before));
@@ -77,9 +95,11 @@ export function showRanking(scene, entries, charted) {
     byId("ranking"),
     entries.map((entry) => ({
       id: idOfKey(entry.key),
-      href: linkTo({}, entry.key),
+      href: scene.group
+        ? linkTo({ by: "", [FILTER + scene.group]: entry.key.get(scene.group) ?? "" }, new Map())
+        : linkTo({}, entry.key),
       current: charted !== undefined && idOfKey(entry.key) === idOfKey(charted),
-      content: [...describe(entry, rising), bar(entry.figure.value / largest)],
+      content: [...describe(scene, entry, rising), bar(entry.figure.value / largest)],
     })),
   );
   say("no-rows", entries.length > 0 ? "" : explainEmpty(scene));
@@ -87,11 +107,16 @@ export function showRanking(scene, entries, charted) {
 }
 
 /**
+ * @param {Scene} scene
  * @param {Entry} entry
  * @param {boolean} rising
  */
-function describe({ key, row, figure, before }, rising) {
-  const [subject, ...others] = labelsOf(key);
+function describe(scene, { key, row, figure, before }, rising) {
+  const { group } = scene;
+  const [subject, ...others] = labelsOf(key, group ? (row[group] ? "" : `No ${group}`) : detailOf(scene, row, "title"));
+  const details = group
+    ? [el("span", {}, `${formatNumber(Number(row.keys))} listed`)]
+    : detailsOf(scene, row, ["artist"]);
   const clear = standsClear(figure);
   const comparison = compareDays(row, before);
   const raw = estimateOf(row, rising ? "change" : "count");
@@ -102,6 +127,7 @@ function describe({ key, row, figure, before }, rising) {
     el(
       "span",
       { className: "about" },
+      ...details,
       ...others,
       comparison && el("span", { className: comparison.trend }, comparison.text),
       rising && clear && el("span", {}, `${formatNumber(Number(row.count))} in the day`),

@@ -1,5 +1,6 @@
 import { CHOSEN, FILTER, setting, valuesOf } from "./address.js";
 import { read, urlOf } from "./api.js";
+import { groupsAmong, loadColumns } from "./catalogue.js";
 import { idOfView, viewsOf } from "./keys.js";
 import { DAY, formatDay, formatMinute, parseMinute } from "./time.js";
 
@@ -21,11 +22,14 @@ export async function loadScene(minute) {
   const privacy = await read(urlOf("privacy", { day: formatDay(minute) }));
   const view = viewsOf(privacy).find((each) => idOfView(each) === setting("view")) ?? privacy;
   const chosen = valuesOf(CHOSEN, view.key);
+  const columns = await loadColumns(view);
   return {
     minute,
     privacy,
     view,
-    filters: valuesOf(FILTER, view.key.slice(1)),
+    columns,
+    group: groupsAmong(columns).find((name) => name === setting("by")),
+    filters: valuesOf(FILTER, [...view.key.slice(1), ...groupsAmong(columns)]),
     search: setting("search").trim(),
     chosen: chosen.size === view.key.length ? chosen : undefined,
   };

@@ -54,7 +54,7 @@ export const loadLargestRows = (scene) => readRows(urlOf("top", listing(scene, L
  * @param {Row[]} largestRows
  * @param {number} latest
  */
-export function showToolbar({ minute, privacy, view, filters, chosen }, largestRows, latest) {
+export function showToolbar({ minute, privacy, view, columns, filters, chosen }, largestRows, latest) {
   showLinks(
     byId("views"),
     viewsOf(privacy).map((each) => ({
@@ -64,7 +64,8 @@ export function showToolbar({ minute, privacy, view, filters, chosen }, largestR
       content: [nameOfView(each, privacy)],
     })),
   );
-  inputById("search").placeholder = `Search by ${subjectOf(view)}`;
+  inputById("search").placeholder =
+    `Search by ${columns.filter((name) => name !== "released").join(", ") || subjectOf(view)}`;
   Object.assign(inputById("day"), { min: "1971-01-01", max: formatDay(latest) });
   if (inputById("day") !== document.activeElement) inputById("day").value = formatDay(minute);
   keep(

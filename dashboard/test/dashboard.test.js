@@ -245,6 +245,48 @@ test("keeps a hostile key as text, on a dark phone and in a download", async () 
   assert.notEqual(await background(), dark);
 });
 
+test("shows the stored catalogue's names, and searches, groups and looks up by them", async () => {
+  await cluster.call("operator", "catalogue", [
+    { track: "Old Song", title: "Évergreen", artist: "Ada", label: "Harbour" },
+    { track: "New Song", title: "<b>Duet</b>", artist: "Ada", label: "Attic" },
+    { track: "New Song", title: "<b>Duet</b>", artist: "Bo & Co", label: "Attic" },
+    { track: "trk:9", title: "Unheard", artist: "Bo & Co" },
+  ]);
+  const page = await open({ day: "2026-03-06" });
+  await shows(page, "#ranking li:first-child", /<b>Duet<\/b>.*Ada; Bo & Co.*Germany/);
+  await shows(page, "#key-details", /Ada; Bo & Co.*Attic/);
+  await shows(page, "#exact-key", '"New Song"');
+  await shows(page, "#counted", "plays, skips and saves");
+
+  await follow(page, "By artist");
+  await shows(page, "#ranking li:first-child", /Ada.*2 listed/);
+  await shows(page, "#ranking li:last-child", "No artist");
+  const { name, lines } = await download(page, "ranking as CSV");
+  assert.match(name, /^hushcount-top-by-artist-/);
+  assert.deepEqual(
+    lines.map((line) => line.split(",")[0]),
+    ["artist", "Ada", `"Bo & Co"`, ""],
+  );
+  await page.keyboard.press("Escape");
+
+  await page.locator("#ranking a", { hasText: "Bo & Co" }).click();
+  await shows(page, "#narrowed", "Only artist Bo & Co");
+  assert.equal(await page.locator("#ranking li").count(), 1);
+  await page.locator("#narrowed a").click();
+  await page.getByLabel("Search", { exact: true }).fill("harb");
+  await shows(page, "#ranking li:only-child", "Évergreen");
+
+  await page.getByLabel("Search", { exact: true }).fill("Unheard");
+  await page.getByRole("button", { name: "Look it up as an exact key" }).click();
+  await page.keyboard.type("US\n");
+  await shows(page, "#exact-key", 'track = "trk:9"');
+  await shows(page, "#key-name", "Unheard");
+
+  await cluster.call("operator", "catalogue/remove", {});
+  await page.getByLabel("Search", { exact: true }).fill("");
+  await shows(page, "#ranking li:first-child", "New Song");
+});
+
 test("works with listed look-ups and with fields named like columns and options", async () => {
   await cluster.configure(`key = ["minute", "format"]\n[privacy]\nlookups = "listed"\n[estimate]\nshare = 0`);
   await cluster.advanceTo("2026-03-08T00:00:00Z");

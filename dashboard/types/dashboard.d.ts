@@ -40,6 +40,7 @@ interface Estimate extends Figure {
 /** The main key or a rollup. */
 interface View {
   key: string[];
+  caps: { points: number; per_key: number; per_hour: number | null };
   max_stddev: number;
   min_threshold: number;
 }
@@ -48,7 +49,7 @@ interface Privacy extends View {
   epsilon: number;
   delta: number;
   lookups: "any" | "listed";
-  caps: { points: number; per_key: number; per_hour: number | null };
+  known_keys: boolean;
   rollups: View[];
 }
 
@@ -57,6 +58,11 @@ interface Scene {
   minute: number;
   privacy: Privacy;
   view: View;
+  /** Those of the catalogue that describe the view's first field. */
+  columns: string[];
+  /** The one of them by which the ranking adds up its rows. */
+  group: string | undefined;
+  /** Values of the view's other fields, and of the catalogue's columns. */
   filters: Key;
   search: string;
   /** The key that the address names in full, if it does. */

@@ -197,7 +197,7 @@ final class Analyst {
 
     private static Answer read(Question question, Release release, Table table) throws IOException {
         List<@Nullable Object[]> lines = table.rows().toList();
-        new Table(table.summary(), table.columns(), lines.stream())
+        new Table(table.summary(), table.columns(), lines.stream(), table.counted())
                 .writeTo(OutputStream.nullOutputStream(), question.format());
         List<Map<String, @Nullable Object>> rows = new ArrayList<>();
         for (@Nullable Object[] line : lines) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The product and the baselines on one generated day, which for the product is a cluster's first day, and its second. */
@@ -29,12 +30,14 @@ final class DayComparison {
     /** Smaller keys are within 10% only by luck, and are left out of the share with look-ups. */
     private static final int LEAST_LOOKED_UP = 20;
 
-    private static final int SAMPLE_OF_DAY_BEFORE = 30_000_000;
+    /** A catalogue's new releases, of which the day's twelve hits are a few. The rest are never played. */
+    private static final int RELEASES = 10_000;
 
     private static final Parameters FIRST_DAY = Parameters.DEFAULT;
 
     private final Model model;
     private final long seed;
+    private final DayBefore dayBefore;
     private final Parameters secondDay;
     private final Parameters listed;
     private final Parameters forCounts;
@@ -42,10 +45,10 @@ final class DayComparison {
     private final Simulation simulation;
 
     DayComparison(Shape shape, long seed) {
-        Model dayBefore = new Model(shape, seed);
-        model = dayBefore.onDay(1);
+        dayBefore = DayBefore.simulate(new Model(shape, seed), FIRST_DAY, ~seed);
+        model = new Model(shape, seed).onDay(1);
         this.seed = seed;
-        secondDay = Forecast.dayAfter(dayBefore, SAMPLE_OF_DAY_BEFORE, FIRST_DAY);
+        secondDay = dayBefore.next();
         listed = new Parameters(
                 secondDay.epsilon(),
                 secondDay.delta(),
@@ -67,7 +70,13 @@ final class DayComparison {
 
     /** The figures that name no day are the second day's. */
     Figures addTo(Figures figures) {
-        Forecast second = forecast(secondDay);
+        Map<Long, Double> known = dayBefore.knownKeys(List.of());
+        List<Integer> hits = model.hits().stream().map(hit -> hit.track()).toList();
+        Map<Long, Double> withCatalogue = dayBefore.knownKeys(Stream.concat(
+                        hits.stream(),
+                        IntStream.range(hits.size(), RELEASES).mapToObj(other -> Integer.MAX_VALUE - other))
+                .toList());
+        Forecast second = Forecast.of(simulation, trial(secondDay), known);
         BaselineSearch search = new BaselineSearch(simulation, seed);
         BaselineSearch.Best tuned = search.sqlpTuned(false);
         return describe(second, figures)
@@ -75,11 +84,20 @@ final class DayComparison {
                 .put("times_tuned_baseline", second.usefulShare() / tuned.usefulShare())
                 .put("useful_share_with_lookups", withLookups())
                 .put("events", simulation.raw()[MINUTES - 1])
-                .put("minutes_to_list_hits", minutesToListHits(secondDay))
+                .put("minutes_to_list_hits", minutesToListHits(secondDay, known))
+                .put("known_keys", known.size())
+                .put("without_known_keys", describe(forecast(secondDay), new Figures()))
+                .put(
+                        "with_catalogue",
+                        describe(Forecast.of(simulation, trial(secondDay), withCatalogue), new Figures())
+                                .put("minutes_to_list_hits", minutesToListHits(secondDay, withCatalogue))
+                                .put(
+                                        "minutes_if_only_hits_are_new",
+                                        minutesToListHits(secondDay, dayBefore.knownKeys(hits))))
                 .put(
                         "first_day",
                         describe(forecast(FIRST_DAY), new Figures())
-                                .put("minutes_to_list_hits", minutesToListHits(FIRST_DAY)))
+                                .put("minutes_to_list_hits", minutesToListHits(FIRST_DAY, Map.of())))
                 .put("lookups_listed", describe(forecast(listed), new Figures()))
                 .put("caps_for_counts", describe(forecast(forCounts), new Figures()))
                 .put(
@@ -146,13 +164,13 @@ final class DayComparison {
     }
 
     /** For each hit, largest first: from its first play in the largest region to its listing there, or -1 for never. */
-    private List<Integer> minutesToListHits(Parameters parameters) {
+    private List<Integer> minutesToListHits(Parameters parameters, Map<Long, Double> knownKeys) {
         List<Long> keys = model.hits().stream()
                 .map(hit -> GeneratedPopulation.key(hit.track(), 0))
                 .toList();
         int[] waits = new int[keys.size()];
         Arrays.fill(waits, -1);
-        simulation.forEachKey(() -> new Releases(simulation, trial(parameters)), (releases, key) -> {
+        simulation.forEachKey(() -> new Releases(simulation, trial(parameters)).knowing(knownKeys), (releases, key) -> {
             int hit = keys.indexOf(key.key());
             int listed = hit < 0 ? MINUTES : releases.publish(key);
             if (listed < MINUTES) {

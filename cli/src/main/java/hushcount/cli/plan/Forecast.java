@@ -5,6 +5,7 @@ import static hushcount.privacy.Tree.MINUTES;
 import hushcount.generator.Model;
 import hushcount.privacy.Parameters;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -45,9 +46,17 @@ public record Forecast(
 
     /** Scores a trial that was among the simulation's boundings. */
     public static Forecast of(Simulation simulation, Trial trial) {
-        Score total = simulation.forEachKey(() -> new Score(new Releases(simulation, trial)), Score::add).stream()
-                .reduce(Score::merge)
-                .orElseThrow();
+        return of(simulation, trial, Map.of());
+    }
+
+    /** The same for a day with known keys, as {@link Releases#knowing} takes them. */
+    public static Forecast of(Simulation simulation, Trial trial, Map<Long, Double> knownKeys) {
+        Score total =
+                simulation
+                        .forEachKey(() -> new Score(new Releases(simulation, trial).knowing(knownKeys)), Score::add)
+                        .stream()
+                        .reduce(Score::merge)
+                        .orElseThrow();
         return of(simulation, trial, total.estimates, total.counts, total.listed);
     }
 

@@ -17,6 +17,14 @@ public record GeneratedPopulation(Model model) implements Population {
         return (long) track << REGION_BITS | region;
     }
 
+    public static int trackOf(long key) {
+        return (int) (key >>> REGION_BITS);
+    }
+
+    public static int regionOf(long key) {
+        return (int) key & ((1 << REGION_BITS) - 1);
+    }
+
     @Override
     public int listeners() {
         return model.shape().listeners();
@@ -29,7 +37,7 @@ public record GeneratedPopulation(Model model) implements Population {
 
     @Override
     public int groupOf(long key) {
-        return (int) key & ((1 << REGION_BITS) - 1);
+        return regionOf(key);
     }
 
     @Override

@@ -7,6 +7,7 @@ import hushcount.privacy.Estimate;
 import hushcount.privacy.Estimator;
 import hushcount.privacy.HeavyListening;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
@@ -35,6 +36,7 @@ public final class Releases {
 
     private final long[] counts = new long[MINUTES];
     private final long[] estimates = new long[MINUTES];
+    private Map<Long, Double> knownKeys = Map.of();
     private int readableFrom;
 
     /** Gives exact running tallies as {@link Trial#tally} does, in a new array. */
@@ -73,9 +75,15 @@ public final class Releases {
                 .orElseThrow();
     }
 
+    /** Gives the day these {@link KnownKeys}, each with its threshold in standard deviations. */
+    public Releases knowing(Map<Long, Double> thresholds) {
+        knownKeys = thresholds;
+        return this;
+    }
+
     /** False if listing the key would take noise of five standard deviations. */
     public boolean mayList(KeyDay key) {
-        return mayList(key.total());
+        return mayList(key.total()) || knownKeys.containsKey(key.key());
     }
 
     boolean mayList(long total) {
@@ -97,7 +105,13 @@ public final class Releases {
         byte[] name = KeyCodec.encode(keyIndex, List.of(Long.toString(key)));
         System.arraycopy(exact, 0, counts, 0, MINUTES);
         publisher.publishSeries(name, 0, name.length, 0, MINUTES - 1, counts);
+        Double deviations = knownKeys.get(key);
         for (int minute = 0; minute < MINUTES; minute++) {
+            if (deviations != null
+                    && KnownKeys.nextTest(minute) == minute
+                    && exact[minute] >= publisher.knownKeyBar(name, minute, deviations)) {
+                return minute;
+            }
             if (counts[minute] >= thresholds[minute]
                     && publisher.firstListed(name, 0, name.length, minute, minute, exact[minute]) == minute) {
                 return minute;

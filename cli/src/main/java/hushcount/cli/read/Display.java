@@ -1,6 +1,7 @@
 package hushcount.cli.read;
 
 import hushcount.cli.api.Api;
+import hushcount.server.read.Counted;
 import java.util.List;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -48,6 +49,10 @@ final class Display {
                         : rows.table());
         if (answer.has("sum") && rows.rows().size() > 1) {
             System.out.println("\nSum\n" + new TerminalRows(List.of(answer.get("sum"))).table());
+        }
+        if (!rows.rows().isEmpty()) {
+            System.err.println(
+                    rows.unit(response.headers().allValues(Counted.HEADER).contains(Counted.LISTENERS.word())));
         }
         rows.notes().forEach(System.err::println);
     }

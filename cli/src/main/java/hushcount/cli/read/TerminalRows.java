@@ -44,6 +44,16 @@ record TerminalRows(List<JsonNode> rows) {
         return Table.of(narrow);
     }
 
+    /** What one unit of a count is. */
+    String unit(boolean listeners) {
+        if (listeners) {
+            return "count is of listeners, each once a day for a key. A sum over keys or days counts them again.";
+        }
+        return rows.stream().allMatch(row -> row.has("type"))
+                ? "Counts are of events of the row's type."
+                : "Counts are of events of every type that was sent, such as plays, skips and saves.";
+    }
+
     Stream<String> notes() {
         Stream.Builder<String> notes = Stream.builder();
         if (rows.stream().anyMatch(row -> row.has("estimate"))) {

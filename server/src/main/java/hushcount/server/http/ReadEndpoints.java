@@ -8,6 +8,7 @@ import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.Cadence;
 import hushcount.server.read.Catalogues;
+import hushcount.server.read.Counted;
 import hushcount.server.read.KeyListBody;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
@@ -106,6 +107,7 @@ final class ReadEndpoints {
                     lookUps(catalogue).one(named(exchange, release), Query.since(since, release), query.fields());
             row = minute == null ? releases.ofLatest(lookUp) : lookUp.apply(releases.at(minute));
         }
+        exchange.reply().header(Counted.HEADER, row.counted().word());
         // In JSON the one row stands by itself, which is one line of NDJSON.
         row.writeTo(
                 exchange.reply().start(200, format.mediaType()), format == RowFormat.JSON ? RowFormat.NDJSON : format);
@@ -299,6 +301,7 @@ final class ReadEndpoints {
         if (format == RowFormat.CSV || format == RowFormat.NDJSON) {
             exchange.reply().requireChunksIfLarge();
         }
+        exchange.reply().header(Counted.HEADER, table.counted().word());
         table.writeTo(exchange.reply().start(200, format.mediaType()), format);
     }
 }

@@ -27,7 +27,8 @@ record Details(Catalogue catalogue) {
         return new Table(
                 table.summary(),
                 Stream.concat(table.columns().stream(), added.stream()).toList(),
-                table.rows().map(cells -> extended(cells, cells[item] instanceof String name ? name : "", added)));
+                table.rows().map(cells -> extended(cells, cells[item] instanceof String name ? name : "", added)),
+                table.counted());
     }
 
     private @Nullable Object[] extended(@Nullable Object[] cells, String item, List<Column> added) {

@@ -90,8 +90,8 @@ public final class Listings {
                             + ".");
         }
         Stop stop = new Stop(release, period);
-        FigureColumns figures = layout(release, filter, period == null ? Set.of() : Set.of(Extra.CHANGE))
-                .figures();
+        RowLayout layout = layout(release, filter, period == null ? Set.of() : Set.of(Extra.CHANGE));
+        FigureColumns figures = layout.figures();
         Map<List<String>, Sum> sums = new LinkedHashMap<>();
         everyListed(stop, filter).forEachOrdered(reading -> {
             Map<String, String> own = new HashMap<>();
@@ -108,7 +108,8 @@ public final class Listings {
                         .sorted(Comparator.comparingLong(
                                 group -> -group.getValue().size()))
                         .limit(n)
-                        .map(group -> group.getValue().cells(group.getKey()))));
+                        .map(group -> group.getValue().cells(group.getKey())),
+                layout.counted()));
     }
 
     /** The keys that are listed at the end of a stop, or of any of its days. */

@@ -47,7 +47,10 @@ public final class LookUps {
                 groupBy == null
                         ? layout.table(summary, readings.at(stop))
                         : new Table(
-                                summary, Sum.columns(layout.figures(), groupBy), groups(readings, layout, stop, keys)));
+                                summary,
+                                Sum.columns(layout.figures(), groupBy),
+                                groups(readings, layout, stop, keys),
+                                layout.counted()));
     }
 
     public Table series(Timeline timeline, Map<String, String> key) {
@@ -69,7 +72,8 @@ public final class LookUps {
                 Stream.concat(Stream.of(RowLayout.MINUTE), Sum.columns(layout.figures(), groupBy).stream())
                         .toList(),
                 stops.stream()
-                        .flatMap(stop -> groups(readings, layout, stop, keys).map(cells -> after(stop, cells)))));
+                        .flatMap(stop -> groups(readings, layout, stop, keys).map(cells -> after(stop, cells))),
+                layout.counted()));
     }
 
     /** Which keys or groups had more or fewer events in a period than in an earlier one of the same length. */

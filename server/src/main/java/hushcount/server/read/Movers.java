@@ -96,7 +96,8 @@ final class Movers {
                         .sorted(Comparator.<Mover, Boolean>comparing(mover -> mover.pValue > cut)
                                 .thenComparingLong(
                                         mover -> mover.movement == null ? 1 : -Math.abs(mover.movement.size())))
-                        .map(mover -> cells(mover, mover.pValue <= cut)));
+                        .map(mover -> cells(mover, mover.pValue <= cut)),
+                readings.layout().counted());
     }
 
     private static Mover mover(List<@Nullable String> labels, Sums sums, double correlation) {

@@ -34,9 +34,11 @@ final class RowLayout {
     private final FigureColumns figures;
     private final int firstFigureColumn;
     private final int listedColumn;
+    private final Counted counted;
 
     /** @param keyIndexes the keys and rollups that rows may have */
     RowLayout(Parameters parameters, Set<Integer> keyIndexes, Set<Extra> extras) {
+        counted = Counted.by(parameters, keyIndexes);
         minuteColumn = add(extras.contains(Extra.MINUTE), List.of(MINUTE));
         fieldColumns = new int[parameters.keys().size()][];
         keyIndexes.stream()
@@ -62,12 +64,16 @@ final class RowLayout {
                 OWN_NAMES.contains(field.replaceFirst("^(key_)+", "")) ? "key_" + field : field, Column.Type.TEXT);
     }
 
+    Counted counted() {
+        return counted;
+    }
+
     FigureColumns figures() {
         return figures;
     }
 
     Table table(Map<String, ?> summary, Stream<Reading> readings) {
-        return new Table(summary, columns, readings.map(this::cells));
+        return new Table(summary, columns, readings.map(this::cells), counted);
     }
 
     private @Nullable Object[] cells(Reading reading) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param summary what JSON gives beside the rows
  */
-public record Table(Map<String, ?> summary, List<Column> columns, Stream<@Nullable Object[]> rows) {
+public record Table(Map<String, ?> summary, List<Column> columns, Stream<@Nullable Object[]> rows, Counted counted) {
     /** Returns the number of rows. */
     public long writeTo(OutputStream out, RowFormat format) throws IOException {
         RowWriter writer = format.open(out, columns, summary);

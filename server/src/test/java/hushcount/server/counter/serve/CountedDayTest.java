@@ -1,6 +1,5 @@
 package hushcount.server.counter.serve;
 
-import hushcount.server.catalogue.Catalogue;
 import static hushcount.server.counter.serve.ShardDays.HASHER;
 import static hushcount.server.counter.serve.ShardDays.KEYS;
 import static hushcount.server.counter.serve.ShardDays.MIDNIGHT;
@@ -17,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;

@@ -1,11 +1,11 @@
 package hushcount.server.counter.serve;
 
-import hushcount.server.catalogue.Catalogue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.Reference;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;

@@ -1,0 +1,59 @@
+package hushcount.bench.accuracy;
+
+import hushcount.cli.plan.GeneratedPopulation;
+import hushcount.cli.plan.KeyDay;
+import hushcount.cli.plan.Releases;
+import hushcount.cli.plan.Simulation;
+import hushcount.cli.plan.Trial;
+import hushcount.generator.Model;
+import hushcount.privacy.Activity;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.KnownKeys;
+import hushcount.privacy.Parameters;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * What a cluster's first day hands to its second.
+ *
+ * @param listed the published counts of the keys that were listed when the next plan was made
+ */
+record DayBefore(Calibration calibration, Map<Long, Long> listed, Parameters next) {
+    static DayBefore simulate(Model model, Parameters parameters, long seed) {
+        GeneratedPopulation population = new GeneratedPopulation(model);
+        Trial trial = new Trial(parameters, population, seed);
+        Simulation simulation = new Simulation(population, 1, List.of(trial));
+        Map<Long, Long> listed = new ConcurrentSkipListMap<>();
+        simulation.forEachKey(() -> new Releases(simulation, trial), (Releases releases, KeyDay key) -> {
+            if (releases.mayList(key) && releases.publish(key) <= Activity.MINUTE) {
+                listed.put(key.key(), releases.counts()[Activity.MINUTE]);
+            }
+        });
+        return new DayBefore(trial.plan().calibration(), listed, trial.dayAfter(1));
+    }
+
+    /** The next day's known keys with their thresholds, if a catalogue says that these tracks come out. */
+    Map<Long, Double> knownKeys(List<Integer> releases) {
+        KnownKeys known = new KnownKeys(next, "track");
+        listed.forEach((key, count) -> known.addListed(
+                calibration,
+                KeyCodec.encode(
+                        0,
+                        List.of(
+                                Integer.toString(GeneratedPopulation.trackOf(key)),
+                                Integer.toString(GeneratedPopulation.regionOf(key)))),
+                count));
+        Map<Long, Double> thresholds = new HashMap<>();
+        known.choose(releases.stream().map(String::valueOf).toList(), List.of(), (key, deviations) -> {
+            List<String> values = KeyCodec.decode(key);
+            thresholds.merge(
+                    GeneratedPopulation.key(Integer.parseInt(values.get(0)), Integer.parseInt(values.get(1))),
+                    deviations,
+                    Math::min);
+        });
+        return thresholds;
+    }
+}
