@@ -5,11 +5,15 @@ import hushcount.env.Urgency;
 import hushcount.server.counter.Pulls.Arrival;
 import hushcount.server.counter.copy.PeerFiles;
 import hushcount.server.counter.copy.ShardCopy;
+import hushcount.server.counter.tally.DayTally;
 import hushcount.server.shuffle.feed.DeltaFeed;
+import hushcount.server.shuffle.feed.DeltaFeed.DeadEnd;
+import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -32,6 +36,7 @@ final class Driver implements AutoCloseable {
     private final Worker worker;
     private final ShardWorkers lanes;
     private final Pulls pulls;
+    private final Gathering gathering = new Gathering();
     private final AtomicBoolean woken = new AtomicBoolean();
     private final MinuteDelays delays;
     private final Set<ShardCopy> recovering = ConcurrentHashMap.newKeySet();
@@ -81,8 +86,14 @@ final class Driver implements AutoCloseable {
         if (view == null) {
             return REST;
         }
+        long now = env.currentTimeMillis();
+        Duration wait = wasWoken ? Duration.ZERO : gathering.left(pulls.waiting(), now);
+        if (wait.isPositive()) {
+            return wait;
+        }
         Collection<ShardCopy> held = copies.all();
         List<Arrival> arrivals = pulls.takeArrivals();
+        gathering.took(arrivals, now);
         if (!wasWoken && !arrivals.isEmpty() && arrivals.stream().allMatch(Arrival::isMidMinute)) {
             lanes.forEachUnhurried(held, copy -> feed(copy, arrivals, view));
         } else {
@@ -111,10 +122,17 @@ final class Driver implements AutoCloseable {
     }
 
     private static void feed(ShardCopy copy, List<Arrival> arrivals, View view) {
+        List<DayTally.Answer> answers = new ArrayList<>();
         for (Arrival arrival : arrivals) {
             if (arrival.shards().get(copy.store().shard())) {
-                copy.accept(view, arrival.from(), arrival.outcome());
+                switch (arrival.outcome()) {
+                    case Deltas deltas -> answers.add(new DayTally.Answer(arrival.from(), deltas));
+                    case DeadEnd end -> copy.accept(view, arrival.from(), end);
+                }
             }
+        }
+        if (!answers.isEmpty()) {
+            copy.accept(view, answers);
         }
     }
 

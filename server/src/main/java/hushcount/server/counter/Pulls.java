@@ -8,6 +8,7 @@ import hushcount.server.shuffle.outbox.Cursor;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,11 @@ final class Pulls {
     /** To be called when a copy may want other cursors for a reason other than an arrival. */
     void doubt() {
         doubted = true;
+    }
+
+    /** The arrivals that are not taken yet. */
+    Collection<Arrival> waiting() {
+        return Collections.unmodifiableCollection(arrived);
     }
 
     List<Arrival> takeArrivals() {

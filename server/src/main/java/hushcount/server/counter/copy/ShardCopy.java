@@ -9,8 +9,6 @@ import hushcount.server.counter.tally.DayTally;
 import hushcount.server.counter.tally.Plan;
 import hushcount.server.counter.tally.Position;
 import hushcount.server.shuffle.feed.DeltaFeed.DeadEnd;
-import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
-import hushcount.server.shuffle.feed.DeltaFeed.Outcome;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
@@ -79,15 +77,16 @@ public final class ShardCopy {
         return ordered != null || counting == null ? List.of() : counting.get(DayTally::wanted);
     }
 
-    public synchronized void accept(View view, Cursor from, Outcome outcome) {
+    public synchronized void accept(View view, List<DayTally.Answer> answers) {
         LiveDay day = counting;
-        if (ordered != null || day == null) {
-            return;
+        if (ordered == null && day != null) {
+            guarded(view, () -> day.change(tally -> tally.accept(answers)));
         }
-        if (outcome instanceof Deltas deltas) {
-            guarded(view, () -> day.change(tally -> tally.accept(from, deltas)));
-        } else if (wanted().contains(from)) {
-            ordered = outcome == DeadEnd.TRIMMED
+    }
+
+    public synchronized void accept(View view, Cursor from, DeadEnd end) {
+        if (wanted().contains(from)) {
+            ordered = end == DeadEnd.TRIMMED
                     ? faults.trimmed(from.openMinute())
                     : faults.diverged(from.shard(), view.progress().nextMinute());
         }

@@ -69,6 +69,9 @@ public final class DayTally implements AutoCloseable {
         }
     }
 
+    /** The rows that follow a cursor. */
+    public record Answer(Cursor from, Deltas deltas) {}
+
     /** An empty day. {@code position} is that of the end of the minute before its first. */
     public DayTally(Identity identity, Plan plan, KeyHasher hasher, Pages pages, int firstMinute, byte[] position) {
         this(identity, plan, hasher, pages.lease(), firstMinute, firstMinute, position);
@@ -131,14 +134,26 @@ public final class DayTally implements AutoCloseable {
     }
 
     /** Ignores an answer unless its cursor is wanted, so a repeated or stale one does no harm. */
-    public void accept(Cursor from, Deltas deltas) {
-        if (isCounting() && streams.unsealed().contains(from)) {
+    public void accept(List<Answer> answers) {
+        List<Slice> slices = new ArrayList<>();
+        boolean isWanted = false;
+        for (Answer answer : answers) {
+            if (isCounting() && streams.unsealed().contains(answer.from())) {
+                isWanted = true;
+                Deltas deltas = answer.deltas();
+                slices.addAll(deltas.slicesOf(identity.shard()));
+                streams.advance(answer.from(), deltas.next(), deltas.child());
+            }
+        }
+        if (isWanted) {
             writeRun();
-            List<Slice> slices = deltas.slicesOf(identity.shard());
             slices.forEach(slice -> rowSums[open.minute()] += slice.sum());
             open.add(slices);
-            streams.advance(from, deltas.next(), deltas.child());
         }
+    }
+
+    public void accept(Cursor from, Deltas deltas) {
+        accept(List.of(new Answer(from, deltas)));
     }
 
     /** Whether the plan has known keys that are yet to be given. No minute in which they are tested closes without them. */

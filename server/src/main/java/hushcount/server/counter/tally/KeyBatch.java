@@ -5,7 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 /** Keys that are looked for together, a step at a time for all, so that their cache misses overlap. */
 final class KeyBatch {
-    static final int MOST = 512;
+    /** A full chunk's slice for one of 48 shards usually fits. */
+    static final int MOST = 640;
 
     final int[] tags = new int[MOST];
     final long[] fingerprints = new long[MOST];

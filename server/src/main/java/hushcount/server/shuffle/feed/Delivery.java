@@ -14,7 +14,7 @@ record Delivery(List<Item> items) {
     static final Delivery EMPTY = new Delivery(List.of());
 
     /** A sender adds no more rows once it has so many bytes for one stream, or for all. */
-    static final int STREAM_BYTES = 2 << 20;
+    static final int STREAM_BYTES = DeltaFeed.ENOUGH_BYTES;
 
     static final int BYTES = 8 << 20;
 

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The counters' way to the ledgers' rows. */
 public interface DeltaFeed {
+    /** An answer ends once it has this many bytes of rows, although more may be ready. */
+    int ENOUGH_BYTES = 2 << 20;
+
     /**
      * Fetches what follows a cursor, from whichever replica has it. The future stays open until there is something,
      * and never fails; cancel it to give up. What depends on it must not block. Pulls share requests, so ask again as
@@ -33,6 +36,11 @@ public interface DeltaFeed {
             slices = slices.stream()
                     .sorted(Comparator.comparingInt(Slice::counterShard))
                     .toList();
+        }
+
+        /** Of the rows that are not read yet. */
+        public int bytes() {
+            return slices.stream().mapToInt(Slice::bytes).sum();
         }
 
         public List<Slice> slicesOf(int counterShard) {

@@ -46,6 +46,10 @@ public final class Slice {
         return SliceSums.ofSlice(counterShard, new SliceBytes(rows.array(), rows.position(), rows.remaining()));
     }
 
+    public int bytes() {
+        return rows.remaining();
+    }
+
     public boolean hasRows() {
         return rows.hasRemaining();
     }

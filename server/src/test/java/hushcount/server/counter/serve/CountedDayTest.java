@@ -59,7 +59,7 @@ class CountedDayTest {
         List<Slice> slices = new ArrayList<>();
         for (int answer = 0; answer < 8; answer++) {
             ByteWriter rows = new ByteWriter(1 << 20);
-            for (int size : new int[] {0, 1, 511, 512, 513, random.nextInt(600)}) {
+            for (int size : new int[] {0, 1, 639, 640, 641, random.nextInt(600)}) {
                 int start = rows.size();
                 for (int row = 0; row < size; row++) {
                     int key = random.nextInt(keys.size());

@@ -1,0 +1,42 @@
+package hushcount.server.counter;
+
+import hushcount.formats.Minutes;
+import hushcount.server.counter.Pulls.Arrival;
+import hushcount.server.shuffle.feed.DeltaFeed;
+import hushcount.server.shuffle.feed.DeltaFeed.Deltas;
+import java.time.Duration;
+import java.util.Collection;
+
+/**
+ * Lets rows gather between two rounds of counting. A shard that takes thousands at once has its directories in the cache
+ * for most of them, and the feed has fewer messages. Nothing waits near a minute's end, on a test clock, or in a backlog.
+ */
+final class Gathering {
+    private static final long ROUND_MILLIS = 250;
+    private static final long CLOSING_MILLIS = 3_000;
+
+    private long lastRoundMillis;
+
+    Duration left(Collection<Arrival> waiting, long nowMillis) {
+        long left = lastRoundMillis + ROUND_MILLIS - nowMillis;
+        int minute = Minutes.of(nowMillis + CLOSING_MILLIS);
+        boolean waits = left > 0
+                && left <= ROUND_MILLIS
+                && !waiting.isEmpty()
+                && waiting.stream().allMatch(arrival -> mayWait(arrival, minute));
+        return Duration.ofMillis(waits ? left : 0);
+    }
+
+    void took(Collection<Arrival> arrivals, long nowMillis) {
+        if (!arrivals.isEmpty()) {
+            lastRoundMillis = nowMillis;
+        }
+    }
+
+    private static boolean mayWait(Arrival arrival, int minute) {
+        return arrival.isMidMinute()
+                && arrival.from().openMinute() == minute
+                && arrival.outcome() instanceof Deltas deltas
+                && deltas.bytes() < DeltaFeed.ENOUGH_BYTES;
+    }
+}
