@@ -50,8 +50,8 @@ final class SimulateBenchmark implements Callable<Integer> {
     @Option(names = "--producers", description = "With --nodes, how many.")
     int producers = 200;
 
-    @Option(names = "--rate", description = "With --nodes, the events a second of all producers.")
-    int rate = 2000;
+    @Option(names = "--rate", description = "With --nodes, the events a second for each node.")
+    int rate = 5;
 
     @Option(names = "--batch-ms", description = "With --nodes, the time between a producer's batches.")
     int batchMillis = 500;
@@ -111,7 +111,7 @@ final class SimulateBenchmark implements Callable<Integer> {
         if (nodes == null) {
             return relayed ? Scenario.relayed(number) : Scenario.of(number);
         }
-        Fleet fleet = new Fleet(nodes, cellSize, producers, rate, Duration.ofMillis(batchMillis), incidents);
+        Fleet fleet = new Fleet(nodes, cellSize, producers, rate * nodes, Duration.ofMillis(batchMillis), incidents);
         return Scenario.of(number, fleet, Duration.ofMinutes(minutes), faults);
     }
 

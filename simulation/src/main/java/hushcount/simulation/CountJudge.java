@@ -98,14 +98,16 @@ final class CountJudge {
 
     /** Pacing and filters aside, an event is refused only if, on one of the days that it may have been judged on, it does not fit. */
     private void judgeRefusals(List<Play> own) {
+        if (plans.isEmpty()
+                || own.stream().noneMatch(play -> play.capped)
+                || own.stream().anyMatch(play -> play.mayBeLost)
+                || plans.values().stream().anyMatch(plan -> new Spending(plan.calibration(), 0, own).mayLoseWhatFits())) {
+            return;
+        }
         for (Play refused : own) {
-            if (refused.capped
-                    && !plans.isEmpty()
-                    && refused.minute == Play.NOT_COUNTED
-                    && own.stream().noneMatch(play -> play.mayBeLost)) {
+            if (refused.capped && refused.minute == Play.NOT_COUNTED) {
                 boolean fits = plans.values().stream()
-                        .allMatch(plan -> !new Spending(plan.calibration(), 0, own).mayLoseWhatFits()
-                                && new Spending(
+                        .allMatch(plan -> new Spending(
                                                 plan.calibration(),
                                                 0,
                                                 own.stream()

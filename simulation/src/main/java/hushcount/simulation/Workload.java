@@ -10,19 +10,21 @@ import java.util.stream.Stream;
 final class Workload {
     static final List<String> REGIONS = List.of("se", "br");
     static final int TRACKS = 60;
-    private static final int HEAVY_LISTENERS = 3;
+    private static final int EVENTS_A_SECOND_PER_HEAVY_LISTENER = 25;
 
     final List<Play> plays = new ArrayList<>();
 
     private final World world;
     private final Timekeeper time;
     private final Settings settings;
+    private final int heavyListeners;
     private final int listeners;
 
     Workload(World world, Timekeeper time, Settings settings) {
         this.world = world;
         this.time = time;
         this.settings = settings;
+        heavyListeners = Math.max(3, world.scenario.eventsPerSecond() / EVENTS_A_SECOND_PER_HEAVY_LISTENER);
         listeners = (int)
                 (world.scenario.eventsPerSecond() * world.scenario.length().toSeconds() / 2);
     }
@@ -53,7 +55,7 @@ final class Workload {
         int track = heavy || random.nextInt(3) == 0 ? random.nextInt(TRACKS) : random.nextInt(random.nextInt(4) + 1);
         Play play = new Play(
                 plays.size(),
-                "u" + (heavy ? random.nextInt(HEAVY_LISTENERS) : HEAVY_LISTENERS + random.nextInt(listeners)),
+                "u" + (heavy ? random.nextInt(heavyListeners) : heavyListeners + random.nextInt(listeners)),
                 track(track),
                 REGIONS.get(random.nextInt(5) / 4),
                 time.leastMillis() + offsetMillis());
