@@ -81,7 +81,7 @@ final class Courier {
                 .mapToLong(attempt -> now - attempt.sentMillis)
                 .min()
                 .orElseThrow();
-        if (now - probedMillis >= Backoff.askingGapMillis(shortestSilence, silent.size())) {
+        if (now - probedMillis >= Backoff.askingGapMillis(shortestSilence, questionsAbout(silent))) {
             probedMillis = now;
             Map<Node, List<Attempt>> probes = new LinkedHashMap<>();
             for (Attempt attempt : silent) {
@@ -90,6 +90,14 @@ final class Courier {
             }
             probes.forEach((node, attempts) -> probe(node, attempts, fields));
         }
+    }
+
+    /** The shards behind one door share an envelope, and count as one. */
+    private int questionsAbout(List<Attempt> silent) {
+        return (int) silent.stream()
+                .map(attempt -> doors.isBehindDoor(attempt.node) ? doors.entranceOf(attempt.node) : attempt)
+                .distinct()
+                .count();
     }
 
     private void send(List<ShardLane> group, boolean holdsNode, long now) {

@@ -53,6 +53,10 @@ final class Doors {
                         .count();
     }
 
+    boolean isBehindDoor(Node node) {
+        return byNode.containsKey(node);
+    }
+
     /** Nodes with the same one share their requests. */
     Node entranceOf(Node node) {
         Door door = byNode.get(node);

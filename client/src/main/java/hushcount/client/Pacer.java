@@ -12,11 +12,8 @@ final class Pacer {
 
     private static final long MOST_MICROS_PER_REQUEST = 12_000;
     private static final int SMALLEST_BURST = 16;
-    /** A round of all nodes takes this long at most. From 50 nodes on, it takes longer with each, up to a limit. */
+    /** A round of all nodes, or in a large cluster of all cells, takes this long at most. */
     private static final long ROUND_MICROS = 270_000;
-
-    private static final long ROUND_MICROS_PER_NODE = 5_400;
-    private static final long LONGEST_ROUND_MICROS = 750_000;
 
     private long microsPerRequest;
     private long burstMicros;
@@ -27,8 +24,7 @@ final class Pacer {
     }
 
     void setNodes(int nodes) {
-        long round = Bounds.clamp(nodes * ROUND_MICROS_PER_NODE, ROUND_MICROS, LONGEST_ROUND_MICROS);
-        microsPerRequest = Math.min(MOST_MICROS_PER_REQUEST, round / nodes);
+        microsPerRequest = Math.min(MOST_MICROS_PER_REQUEST, ROUND_MICROS / nodes);
         burstMicros = Math.max(nodes, SMALLEST_BURST) * microsPerRequest;
     }
 

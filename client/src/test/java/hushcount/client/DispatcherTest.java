@@ -183,9 +183,12 @@ class DispatcherTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"48, 144, 5, 300", "800, 1600, 2, 900"})
-    void aBusyClientSendsEachNodeFewRequests(int nodes, int shards, int mostPerSecond, int longestWaitMillis) {
+    @CsvSource({"48, 144, 1, 5, 300", "800, 1600, 25, 5, 450"})
+    void aBusyClientSendsEachNodeOrCellFewRequests(int nodes, int shards, int cellSize, int mostPerSecond, int longestWaitMillis) {
         Simulation sim = new Simulation(1, nodes, shards, null);
+        if (cellSize > 1) {
+            sim.formCells(cellSize);
+        }
         List<Long> waits = new ArrayList<>();
         for (int millis = 0; millis < 5000; millis += 5) {
             Submission submission = sim.send(37);
@@ -193,7 +196,7 @@ class DispatcherTest {
             sim.run(5);
         }
 
-        assertThat(sim.requests).isLessThan(nodes * mostPerSecond * 5);
+        assertThat(sim.requests + sim.doors.size()).isLessThan(nodes / cellSize * mostPerSecond * 5);
         assertThat(waits).hasSizeGreaterThan((5000 - longestWaitMillis) / 5).allMatch(wait -> wait < longestWaitMillis);
     }
 

@@ -18,8 +18,8 @@ record NodeCosts(Gauges gauges) {
             "raft_heartbeats", List.of(PeerMethod.RAFT_HEARTBEAT),
             "credits_for_rows", List.of(PeerMethod.ROWS, PeerMethod.RELAYED_ROWS),
             "clocks_and_room", List.of(PeerMethod.ROOM, PeerMethod.CLOCK),
-            "reports", List.of(PeerMethod.REPORT),
-            "views", List.of(PeerMethod.WATCH_VIEW, PeerMethod.FRESH_VIEW)));
+            "reports", List.of(PeerMethod.REPORT, PeerMethod.CELL_REPORT),
+            "views", List.of(PeerMethod.WATCH_VIEW, PeerMethod.FRESH_VIEW, PeerMethod.CELL_WATCH_VIEW, PeerMethod.CELL_FRESH_VIEW)));
 
     static NodeCosts read(LocalCluster cluster) {
         List<CompletableFuture<String>> reads = cluster.nodes().stream()

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
  * a cluster of several cells it keeps those within its own, through which all its reads go.
  */
 final class ReadLinks implements AutoCloseable {
-    private static final int MOST_NODES = 128;
     private static final Duration ROUND = Duration.ofSeconds(20);
     private static final Duration PING_TIMEOUT = Duration.ofMillis(700);
 
@@ -46,10 +45,10 @@ final class ReadLinks implements AutoCloseable {
                 .filter(cell -> cell.contains(peers.self()))
                 .findFirst()
                 .orElse(List.of());
-        if (!nodes.isEmpty() && nodes.size() <= MOST_NODES) {
+        if (!nodes.isEmpty()) {
             var _ = ping(peers, nodes.get(Math.floorMod(turn++, nodes.size())));
         }
-        return ROUND.dividedBy(Math.clamp(nodes.size(), 10, MOST_NODES));
+        return ROUND.dividedBy(Math.max(nodes.size(), 10));
     }
 
     @Override
