@@ -138,7 +138,7 @@ final class Door {
             }
             Post post = sent.posts.get(reply.letter());
             if (sent.door.equals(choice.current())) {
-                choice.noteReply(post.letter.node(), reply.answered());
+                choice.noteReply(post.letter.node(), reply.answered(), heardMillis);
             }
             if (reply.answered()) {
                 post.reply.complete(reply.body());

@@ -13,7 +13,7 @@ final class DoorChoice {
     /** Neighbours are in different zones. */
     private static final int FIRST_CHOICES = 3;
 
-    private static final int STRIKES_PER_FURTHER_CHOICE = 12;
+    private static final int STRIKES_PER_FURTHER_CHOICE = 40;
     private static final long SHORTEST_PATIENCE_MILLIS = 1_200;
     private static final long LONGEST_PATIENCE_MILLIS = 8_000;
 
@@ -23,6 +23,7 @@ final class DoorChoice {
     private int away;
     private int strikes;
     private long answerMillis;
+    private long unreachedSinceMillis;
 
     DoorChoice(Node home) {
         this.home = home;
@@ -56,13 +57,17 @@ final class DoorChoice {
         answerMillis = Math.max(tookMillis, answerMillis * 7 / 8);
     }
 
-    /** One node that the door cannot reach may be down. If there are two, and no third answers, the door may be cut off. */
-    void noteReply(String node, boolean answered) {
+    /** One node that the door cannot reach may be down. If there are two, and for a while no third answers, the door may be cut off. */
+    void noteReply(String node, boolean answered, long now) {
         if (answered && !node.equals(current().id())) {
             unreached.clear();
             strikes = 0;
-        } else if (!answered && unreached.add(node) && unreached.size() > 1) {
-            strike();
+        } else if (!answered) {
+            unreachedSinceMillis = unreached.isEmpty() ? now : unreachedSinceMillis;
+            unreached.add(node);
+            if (unreached.size() > 1 && now - unreachedSinceMillis >= patienceMillis()) {
+                strike();
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import java.util.Collections;
 import hushcount.server.peer.PeerMethod;
 import hushcount.simulation.machine.Machine;
 import hushcount.simulation.machine.Traffic;
@@ -18,6 +19,9 @@ import java.util.function.ToDoubleFunction;
 public final class Meter {
     /** How much more than before an incident a cluster may talk, or its users wait, after it. */
     private static final double TOLERANCE = 1.5;
+
+    /** Trouble must not draw a crowd. */
+    private static final int MOST_GROWTH_IN_TROUBLE = 3;
 
     private static final double TOLERATED_SECONDS = 0.5;
     private static final Map<Integer, String> METHODS = methodNames();
@@ -65,6 +69,12 @@ public final class Meter {
     }
 
     void checkNoWorseThan(Reading before, Incident incident) {
+        Reading worst = Collections.max(readings, Comparator.comparingLong(Reading::mostMessages));
+        stage.world()
+                .check(
+                        worst.mostMessages() <= MOST_GROWTH_IN_TROUBLE * before.mostMessages(),
+                        Promise.RECOVERY,
+                        () -> incident + " set off a storm: " + worst + ", against " + before);
         Reading after = readings.getLast();
         stage.world()
                 .check(
