@@ -1,7 +1,5 @@
 package hushcount.client;
 
-import hushcount.wire.Bounds;
-
 /**
  * Rations small requests, which cost a server as much as hundreds of events. An idle client has credit to reach every
  * node at once. A busy one earns a request every 12 ms, so its batches grow instead, or sooner if that would take too long

@@ -184,7 +184,8 @@ class DispatcherTest {
 
     @ParameterizedTest
     @CsvSource({"48, 144, 1, 5, 300", "800, 1600, 25, 5, 450"})
-    void aBusyClientSendsEachNodeOrCellFewRequests(int nodes, int shards, int cellSize, int mostPerSecond, int longestWaitMillis) {
+    void aBusyClientSendsEachNodeOrCellFewRequests(
+            int nodes, int shards, int cellSize, int mostPerSecond, int longestWaitMillis) {
         Simulation sim = new Simulation(1, nodes, shards, null);
         if (cellSize > 1) {
             sim.formCells(cellSize);

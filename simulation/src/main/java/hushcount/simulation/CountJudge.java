@@ -101,24 +101,25 @@ final class CountJudge {
         if (plans.isEmpty()
                 || own.stream().noneMatch(play -> play.capped)
                 || own.stream().anyMatch(play -> play.mayBeLost)
-                || plans.values().stream().anyMatch(plan -> new Spending(plan.calibration(), 0, own).mayLoseWhatFits())) {
+                || plans.values().stream()
+                        .anyMatch(plan -> new Spending(plan.calibration(), 0, own).mayLoseWhatFits())) {
             return;
         }
         for (Play refused : own) {
             if (refused.capped && refused.minute == Play.NOT_COUNTED) {
                 boolean fits = plans.values().stream()
                         .allMatch(plan -> new Spending(
-                                                plan.calibration(),
-                                                0,
-                                                own.stream()
-                                                        .filter(play -> play.equals(refused)
-                                                                || play.isInDoubt()
-                                                                || (play.isSurelyCounted()
-                                                                        && (Minutes.day(play.minute) == plan.day()
-                                                                                || !plans.containsKey(
-                                                                                        Minutes.day(play.minute)))))
-                                                        .toList())
-                                        .surelyFits());
+                                        plan.calibration(),
+                                        0,
+                                        own.stream()
+                                                .filter(play -> play.equals(refused)
+                                                        || play.isInDoubt()
+                                                        || (play.isSurelyCounted()
+                                                                && (Minutes.day(play.minute) == plan.day()
+                                                                        || !plans.containsKey(
+                                                                                Minutes.day(play.minute)))))
+                                                .toList())
+                                .surelyFits());
                 world.check(!fits, Promise.P4_CAPS, () -> refused + " was capped, although it fits");
             }
         }

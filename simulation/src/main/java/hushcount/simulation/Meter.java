@@ -1,12 +1,12 @@
 package hushcount.simulation;
 
-import java.util.Collections;
 import hushcount.server.peer.PeerMethod;
 import hushcount.simulation.machine.Machine;
 import hushcount.simulation.machine.Traffic;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

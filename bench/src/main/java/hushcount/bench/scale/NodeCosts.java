@@ -19,7 +19,12 @@ record NodeCosts(Gauges gauges) {
             "credits_for_rows", List.of(PeerMethod.ROWS, PeerMethod.RELAYED_ROWS),
             "clocks_and_room", List.of(PeerMethod.ROOM, PeerMethod.CLOCK),
             "reports", List.of(PeerMethod.REPORT, PeerMethod.CELL_REPORT),
-            "views", List.of(PeerMethod.WATCH_VIEW, PeerMethod.FRESH_VIEW, PeerMethod.CELL_WATCH_VIEW, PeerMethod.CELL_FRESH_VIEW)));
+            "views",
+                    List.of(
+                            PeerMethod.WATCH_VIEW,
+                            PeerMethod.FRESH_VIEW,
+                            PeerMethod.CELL_WATCH_VIEW,
+                            PeerMethod.CELL_FRESH_VIEW)));
 
     static NodeCosts read(LocalCluster cluster) {
         List<CompletableFuture<String>> reads = cluster.nodes().stream()

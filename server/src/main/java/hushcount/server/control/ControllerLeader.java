@@ -19,20 +19,13 @@ import hushcount.server.counter.query.CounterReader;
 import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.Replica;
-import hushcount.server.raft.ReplicaStatus;
-import hushcount.server.view.Cells;
 import hushcount.server.view.ClusterClock;
-import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Roster;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -88,8 +81,8 @@ final class ControllerLeader {
             NodeReport report = heartbeat.report();
             if (nodeReports.hear(
                     heartbeat.seenVersion() > state().topology().newestRescue() ? report : report.withoutCounters())) {
-planning.noteNewReport();
-}
+                planning.noteNewReport();
+            }
         }
         OptionalLong now = now();
         if (log.commit(Calendar.publish(state(), nodeReports))) {
@@ -128,7 +121,9 @@ planning.noteNewReport();
                 diagnosis.leaderlessShards(),
                 diagnosis.problems());
         return new ShrunkGroups(
-                        state().topology(), nodeReports, office.replica().status().members())
+                        state().topology(),
+                        nodeReports,
+                        office.replica().status().members())
                 .addTo(status);
     }
 

@@ -13,7 +13,9 @@ public record Placement(List<String> members, List<String> target) {
     /** A large cluster's view names each node a dozen times. */
     public Placement {
         members = members.stream().map(String::intern).toList();
-        target = target.equals(members) ? members : target.stream().map(String::intern).toList();
+        target = target.equals(members)
+                ? members
+                : target.stream().map(String::intern).toList();
     }
 
     public static Placement on(List<String> nodes) {
