@@ -80,12 +80,12 @@ final class Copy implements FeedServer.Source {
             atOnce = proposer.notLeader();
         } else if (batch.count() == 0) {
             atOnce = new Ingest.Judged(new Verdicts(0));
+        } else if (!takesEvents || proposer.refuses(batch)) {
+            atOnce = new Ingest.Busy();
         } else if (!batch.validate(standing.range()) || standing.lacksField(batch)) {
             atOnce = new Ingest.StaleRoute();
         } else if (number < machine.fenceFloor() || number > Fence.ceiling(standing.openMinute())) {
             atOnce = new Ingest.Fenced(machine.fenceFloor());
-        } else if (!takesEvents) {
-            atOnce = new Ingest.Busy();
         } else {
             return proposer.submit(batch);
         }

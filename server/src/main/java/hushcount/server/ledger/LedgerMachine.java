@@ -27,6 +27,9 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     interface Surroundings {
         void chunkAdded();
 
+        /** Without the lock. */
+        void mayLead();
+
         /** The standing shows a new seal, whose sum a release waits for. */
         void sealed();
 
@@ -221,6 +224,11 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     @Override
     public boolean storesOnly() {
         return storesOnly;
+    }
+
+    @Override
+    public void mayLead() {
+        surroundings.mayLead();
     }
 
     /** Without an outbox, the copy sends counters to the others. */

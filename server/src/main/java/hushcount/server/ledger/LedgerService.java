@@ -1,15 +1,10 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
-import hushcount.env.Urgency;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.LeaderFitness;
-import hushcount.server.ledger.leader.PlacementReconciler;
-import hushcount.server.ledger.leader.Proposer;
-import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Ledger;
-import hushcount.server.ledger.state.Standing;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
@@ -26,7 +21,6 @@ import hushcount.server.view.NodeMemory;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
 import hushcount.wire.Ingest;
-import hushcount.wire.MalformedException;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,36 +29,29 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A node's ledgers. Two threads run them: one keeps the right copies and does all that may wait for the disk, and one
- * writes the logs of the shards that this node leads, and never waits. {@link Splits} has a third.
+ * A node's ledgers: joins their parts, and has the thread that keeps the right copies and may wait for the disk. {@link
+ * Leads} and {@link Splits} have one each.
  */
 public final class LedgerService implements AutoCloseable {
     private static final Duration UPKEEP_GAP = Duration.ofMillis(500);
-    /** How soon a new leader seals a minute that is over. */
-    private static final Duration LEADER_GAP = Duration.ofMillis(25);
 
     private final ClusterView cluster;
-    private final ClusterClock clock;
     private final Capacity capacity;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Worker upkeep;
-    private final Worker leader;
+    private final Leads leads;
+    private final Intake intake;
     private final LedgerReplicas replicas;
     private final Splits splits;
     private final PeerCapacity room;
     private final FeedServer feedServer;
     private final PeerFeed feed;
-    private final TimeBarrier barrier;
-    private final LedgerMetrics metrics;
-    private volatile List<DayRules> openDays = List.of();
     private volatile boolean stopping;
 
     /** Starts at once. The directory must be on the same file system as Raft's, which links to files in it. */
@@ -80,15 +67,11 @@ public final class LedgerService implements AutoCloseable {
             PrometheusRegistry registry) {
 
         upkeep = new Worker(env, "ledger-upkeep", this::keepUp);
-        leader = new Worker(env, "ledger-leader", Urgency.VERDICT, this::lead);
 
         this.cluster = cluster;
-        this.clock = clock;
         capacity = new Capacity(env, disk, () -> copyBytes().getSum());
         feedServer = new FeedServer(env, peers, copies);
         feed = new PeerFeed(env, peers, cluster, feedServer);
-        barrier = new TimeBarrier(env, peers, cluster, copies, leader::wake);
-        metrics = new LedgerMetrics(registry, copies.values());
         room = new PeerCapacity(env, peers, capacity::hasDisk, this::fullShards);
         // A node that would refuse all events is not fit to lead.
         LeaderFitness fitness = new LeaderFitness(
@@ -98,28 +81,18 @@ public final class LedgerService implements AutoCloseable {
                         .filter(copy -> capacity.hasDisk() && !stopping && !copy.machine.storesOnly())
                         .map(copy -> copy.replica));
         splits = new Splits(env, peers.self(), copies, cluster, clock);
+        leads = new Leads(env, peers, cluster, clock, copies, splits, capacity);
         replicas = new LedgerReplicas(
-                env, genesis, peers.self(), fitness, directory, raft, copies, new Surroundings(raft), leader::wake);
+                env, genesis, peers.self(), fitness, directory, raft, copies, new Surroundings(raft), leads::wake);
+        intake = new Intake(cluster, copies, replicas, this::hasRoom, new LedgerMetrics(registry, copies.values()));
         peers.register(PeerMethod.INGEST, this::ingest);
         cluster.onChange(upkeep::wake);
         upkeep.start();
-        leader.start();
     }
 
     /** Answers an untrusted {@link Ingest} request without blocking. Fails if any of it is malformed. */
     public CompletableFuture<byte[]> ingest(byte[] request) {
-        List<CompletableFuture<Ingest.Outcome>> outcomes;
-        try {
-            outcomes = Ingest.decodeRequest(request).stream().map(this::ingest).toList();
-        } catch (MalformedException e) {
-            return CompletableFuture.failedFuture(e);
-        }
-        return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> outcomes.stream().map(CompletableFuture::join).toList())
-                .thenApply(all -> {
-                    all.forEach(metrics::count);
-                    return Ingest.encodeAnswer(all);
-                });
+        return intake.answer(request);
     }
 
     public DeltaFeed feed() {
@@ -153,7 +126,7 @@ public final class LedgerService implements AutoCloseable {
 
     /** Completes once every shard of the cluster judges events by that time or a later one. Fails after 30 s. */
     public CompletableFuture<Void> awaitTime(long millis) {
-        return barrier.await(millis);
+        return leads.barrier.await(millis);
     }
 
     /**
@@ -174,7 +147,7 @@ public final class LedgerService implements AutoCloseable {
     @Override
     public void close() throws IOException {
         upkeep.close();
-        leader.close();
+        leads.close();
         feed.close();
         feedServer.close();
         for (Copy copy : copies.values()) {
@@ -184,19 +157,8 @@ public final class LedgerService implements AutoCloseable {
         splits.close();
     }
 
-    private CompletableFuture<Ingest.Outcome> ingest(Ingest.Part part) {
-        Copy copy = copies.get(part.shard());
-        View view = cluster.current();
-        if (copy != null) {
-            return copy.ingest(
-                    part.batch(),
-                    copy.mayLog(view)
-                            && capacity.hasDisk()
-                            && capacity.hasMemory()
-                            && room.onOtherNodes(part.shard(), copy.shard.placement()));
-        }
-        boolean starting = view == null || replicas.gives(view, part.shard());
-        return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());
+    private boolean hasRoom(Copy copy) {
+        return capacity.hasDisk() && capacity.hasMemory() && room.onOtherNodes(copy.shard.id(), copy.shard.placement());
     }
 
     private Duration keepUp() throws IOException, InterruptedException {
@@ -205,23 +167,12 @@ public final class LedgerService implements AutoCloseable {
         if (view == null) {
             return UPKEEP_GAP;
         }
-        openDays = view.schedule().days().stream()
-                .filter(day -> !day.closed())
-                .map(DayRules::of)
-                .toList();
-        leader.wake();
+        leads.follow(view);
         for (Copy copy : copies.values()) {
             copy.outbox().trimThrough(view.progress().durableMinute());
         }
         replicas.follow(view);
-        for (Copy copy : copies.values()) {
-            copy.compareRules(openDays);
-            copy.checkRescue(view.progress().nextMinute());
-            Proposer.Orders orders = ordersFor(copy);
-            if (orders != null) {
-                copy.reconciler.tend(copy.shard, !clock.flows() || PlacementReconciler.isCalm(orders.timeMillis()));
-            }
-        }
+        leads.tend(view);
         return UPKEEP_GAP;
     }
 
@@ -252,36 +203,6 @@ public final class LedgerService implements AutoCloseable {
         }
     }
 
-    private Duration lead() {
-        long restNanos = LEADER_GAP.toNanos();
-        for (Copy copy : copies.values()) {
-            Proposer.Orders orders = ordersFor(copy);
-            Standing standing = copy.machine.standing();
-            if (orders == null || standing == null) {
-                copy.proposer.standBy();
-            } else {
-                restNanos = Math.min(restNanos, copy.proposer.lead(standing, orders));
-                // Here, since a slow disk holds up the upkeep.
-                if (copy.proposer.isStrained() || !capacity.hasDisk()) {
-                    copy.reconciler.seekRelief(copy.shard);
-                }
-            }
-        }
-        return Duration.ofNanos(restNanos);
-    }
-
-    /** Null unless the copy leads and may log, and enough clocks agree on a time. */
-    private Proposer.@Nullable Orders ordersFor(Copy copy) {
-        if (!copy.mayLog(cluster.current())) {
-            return null;
-        }
-        // Followers ask too, so that the clocks are sampled already when one of them takes over.
-        OptionalLong time = clock.agreedMillis(copy.shard.placement().members());
-        return time.isPresent() && copy.replica.isLeader()
-                ? new Proposer.Orders(time.getAsLong(), barrier.awaitedMillis(), openDays, splits.childToSplitOff(copy))
-                : null;
-    }
-
     private final class Surroundings implements LedgerMachine.Surroundings {
         private final RaftHost raft;
 
@@ -292,6 +213,11 @@ public final class LedgerService implements AutoCloseable {
         @Override
         public void chunkAdded() {
             feedServer.wake();
+        }
+
+        @Override
+        public void mayLead() {
+            leads.wake();
         }
 
         @Override

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -87,9 +88,16 @@ final class Gate {
         return known == null ? 0 : known.term();
     }
 
-    boolean admitsLeader(long term) {
+    /**
+     * Empty if a leader of that term may be followed. Otherwise the later term to tell it of, which nobody else may know if
+     * this replica was killed as a candidate. Throws while no leader can be judged.
+     */
+    OptionalLong outranksLeader(long term) throws IOException {
         Floor known = floor;
-        return known != null && term >= known.term();
+        if (known == null) {
+            throw new IOException("the restart gate admits no leader yet");
+        }
+        return term < known.term() ? OptionalLong.of(known.term()) : OptionalLong.empty();
     }
 
     boolean admitsCandidate(boolean preVote, long term, TermIndex last) {

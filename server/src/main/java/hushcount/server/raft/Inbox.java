@@ -2,6 +2,7 @@ package hushcount.server.raft;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -38,10 +39,10 @@ final class Inbox {
     }
 
     CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) throws IOException {
-        if (isOutdated(request)) {
-            return laterTerm();
+        OptionalLong later = parts.gate().outranksLeader(request.getLeaderTerm());
+        if (later.isPresent()) {
+            return depose(later.getAsLong());
         }
-        admit(request);
         if (isTooFarBehind()) {
             throw new IOException("too many entries are waiting to be applied");
         }
@@ -60,10 +61,10 @@ final class Inbox {
     }
 
     CompletableFuture<AppendEntriesReplyProto> heartbeat(AppendEntriesRequestProto request) throws IOException {
-        if (isOutdated(request)) {
-            return laterTerm();
+        OptionalLong later = parts.gate().outranksLeader(request.getLeaderTerm());
+        if (later.isPresent()) {
+            return depose(later.getAsLong());
         }
-        admit(request);
         return division.getRaftServer().appendEntriesAsync(request);
     }
 
@@ -141,22 +142,11 @@ final class Inbox {
                         < division.getRaftLog().getLastCommittedIndex();
     }
 
-    private boolean isOutdated(AppendEntriesRequestProto request) {
-        return request.getLeaderTerm() < parts.gate().floorTerm();
-    }
-
-    /** Makes the leader step down. If this replica was killed as a candidate, nobody else knows of its term. */
-    private CompletableFuture<AppendEntriesReplyProto> laterTerm() {
+    private static CompletableFuture<AppendEntriesReplyProto> depose(long laterTerm) {
         return CompletableFuture.completedFuture(AppendEntriesReplyProto.newBuilder()
                 .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
-                .setTerm(parts.gate().floorTerm())
+                .setTerm(laterTerm)
                 .build());
-    }
-
-    private void admit(AppendEntriesRequestProto request) throws IOException {
-        if (!parts.gate().admitsLeader(request.getLeaderTerm())) {
-            throw new IOException("the restart gate does not admit this leader");
-        }
     }
 
     /** Ratis writes entries outside its lock, so a vote in a later term can slip in before its answer. */

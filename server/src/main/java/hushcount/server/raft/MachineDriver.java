@@ -109,8 +109,9 @@ final class MachineDriver extends BaseStateMachine {
     boolean beginDeciding() {
         synchronized (passing) {
             decides = applied.index() == passedIndex;
-            return decides;
         }
+        machine.mayLead();
+        return decides;
     }
 
     synchronized void unload() throws IOException {
@@ -178,6 +179,7 @@ final class MachineDriver extends BaseStateMachine {
     @Override
     public void notifyLeaderReady() {
         run.elected();
+        machine.mayLead();
     }
 
     @Override

@@ -36,6 +36,9 @@ public interface ReplicatedMachine {
         return false;
     }
 
+    /** Comes when {@link Replica#isLeader} may just have become true. Unlike the others, on any thread; must not block. */
+    default void mayLead() {}
+
     /** Frees all state. */
     default void unload() throws IOException {
         reset();

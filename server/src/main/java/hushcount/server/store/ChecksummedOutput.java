@@ -13,7 +13,7 @@ import java.util.zip.CRC32C;
 /** Writes a checksummed file of any size. The file appears whole at a commit; closing without one leaves nothing. */
 public final class ChecksummedOutput extends OutputStream {
     /** Keeps the disk's own cache short, since the logs' syncs wait for all of it. */
-    private static final int SYNC_BYTES = 8 << 20;
+    static final int SYNC_BYTES = 8 << 20;
 
     private final Path file;
     private final Path draft;

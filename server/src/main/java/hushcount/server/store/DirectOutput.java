@@ -12,6 +12,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 
 /**
  * Writes a new file past the page cache, for a fifth of the CPU time. It suits files that are seldom read. Until {@link
@@ -24,11 +27,17 @@ public final class DirectOutput extends OutputStream {
     /** Other files' syncs wait behind a write, so it should be short. */
     private static final int WRITE_BYTES = HugePages.BYTES;
 
+    /** The system clears a whole buffer for even the smallest file, which costs more than writing that. */
+    private static final Queue<HugePages> SPARE_BUFFERS = new ArrayBlockingQueue<>(2);
+
     private final FileChannel channel;
-    private final HugePages memory = new HugePages(WRITE_BYTES);
+    private final HugePages memory =
+            Objects.requireNonNullElseGet(SPARE_BUFFERS.poll(), () -> new HugePages(WRITE_BYTES));
     private final ByteBuffer buffer = memory.memory().asByteBuffer();
     /** Where in the file the buffer starts: a whole number of blocks. */
     private long bufferStart;
+
+    private boolean closed;
 
     public DirectOutput(Path file) throws IOException {
         try {
@@ -115,9 +124,11 @@ public final class DirectOutput extends OutputStream {
     /** Drops what was neither synced nor finished. */
     @Override
     public void close() throws IOException {
-        try (memory) {
-            channel.close();
+        if (!closed && !SPARE_BUFFERS.offer(memory)) {
+            memory.close();
         }
+        closed = true;
+        channel.close();
     }
 
     /** A last block that is not full is padded, and stays in the buffer to be written again. */

@@ -1,8 +1,5 @@
 package hushcount.server.store;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import hushcount.server.peer.PeerMethod;
@@ -11,12 +8,14 @@ import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.zip.CRC32C;
 
 /**
  * Copies sets of files between nodes, for snapshots, moves and repair. Every piece is checksummed on the way, and a set
@@ -68,11 +67,13 @@ public final class FileCopier implements AutoCloseable {
         long loan = listing.readLong();
         try {
             Directories.create(target);
+            Map<Path, Integer> checksums = new HashMap<>();
             for (int number = 0; listing.hasRemaining(); number++) {
-                copy(node, loan, number, inside(target, listing.readString()), listing.readVarlong());
+                Path file = inside(target, listing.readString());
+                checksums.put(file, copy(node, loan, number, file, listing.readVarlong()));
             }
             if (Manifest.isSealed(target)) {
-                Manifest.verify(target);
+                Manifest.verify(target, checksums);
             }
             Directories.syncTree(target);
         } catch (IOException e) {
@@ -94,16 +95,24 @@ public final class FileCopier implements AutoCloseable {
         lender.close();
     }
 
-    private void copy(String node, long loan, int number, Path file, long size) throws IOException {
+    /** Returns the file's CRC32C. It is synced as it grows, since one long sync at the end would hold up the logs'. */
+    private int copy(String node, long loan, int number, Path file, long size) throws IOException {
         Files.createDirectories(Directories.parentOf(file));
-        try (OutputStream output = Files.newOutputStream(file, CREATE_NEW, WRITE)) {
-            for (long offset = 0; offset < size; ) {
-                var request = request().writeLong(loan).writeVarint(number).writeVarint(offset);
+        CRC32C checksum = new CRC32C();
+        try (var output = new DirectOutput(file)) {
+            for (long synced = 0; output.size() < size; ) {
+                var request = request().writeLong(loan).writeVarint(number).writeVarint(output.size());
                 byte[] piece = call(node, PeerMethod.READ_FILE, request);
+                checksum.update(piece);
                 output.write(piece);
-                offset += piece.length;
+                if (output.size() - synced >= ChecksummedOutput.SYNC_BYTES) {
+                    output.sync();
+                    synced = output.size();
+                }
             }
+            output.finish();
         }
+        return (int) checksum.getValue();
     }
 
     private static Path inside(Path directory, String name) throws IOException {

@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.zip.CRC32C;
 
 /** The names, sizes and checksums of a finished directory's files, kept inside it, so that any later change shows. */
@@ -43,10 +44,16 @@ public final class Manifest {
 
     /** Reads every recorded file, and throws {@link DamagedFileException} for the first that is missing or changed. */
     public static void verify(Path directory) throws IOException {
+        verify(directory, Map.of());
+    }
+
+    /** @param known the CRC32C of files that have just been written, and so are not read back */
+    static void verify(Path directory, Map<Path, Integer> known) throws IOException {
         try (var input = new ChecksummedInput(directory.resolve(NAME), FORMAT)) {
             while (input.hasMore()) {
                 Path file = directory.resolve(new String(input.readSized(), UTF_8));
-                if (input.readLong() != Files.size(file) || input.readInt() != checksum(file)) {
+                if (input.readLong() != Files.size(file)
+                        || input.readInt() != (known.containsKey(file) ? known.get(file) : checksum(file))) {
                     throw new DamagedFileException(file, "it differs from its directory's manifest");
                 }
             }

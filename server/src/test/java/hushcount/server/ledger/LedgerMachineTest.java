@@ -213,6 +213,9 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     }
 
     @Override
+    public void mayLead() {}
+
+    @Override
     public void chunkAdded() {}
 
     @Override

@@ -46,6 +46,7 @@ final class ModelReplica implements Replica {
     private String problem = "starting";
     private boolean closing;
     private long nextQuestionNanos;
+    private long ledTerm;
 
     ModelReplica(
             SimulatedProcess process,
@@ -280,6 +281,10 @@ final class ModelReplica implements Replica {
             loader().load();
         }
         advance(voter);
+        if (isLeader() && ledTerm != voter.log.term()) {
+            ledTerm = voter.log.term();
+            machine.mayLead();
+        }
     }
 
     private ModelLoader loader() {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -143,11 +144,13 @@ final class ModelVoter {
 
     /** The answer is the term, whether the log holds what came before the entries, its last index, and how far it could lead from. */
     CompletableFuture<byte[]> append(String sender, long term, ByteReader in, boolean heartbeat) {
-        if (term < gate.floorTerm()) {
-            return CompletableFuture.completedFuture(appendAnswer(gate.floorTerm(), false));
-        }
-        if (!gate.admitsLeader(term)) {
-            return CompletableFuture.failedFuture(new IOException("the replica is gated"));
+        try {
+            OptionalLong later = gate.outranksLeader(term);
+            if (later.isPresent()) {
+                return CompletableFuture.completedFuture(appendAnswer(later.getAsLong(), false));
+            }
+        } catch (IOException gated) {
+            return CompletableFuture.failedFuture(gated);
         }
         if (!heartbeat
                 && appliedIndex < commitIndex

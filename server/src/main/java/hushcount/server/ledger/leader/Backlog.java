@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ final class Backlog {
 
     /** Charged for each part on top of its bytes, which bounds their number too. */
     private static final int PART_BYTES = 200;
+    /** Behind a part that has waited so long, a new one would probably be refused in the end. */
+    static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     private final Deque<Part> parts = new ArrayDeque<>();
     private final FloodGuard floods = new FloodGuard();
@@ -35,9 +38,15 @@ final class Backlog {
         return parts.peekFirst();
     }
 
+    synchronized boolean hasRoom(EventBatch batch, long nowNanos) {
+        return !closed
+                && bytes + batch.size() <= MOST_BYTES
+                && (parts.isEmpty() || nowNanos - parts.getFirst().arrivalNanos < LONG_WAIT_NANOS);
+    }
+
     /** Returns null if there is no room, or no event was left to queue. */
     synchronized @Nullable Part offer(EventBatch batch, long nowNanos) {
-        if (closed || bytes + batch.size() > MOST_BYTES) {
+        if (!hasRoom(batch, nowNanos)) {
             return null;
         }
         BitSet shed = new BitSet(0);

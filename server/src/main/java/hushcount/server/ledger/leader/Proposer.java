@@ -25,13 +25,20 @@ import org.jspecify.annotations.Nullable;
  * <p>Only one thread may call {@link #lead}.
  */
 public final class Proposer {
+    /** How soon a leader looks again for what wakes nobody: the clocks' agreement, or a seal that was refused. */
+    public static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
     private static final int FULL_ENTRY_BYTES = 1 << 20;
     /** Parts are merged up to this. A larger one goes alone. */
     private static final int MOST_BATCH_BYTES = 1792 << 10;
     /** All that a seal can ever wait behind. */
     private static final int MOST_IN_FLIGHT = 3;
 
+    /** How long a part may wait for the log. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** From a part's arrival. Just within a producer's time-out, since giving up on a logged part has it logged twice. */
+    private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(7);
+
     private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
     private static final long STRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Ingest.Outcome BUSY = new Ingest.Busy();
@@ -61,6 +68,11 @@ public final class Proposer {
         easeNanos = env.nanoTime();
         this.replica = replica;
         this.wake = wake;
+    }
+
+    /** Whether {@link #submit} would turn a batch away. This is asked first, since it reads none of the events. */
+    public boolean refuses(EventBatch batch) {
+        return !backlog.hasRoom(batch, env.nanoTime());
     }
 
     /** Queues a batch that is valid and not empty. The future never fails. */
@@ -101,8 +113,11 @@ public final class Proposer {
             send(new Entry(news, orders.timeMillis(), orders.splitChild(), batches), parts);
         }
         long untilSeal = TimeUnit.MILLISECONDS.toNanos(Minutes.startMillis(minute + 1) - orders.timeMillis());
+        boolean owesTime =
+                minute > committed.openMinute() || orders.awaitedMillis() > committed.timeMillis() || !news.isEmpty();
         boolean pacing = backlog.bytes() > 0 && inFlight.get() == 0;
-        return Math.min(untilSeal, pacing ? pace.untilNext(now) : Long.MAX_VALUE);
+        return Math.min(
+                owesTime ? Math.min(untilSeal, RETRY_NANOS) : untilSeal, pacing ? pace.untilNext(now) : Long.MAX_VALUE);
     }
 
     /** Turns away what waits, when the replica does not lead or must log nothing. */
@@ -153,7 +168,7 @@ public final class Proposer {
                     wake.run();
                 })
                 .thenApply(Entry::decodeAnswer);
-        var _ = env.within(Duration.ofNanos(PATIENCE_NANOS), judged)
+        var _ = env.within(Duration.ofNanos(parts.getFirst().arrivalNanos + ANSWER_NANOS - env.nanoTime()), judged)
                 .whenComplete((verdicts, failure) -> answer(parts, verdicts, failure));
     }
 

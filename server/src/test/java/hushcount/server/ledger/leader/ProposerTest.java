@@ -91,6 +91,18 @@ class ProposerTest {
     }
 
     @Test
+    void aQueueThatHardlyMovesRefusesAtOnceHoweverShortItIs() {
+        Backlog backlog = new Backlog();
+        EventBatch small = batch(1, user -> user);
+        backlog.offer(small, 0);
+
+        assertThat(backlog.hasRoom(small, Backlog.LONG_WAIT_NANOS - 1)).isTrue();
+        assertThat(backlog.offer(small, Backlog.LONG_WAIT_NANOS)).isNull();
+        backlog.take(1);
+        assertThat(backlog.hasRoom(small, Backlog.LONG_WAIT_NANOS)).isTrue();
+    }
+
+    @Test
     void aSteadyStreamIsPacedButOneCallerAtATimeIsNot() {
         Pace pace = new Pace(0);
         for (int entry = 0; entry <= Pace.BURST; entry++) {

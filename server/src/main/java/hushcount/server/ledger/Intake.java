@@ -1,0 +1,59 @@
+package hushcount.server.ledger;
+
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.View;
+import hushcount.wire.Ingest;
+import hushcount.wire.MalformedException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Takes producers' requests apart for this node's copies, and puts their answers together. */
+final class Intake {
+    private final ClusterView cluster;
+    private final Map<Integer, Copy> copies;
+    private final LedgerReplicas replicas;
+    private final Predicate<Copy> hasRoom;
+    private final LedgerMetrics metrics;
+
+    /** @param hasRoom whether a shard's nodes have the memory and disk for more events */
+    Intake(
+            ClusterView cluster,
+            Map<Integer, Copy> copies,
+            LedgerReplicas replicas,
+            Predicate<Copy> hasRoom,
+            LedgerMetrics metrics) {
+        this.cluster = cluster;
+        this.copies = copies;
+        this.replicas = replicas;
+        this.hasRoom = hasRoom;
+        this.metrics = metrics;
+    }
+
+    CompletableFuture<byte[]> answer(byte[] request) {
+        List<CompletableFuture<Ingest.Outcome>> outcomes;
+        try {
+            outcomes = Ingest.decodeRequest(request).stream().map(this::answer).toList();
+        } catch (MalformedException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> {
+                    List<Ingest.Outcome> all =
+                            outcomes.stream().map(CompletableFuture::join).toList();
+                    all.forEach(metrics::count);
+                    return Ingest.encodeAnswer(all);
+                });
+    }
+
+    private CompletableFuture<Ingest.Outcome> answer(Ingest.Part part) {
+        Copy copy = copies.get(part.shard());
+        View view = cluster.current();
+        if (copy != null) {
+            return copy.ingest(part.batch(), copy.mayLog(view) && hasRoom.test(copy));
+        }
+        boolean starting = view == null || replicas.gives(view, part.shard());
+        return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());
+    }
+}

@@ -1,0 +1,119 @@
+package hushcount.server.ledger;
+
+import hushcount.env.Environment;
+import hushcount.env.Urgency;
+import hushcount.server.ledger.leader.PlacementReconciler;
+import hushcount.server.ledger.leader.Proposer;
+import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Standing;
+import hushcount.server.peer.Peers;
+import hushcount.server.view.ClusterClock;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.View;
+import hushcount.server.view.Worker;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the logs of the shards that this node leads, on a thread that never waits for a disk. */
+final class Leads implements AutoCloseable {
+    /** A new lead or view, a part and an answer each wake the thread. This is how soon it notices strain. */
+    private static final Duration LONGEST_REST = Duration.ofMillis(250);
+
+    private final ClusterView cluster;
+    private final ClusterClock clock;
+    private final Map<Integer, Copy> copies;
+    private final Splits splits;
+    private final Capacity capacity;
+    private final Worker worker;
+    final TimeBarrier barrier;
+
+    private volatile List<DayRules> openDays = List.of();
+
+    /** Starts at once. */
+    Leads(
+            Environment env,
+            Peers peers,
+            ClusterView cluster,
+            ClusterClock clock,
+            Map<Integer, Copy> copies,
+            Splits splits,
+            Capacity capacity) {
+        this.cluster = cluster;
+        this.clock = clock;
+        this.copies = copies;
+        this.splits = splits;
+        this.capacity = capacity;
+        worker = new Worker(env, "ledger-leader", Urgency.VERDICT, this::lead);
+        barrier = new TimeBarrier(env, peers, cluster, copies, worker::wake);
+        cluster.onChange(worker::wake);
+        worker.start();
+    }
+
+    void wake() {
+        worker.wake();
+    }
+
+    void follow(View view) {
+        List<DayRules> before = openDays;
+        openDays = view.schedule().days().stream()
+                .filter(day -> !day.closed())
+                .map(DayRules::of)
+                .toList();
+        if (!openDays.equals(before)) {
+            wake();
+        }
+    }
+
+    /** The part of leading that may wait: checks whether each copy may log, and moves its members and its lead. */
+    void tend(View view) throws IOException {
+        for (Copy copy : copies.values()) {
+            copy.compareRules(openDays);
+            copy.checkRescue(view.progress().nextMinute());
+            // Followers ask for orders too, so that the clocks are sampled already when one of them takes over.
+            Proposer.Orders orders = ordersFor(copy);
+            if (orders != null) {
+                copy.reconciler.tend(copy.shard, !clock.flows() || PlacementReconciler.isCalm(orders.timeMillis()));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        worker.close();
+    }
+
+    private Duration lead() {
+        long restNanos = LONGEST_REST.toNanos();
+        for (Copy copy : copies.values()) {
+            boolean leads = copy.replica.isLeader();
+            Proposer.Orders orders = leads ? ordersFor(copy) : null;
+            Standing standing = copy.machine.standing();
+            if (orders != null && standing != null) {
+                restNanos = Math.min(restNanos, copy.proposer.lead(standing, orders));
+                // Here, since a slow disk holds up the upkeep.
+                if (copy.proposer.isStrained() || !capacity.hasDisk()) {
+                    copy.reconciler.seekRelief(copy.shard);
+                }
+            } else {
+                copy.proposer.standBy();
+                restNanos = leads ? Math.min(restNanos, Proposer.RETRY_NANOS) : restNanos;
+            }
+        }
+        return Duration.ofNanos(restNanos);
+    }
+
+    /** Null unless the copy leads and may log, and enough clocks agree on a time. */
+    private Proposer.@Nullable Orders ordersFor(Copy copy) {
+        if (!copy.mayLog(cluster.current())) {
+            return null;
+        }
+        OptionalLong time = clock.agreedMillis(copy.shard.placement().members());
+        return time.isPresent() && copy.replica.isLeader()
+                ? new Proposer.Orders(time.getAsLong(), barrier.awaitedMillis(), openDays, splits.childToSplitOff(copy))
+                : null;
+    }
+}
