@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "plan",
-        header = "See what a budget would give, and get caps that suit your traffic.",
+        header = "See what a budget would give and cost, and get caps that suit your traffic.",
         description = "Simulates a day under two dozen sets of caps, from a sample of your events or a description of"
                 + " the traffic. It needs no cluster and publishes nothing. What it prints about real events is not"
                 + " private.",
@@ -115,6 +115,9 @@ public final class PlanCommand implements Callable<Integer> {
     boolean json;
 
     @Mixin
+    CostOptions machines = new CostOptions();
+
+    @Mixin
     LayoutOptions layout = new LayoutOptions();
 
     private long invalid;
@@ -129,20 +132,22 @@ public final class PlanCommand implements Callable<Integer> {
         if (sampleEvents < 1e4 || sampleEvents > 2e8) {
             throw new Failure("--sample must be from 10k to 200M");
         }
+        machines.check();
         requireNoInput(out);
         requireNoInput(writeConfig);
         Audience audience = files.isEmpty() ? Audience.generated(describedShape(), (int) sampleEvents) : read(given);
         AtomicReference<Double> done = new AtomicReference<>(0.0);
         Report report;
         try (Progress _ = new Progress(() -> Progress.bar(requireNonNullElse(done.get(), 0.0)) + "  trying caps")) {
-            report = Report.of(Advice.search(audience, given, done::set), !files.isEmpty());
+            report = Report.of(Advice.search(audience, given, done::set), settings, machines, !files.isEmpty());
         }
         print(report);
         String recommended = SettingsToml.format(new Settings(
                 report.advice().recommended().forecast().parameters(),
                 settings.lateness(),
                 settings.earliness(),
-                settings.retentionDays()));
+                settings.retentionDays(),
+                settings.cellSize()));
         if (writeConfig != null) {
             Files.writeString(writeConfig, recommended);
         }

@@ -8,12 +8,15 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Interval;
 import hushcount.privacy.Parameters;
+import hushcount.server.settings.Settings;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -25,7 +28,7 @@ import java.util.stream.Stream;
  *
  * @param fromRealEvents whether the figures give away something about real listeners
  */
-record Report(Advice advice, List<RollupOutlooks> rollups, boolean fromRealEvents) {
+record Report(Advice advice, List<RollupOutlooks> rollups, Map<Outlook, Cost> costs, boolean fromRealEvents) {
     static final String NOT_PRIVATE = "These figures come from real events without noise, so they are not private."
             + " Guard them like the events. Caps that you choose by them are published, and no budget covers that choice.";
 
@@ -38,11 +41,15 @@ record Report(Advice advice, List<RollupOutlooks> rollups, boolean fromRealEvent
     /** Rows under a heading. Each has its label, and then a cell for each column. */
     record Section(String heading, List<List<String>> rows) {}
 
-    /** Simulates the rollups under the settings that are shown. */
-    static Report of(Advice advice, boolean fromRealEvents) {
-        Collection<Outlook> shown =
-                new Report(advice, List.of(), fromRealEvents).columns().values();
-        return new Report(advice, RollupOutlooks.of(advice.audience(), shown), fromRealEvents);
+    /** Simulates the rollups and the cost under the settings that are shown. */
+    static Report of(Advice advice, Settings settings, CostOptions machines, boolean fromRealEvents) {
+        Collection<Outlook> shown = new Report(advice, List.of(), Map.of(), fromRealEvents)
+                .columns()
+                .values();
+        Map<Outlook, Cost> costs = new HashMap<>();
+        shown.forEach(outlook ->
+                costs.computeIfAbsent(outlook, _ -> Cost.of(advice.audience(), outlook, settings, machines)));
+        return new Report(advice, RollupOutlooks.of(advice.audience(), shown), costs, fromRealEvents);
     }
 
     Parameters parameters() {
@@ -242,7 +249,26 @@ record Report(Advice advice, List<RollupOutlooks> rollups, boolean fromRealEvent
                                 .flatMap(this::noiseRows)
                                 .toList()),
                 new Section("Events capped, by UTC hour", cappedRows()),
-                new Section("Error of large sums at midnight (95%)", sums));
+                new Section("Error of large sums at midnight (95%)", sums),
+                new Section(
+                        "Cost, over the cluster",
+                        List.of(
+                                row(
+                                        "memory for state, GB",
+                                        each -> gigabytes(cost(each).memoryBytes())),
+                                row("disk, GB", each -> gigabytes(cost(each).diskBytes())),
+                                row(
+                                        "cores at the peak",
+                                        each -> grouped(cost(each).cores())),
+                                row("nodes", each -> grouped(cost(each).nodes())))));
+    }
+
+    Cost cost(Outlook shown) {
+        return Objects.requireNonNull(costs.get(shown));
+    }
+
+    private static String gigabytes(long bytes) {
+        return grouped(Advice.rounded(Math.ceil(bytes / 1e9)));
     }
 
     private Stream<List<String>> noiseRows(int key) {
@@ -307,6 +333,11 @@ record Report(Advice advice, List<RollupOutlooks> rollups, boolean fromRealEvent
 
     private Map<String, Object> figuresWithRollups(Outlook outlook) {
         Map<String, Object> json = figures(outlook, 0);
+        Cost cost = cost(outlook);
+        json.put("memory_bytes", cost.memoryBytes());
+        json.put("disk_bytes", cost.diskBytes());
+        json.put("cores", cost.cores());
+        json.put("nodes", cost.nodes());
         json.put(
                 "rollups",
                 rollups.stream()

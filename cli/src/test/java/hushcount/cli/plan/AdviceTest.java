@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import hushcount.generator.Shape;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
+import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,7 +48,11 @@ class AdviceTest {
     void selfSetCapsAreShownOnTheFirstDayAndOnceSettled() {
         Shape shape = new Shape(4_000_000, 1000, 0.5, 2, 200_000, 2000, 2.5, 0, 0, Shape.Turns.NATURAL);
 
-        Report report = Report.of(Advice.search(Audience.generated(shape, 60_000), Parameters.DEFAULT, _ -> {}), false);
+        Report report = Report.of(
+                Advice.search(Audience.generated(shape, 60_000), Parameters.DEFAULT, _ -> {}),
+                Settings.DEFAULT,
+                new CostOptions(),
+                false);
 
         assertThat(report.columns().values().stream()
                         .limit(2)

@@ -11,6 +11,7 @@ import hushcount.server.counter.query.CounterReader;
 import hushcount.server.ledger.table.ListenerBytes;
 import hushcount.server.store.MemoryShares;
 import hushcount.server.view.Day;
+import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Roster;
 import hushcount.server.view.View;
 import java.time.Duration;
@@ -116,7 +117,9 @@ final class CapPlanner {
                         .orElseGet(env::memoryBytes))
                 .toList();
         long smallest = holders.stream().min(Long::compare).orElse(0L);
-        int copies = state.topology().ledgers().getFirst().placement().target().size();
+        int copies = Math.min(
+                LedgerShard.DECIDING_COPIES,
+                state.topology().ledgers().getFirst().placement().target().size());
         return new CapChooser.Memory(
                 new MemoryShares(smallest).plannedForListeners() * holders.size() / copies,
                 (day, events) ->

@@ -21,6 +21,9 @@ public record LedgerShard(
         int splitChild,
         @Nullable Rescue rescue,
         @Nullable String storing) {
+    /** The copies that hold listeners in memory. A third only stores. */
+    public static final int DECIDING_COPIES = 2;
+
     /** A shard whose copies all decide. */
     public LedgerShard(
             int id, HashRange range, Placement placement, int parent, int splitChild, @Nullable Rescue rescue) {

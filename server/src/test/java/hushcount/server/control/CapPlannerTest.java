@@ -118,8 +118,11 @@ class CapPlannerTest {
 
         Parameters day = answeredWith(listeners);
 
-        // Each of the three nodes has a copy of every listener.
-        assertThat(listeners * ListenerBytes.atMost(day, lateness, day.caps().points()))
+        // Each of the three nodes decides for two thirds of the listeners.
+        assertThat(listeners
+                        * 2
+                        / 3
+                        * ListenerBytes.atMost(day, lateness, day.caps().points()))
                 .isBetween(PaperCluster.MEMORY_BYTES / 4, PaperCluster.MEMORY_BYTES * 2 / 5);
     }
 }

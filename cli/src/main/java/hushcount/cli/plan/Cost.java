@@ -1,0 +1,78 @@
+package hushcount.cli.plan;
+
+import hushcount.privacy.Parameters;
+import hushcount.server.ledger.table.ListenerBytes;
+import hushcount.server.settings.Settings;
+import hushcount.server.store.MemoryShares;
+import hushcount.server.view.LedgerShard;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+
+/**
+ * What a cluster needs for an audience under one setting, over all copies. docs/operations.md gives the rules' sources.
+ *
+ * @param memoryBytes of listeners and keys
+ * @param nodes with room for all of that, and to lose one
+ */
+record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
+    private static final int COPIES = 3;
+    private static final int KEYS_PER_LISTENER = 8;
+    private static final int MEMORY_PER_KEY = 33;
+    private static final int DISK_PER_KEY_AND_DAY = 32;
+    /** The open day's history of counts, and rows on their way. */
+    private static final int DISK_PER_COUNTED_EVENT = 6;
+    /** Two snapshots, a log of up to 1.5 times one, and as much again in reserve. */
+    private static final int DISK_PER_LISTENER_BYTE = 5;
+
+    private static final long DISK_PER_NODE = 4L << 30;
+    private static final int DAYS_IF_ALL_ARE_KEPT = 30;
+    /** On slow virtual cores, with a third of each left free. */
+    private static final int EVENTS_A_SECOND_PER_CORE = 100_000;
+
+    static Cost of(Audience audience, Outlook outlook, Settings settings, CostOptions options) {
+        double listenerBytes = listenerBytes(audience, outlook.parameters(), settings.lateness());
+        double counted = outlook.events() * (1 - outlook.forecast().cappedShare());
+        double keys = options.keys != null
+                ? options.keys
+                : Math.min(counted, (double) KEYS_PER_LISTENER * audience.listeners());
+        double peak = options.peak != null ? options.peak : Collections.max(outlook.eventsByHour()) / 3600.0;
+        double ledgers = LedgerShard.DECIDING_COPIES * listenerBytes;
+        double counters = COPIES * keys * MEMORY_PER_KEY;
+        int cores = (int) Math.ceil(peak / EVENTS_A_SECOND_PER_CORE);
+
+        MemoryShares node = new MemoryShares((long) options.nodeGib << 30);
+        int filled = (int) Math.ceil(Math.max(
+                (double) cores / options.nodeCores,
+                Math.max(ledgers / node.plannedForListeners(), counters / node.countersBeforeSpilling())));
+        // A zone's other nodes take over a lost one's copies. Three nodes have nowhere to put them.
+        int nodes = filled <= COPIES ? COPIES : COPIES * (Math.ceilDiv(filled, COPIES) + 1);
+
+        long days = settings.retentionDays() == 0 ? DAYS_IF_ALL_ARE_KEPT : settings.retentionDays();
+        double diskPerCopy = listenerBytes * DISK_PER_LISTENER_BYTE
+                + counted * DISK_PER_COUNTED_EVENT
+                + keys * DISK_PER_KEY_AND_DAY * (days + 1);
+        return new Cost(
+                Math.round(ledgers + counters), Math.round(COPIES * diskPerCopy) + nodes * DISK_PER_NODE, cores, nodes);
+    }
+
+    /** Of one copy. It takes each listener apart, since a heavy one's state stops growing. */
+    private static double listenerBytes(Audience audience, Parameters day, Duration lateness) {
+        Population sample = audience.sample();
+        Trial trial = new Trial(day, sample, 1);
+        record Reading(Population.Reader reader, Diary diary) {}
+        LongAdder bytes = new LongAdder();
+        Workers.run(sample.listeners(), 256, () -> new Reading(sample.reader(), new Diary()), (reading, listener) -> {
+            reading.diary.load(reading.reader, listener);
+            reading.diary.findRepeats();
+            boolean[] counted = new boolean[reading.diary.size()];
+            trial.bound(reading.diary, new int[counted.length], counted);
+            int events = (int) IntStream.range(0, counted.length)
+                    .filter(event -> counted[event])
+                    .count();
+            bytes.add(ListenerBytes.atMost(day, lateness, events));
+        });
+        return bytes.sum() * audience.scale();
+    }
+}
