@@ -56,3 +56,4 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | | [design-review.md](design-review.md) | Repeated logic, dead code, and the manual against the program |
 | | [leaks-review.md](leaks-review.md) | A check of the mended wrong answers and leaks, and of two loosened tests |
 | | [layout.md](layout.md) | Modules, packages, and the classes that were renamed |
+| | [runs-of-1.0.0.md](runs-of-1.0.0.md) | The figures of the first release, on one machine and on many |

@@ -47,7 +47,7 @@ loading listeners 6. The kernel's part in those was 7 s.
 ## The same on a quieter machine
 
 The guess was that the miss came from the overloaded machine. It did only in part. At a load average of 3 to 14, a lone node (fb1e22d)
-with 1.6 GB of log still took 35 to 39 s. [The manual](../docs/fleet-runs.md#restarting-with-a-days-state) has the runs. One folder took
+with 1.6 GB of log still took 35 to 39 s. [The manual](runs-of-1.0.0.md#restarting-with-a-days-state) has the runs. One folder took
 26 s and, 40 minutes later, 34 to 36 s, with no steal on its core. So only runs made in turn can be compared.
 
 | The 26 s, with 1.2 GB of log | CPU-seconds |
@@ -74,7 +74,7 @@ over 1 GiB for each core** cuts off those peaks. Three pairs of days ran side by
 
 It was not kept. By the cost of replaying it saves 1 to 3 s, only at a peak, and a log at the new bound still misses the aim. A replay that
 crosses the bound also starts a snapshot. Meeting the aim in the slow spells takes a bound near 0.5 GB, which would about double the
-snapshots just when a spike leaves [no CPU to spare](../docs/performance.md#on-separate-machines). Only a node without peers would serve sooner for it.
+snapshots just when a spike leaves [no CPU to spare](runs-of-1.0.0.md#on-separate-machines). Only a node without peers would serve sooner for it.
 
 ## The lists were deleted
 
