@@ -1,5 +1,7 @@
 package hushcount.bench.faults;
 
+import static hushcount.bench.faults.Findings.Promise.P4_CAPS;
+import java.util.stream.IntStream;
 import static hushcount.bench.faults.Findings.Promise.DOCUMENTED_ANSWERS;
 import static hushcount.bench.faults.Findings.Promise.P1_ONE_VALUE;
 import static hushcount.bench.faults.Findings.Promise.P2_EXACTLY_ONCE;
@@ -66,6 +68,7 @@ final class ReleaseJudge {
         releases.forEach((minute, rows) -> {
             rows.values().forEach(this::judgeRow);
             judgeNoise(minute, rows);
+            IntStream.range(1, rules.kinds().size()).forEach(kind -> judgeRollupTotal(kind, minute, rows));
         });
         history.changes.forEach(this::judgeChange);
         history.sums.forEach((sum, via) -> {
@@ -85,9 +88,7 @@ final class ReleaseJudge {
     private void judgeRow(Row row) {
         Kind kind = rules.kinds().get(keys.kindOf(row.key()));
         long least = certain.count(row.key(), row.minute());
-        long most = least
-                + doubtful.count(row.key(), row.minute())
-                + verdicts.perhapsInRollup.count(row.key(), row.minute());
+        long most = mostCount(row.key(), row.minute());
         boolean shown = row.count() != Row.NONE;
         if (shown != (row.listed() || !rules.hidesUnlisted())) {
             findings.add(shown ? P5_BUDGET : DOCUMENTED_ANSWERS, "against the rule for look-ups: " + describe(row));
@@ -127,6 +128,27 @@ final class ReleaseJudge {
         }
         if (before != null && before.listed() && !row.listed()) {
             findings.add(P3_WHOLE_AND_IN_ORDER, "no longer listed: " + describe(row));
+        }
+    }
+
+    private long mostCount(int key, int minute) {
+        return certain.count(key, minute) + doubtful.count(key, minute) + verdicts.perhapsInRollup.count(key, minute);
+    }
+
+    /** No one key shows that a listener has overspent a rollup's points, but the sum of all does. */
+    private void judgeRollupTotal(int kind, int minute, Map<Integer, Row> rows) {
+        long published = 0;
+        long most = -verdicts.beyondRollupPoints.count(kind, minute);
+        for (int key : keys.whole(kind).keys()) {
+            Row row = rows.get(key);
+            published += row == null || row.count() == Row.NONE ? certain.count(key, minute) : row.count();
+            most += mostCount(key, minute);
+        }
+        if (rules.exact() && published > most) {
+            findings.add(
+                    P4_CAPS,
+                    "the rollup by %s holds %d events in %s, but its points pay for at most %d"
+                            .formatted(rules.kinds().get(kind).fields(), published, History.startOf(minute), most));
         }
     }
 

@@ -40,6 +40,9 @@ final class VerdictJudge {
     /** Acknowledged events, on the keys of rollups whose own caps may have refused them. */
     final Expected perhapsInRollup = new Expected();
 
+    /** How many of those its points cannot pay for, by the rollup's number in place of a key. */
+    final Expected beyondRollupPoints = new Expected();
+
     private final List<Fate> refused = new ArrayList<>();
     private final Rules rules;
     private final Keys keys;
@@ -203,6 +206,7 @@ final class VerdictJudge {
      */
     private void expectAcknowledged() {
         Map<List<Integer>, Integer> byDayAndKey = new HashMap<>();
+        Map<List<Integer>, Integer> byDayAndKind = new HashMap<>();
         acknowledged.sort(Comparator.comparingInt(Counted::minute));
         for (Counted event : acknowledged) {
             IntStream.Builder sure = IntStream.builder().add(event.keys[0]);
@@ -213,6 +217,10 @@ final class VerdictJudge {
                     sure.add(key);
                 } else if (nth <= rules.kinds().get(kind).perKey()) {
                     perhapsInRollup.add(new int[] {key}, event.minute);
+                    // Each costs a point at least.
+                    if (byDayAndKind.merge(List.of(event.minute / DAY_MINUTES, kind), 1, Integer::sum) > rules.kinds().get(kind).points()) {
+                        beyondRollupPoints.add(new int[] {kind}, event.minute);
+                    }
                 }
             }
             certain.add(sure.build().toArray(), event.minute);

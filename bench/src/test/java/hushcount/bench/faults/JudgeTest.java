@@ -280,6 +280,23 @@ class JudgeTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0, true", "1, false"})
+    void aRollupHoldsNoMoreOfAListenerThanItsOwnPointsPayFor(int third, boolean allowed) {
+        Rules rules = rules(
+                Rules.SQUARED,
+                new Kind(KEY, 0.5, 6, 2, false, 1, 0, 0, 2, 2),
+                new Kind(List.of("track"), 0.5, 2, 2, false, 1, 0, 0, 2, 2));
+        Story story = new Story().pastMidnight();
+        story.history.listings.clear();
+        for (int key : List.of(4, 6, 8)) {
+            Play play = story.play(7, key);
+            story.send(play, COUNTED).row(AFTER, new Keys(rules.kinds(), "run").of(play)[1], key == 8 ? third : 1);
+        }
+
+        assertThat(story.broken(rules)).isEqualTo(allowed ? Set.of() : Set.of(P4_CAPS));
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "true, 60, 39, false",
         "true, 60, 40, true",
