@@ -129,7 +129,8 @@ final class Appender extends LogAppenderBase {
         }
     }
 
-    /** Ratis commits nothing that the leader has not synced. Such a leader falls silent, so that another is elected. */
+    /** Ratis commits nothing that the leader has not synced. Such a leader falls silent, so that another is elected, unless
+     * that would take its own vote, which needs the disk too. */
     private boolean ownDiskHangs(long match) {
         long synced = getRaftLog().getFlushIndex();
         if (synced >= match || synced != lastSynced) {
@@ -137,7 +138,7 @@ final class Appender extends LogAppenderBase {
             diskKeptUpNanos = System.nanoTime();
         }
         return System.nanoTime() - diskKeptUpNanos
-                > parts.link().tuning().diskStall().toNanos();
+                > parts.link().tuning().diskStall().toNanos() && getServer().getRaftConf().getCurrentPeers().size() > 2;
     }
 
     private void recover(Exception failure) throws InterruptedException {

@@ -181,11 +181,11 @@ final class EntryLog extends RaftLogBase {
         return index.next() - 1;
     }
 
-    /** Deletes the closed segments that the snapshot covers, on the caller's thread. */
-    void purgeToSnapshot() throws IOException {
+    /** Deletes the closed segments that end by that entry and that the snapshot covers, on the caller's thread. */
+    void purgeThrough(long last) throws IOException {
         updateSnapshotIndexFromStateMachine();
         List<LogSegment> covered = new ArrayList<>();
-        disk.runNow(writer -> covered.addAll(writer.takeThrough(getSnapshotIndex())));
+        disk.runNow(writer -> covered.addAll(writer.takeThrough(Math.min(last, getSnapshotIndex()))));
         if (!covered.isEmpty()) {
             index.removeThrough(covered.getLast().last());
         }

@@ -1,5 +1,8 @@
 package hushcount.server.raft;
 
+import java.util.OptionalLong;
+import java.util.ArrayList;
+import java.util.List;
 import hushcount.env.Urgency;
 import hushcount.server.store.Directories;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -13,6 +16,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Keeps one replica's log short. Only the supervising thread calls {@link #step}. */
 final class Snapshotter {
+    private record Purge(long index, long dueNanos) {}
+
     private final ReplicaFiles files;
     private final Tuning tuning;
     private final Semaphore nodeTurn;
@@ -29,7 +34,7 @@ final class Snapshotter {
     private volatile long measuredNanos;
     private volatile long largestFileBytes;
     private long notBeforeNanos = System.nanoTime();
-    private boolean purgeOwed;
+    private final List<Purge> purges = new ArrayList<>();
 
     /** A node writes one snapshot at a time, which bounds the extra disk and memory. */
     Snapshotter(ReplicaFiles files, Tuning tuning, Semaphore nodeTurn, Counter written) {
@@ -99,13 +104,7 @@ final class Snapshotter {
         if (System.nanoTime() < notBeforeNanos) {
             return;
         }
-        if (purgeOwed) {
-            run.log().purgeToSnapshot();
-            purgeOwed = false;
-            if (!isErasing() && !requested) {
-                files.unmarkErasing();
-            }
-        }
+        purgeWhatIsDue(run.log());
         MachineDriver driver = run.driver();
         long logWeight = run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex());
         if ((requested || isDue(logWeight, limit.snapshotBytes()))
@@ -127,7 +126,7 @@ final class Snapshotter {
         files.adopt(copied);
         hurried = false;
         measureSnapshot();
-        run.log().purgeToSnapshot();
+        run.log().purgeThrough(Long.MAX_VALUE);
     }
 
     /** Whether a snapshot taken now may leave entries that are to be erased, in a segment that goes on beyond it. */
@@ -140,12 +139,31 @@ final class Snapshotter {
         return files.directory().toFile().getUsableSpace() > largestFileBytes * 3 / 2;
     }
 
+    private void purgeWhatIsDue(EntryLog log) throws IOException {
+        OptionalLong due = purges.stream()
+                .filter(purge -> hurried || System.nanoTime() - purge.dueNanos() >= 0)
+                .mapToLong(Purge::index)
+                .max();
+        if (due.isPresent()) {
+            log.purgeThrough(due.getAsLong());
+            purges.removeIf(purge -> purge.index() <= due.getAsLong());
+            if (purges.isEmpty() && !isErasing() && !requested) {
+                files.unmarkErasing();
+            }
+        }
+    }
+
+    private void purgeAfter(Duration delay) {
+        purges.add(new Purge(files.snapshotLabel().index(), System.nanoTime() + delay.toNanos()));
+    }
+
     private void write(MachineDriver driver) throws IOException {
+        boolean routine = !requested && !hurried && !isErasing();
         requested = false;
         hurried = false;
         // A snapshot with the same name would have to be deleted first, and a crash then would leave none.
         if (driver.appliedIndex() == files.snapshotLabel().position().getIndex() && files.snapshotIsSound()) {
-            purgeOwed = true;
+            purgeAfter(Duration.ZERO);
             return;
         }
         boolean erases = erasureRequested.getAndSet(false);
@@ -170,7 +188,7 @@ final class Snapshotter {
         }
         written.inc();
         measureSnapshot();
-        purgeOwed = true;
+        purgeAfter(routine && !erases ? tuning.catchUpWindow() : Duration.ZERO);
         notBeforeNanos = System.nanoTime() + tuning.purgeDelay().toNanos();
     }
 }

@@ -3,15 +3,16 @@ package hushcount.server.raft;
 import java.time.Duration;
 
 /**
- * The two numbers from which all of a host's timing and log length follow. Tests shrink them.
+ * The numbers from which all of a host's timing and log length follow. Tests shrink them.
  *
  * @param electionTimeout how long a follower waits, at least, before it doubts a silent leader
  * @param leastLogBytes the log may always grow to about this; see {@link LogLimit}
+ * @param catchUpWindow how long entries outlive a routine snapshot. A member that restarts meanwhile needs only those.
  */
-record Tuning(Duration electionTimeout, long leastLogBytes) {
+record Tuning(Duration electionTimeout, long leastLogBytes, Duration catchUpWindow) {
     /** A longer log saves snapshots. It costs a dozen replicas a tenth of the disk, and a restart a second for each. */
     static Tuning forDisk(long diskBytes) {
-        return new Tuning(Duration.ofMillis(700), Math.clamp(diskBytes / 128, 32 << 20, 256 << 20));
+        return new Tuning(Duration.ofMillis(700), Math.clamp(diskBytes / 128, 32 << 20, 256 << 20), Duration.ofMinutes(1));
     }
 
     Duration longestElectionTimeout() {

@@ -36,7 +36,7 @@ import java.util.stream.Stream;
 
 /** One group on in-process nodes on a {@link Rig}, and a record of what it has acknowledged. */
 final class TestGroup implements AutoCloseable {
-    static final Tuning TUNING = new Tuning(Duration.ofMillis(300), 256 << 10);
+    static final Tuning TUNING = new Tuning(Duration.ofMillis(300), 256 << 10, Duration.ZERO);
     static final int SMALL = 64;
     /** A dozen of these fill the log. */
     static final int LARGE = 30 << 10;
@@ -60,6 +60,7 @@ final class TestGroup implements AutoCloseable {
     private final Environment env;
     private volatile List<String> members;
     volatile boolean mayStartEmpty = true;
+    Tuning tuning = TUNING;
 
     TestGroup(Rig rig, String... members) {
         this.rig = rig;
@@ -80,7 +81,7 @@ final class TestGroup implements AutoCloseable {
     Node start(String name, NumberList machine) {
         Peers peers = network.join(name);
         var copier = new FileCopier(env, peers);
-        var host = rig.hosts().start(disk(name), peers, copier, TUNING);
+        var host = rig.hosts().start(disk(name), peers, copier, tuning);
         var node = new Node(host, copier, host.open(id, members, mayStartEmpty, machine), machine);
         nodes.put(name, node);
         return node;

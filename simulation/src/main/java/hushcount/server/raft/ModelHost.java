@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import java.time.Duration;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.FileCopier;
 import hushcount.simulation.machine.SimulatedProcess;
@@ -30,7 +31,7 @@ public final class ModelHost implements RaftHost {
 
     /** @param logBytes how much a replica applies between two snapshots */
     public ModelHost(SimulatedProcess process, Path directory, Peers peers, FileCopier copier, long logBytes) {
-        this(process, directory, peers, copier, new Tuning(Tuning.forDisk(0).electionTimeout(), logBytes));
+        this(process, directory, peers, copier, new Tuning(Tuning.forDisk(0).electionTimeout(), logBytes, Duration.ZERO));
     }
 
     ModelHost(SimulatedProcess process, Path directory, Peers peers, FileCopier copier, Tuning tuning) {

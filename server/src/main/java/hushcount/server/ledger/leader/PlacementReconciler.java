@@ -30,7 +30,7 @@ public final class PlacementReconciler {
     /** Before a node that needed relief gets its shards back. */
     private static final Duration FULL_REST = Duration.ofMinutes(5);
     /** Before it relieves another, so that two slow nodes do not pass a shard to and fro. */
-    private static final Duration SHORT_REST = Duration.ofSeconds(20);
+    private static final Duration SHORT_REST = Duration.ofSeconds(5);
 
     private final Clock clock;
     private final Replica replica;
