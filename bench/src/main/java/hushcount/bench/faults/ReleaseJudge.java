@@ -1,11 +1,10 @@
 package hushcount.bench.faults;
 
-import static hushcount.bench.faults.Findings.Promise.P4_CAPS;
-import java.util.stream.IntStream;
 import static hushcount.bench.faults.Findings.Promise.DOCUMENTED_ANSWERS;
 import static hushcount.bench.faults.Findings.Promise.P1_ONE_VALUE;
 import static hushcount.bench.faults.Findings.Promise.P2_EXACTLY_ONCE;
 import static hushcount.bench.faults.Findings.Promise.P3_WHOLE_AND_IN_ORDER;
+import static hushcount.bench.faults.Findings.Promise.P4_CAPS;
 import static hushcount.bench.faults.Findings.Promise.P5_BUDGET;
 import static hushcount.bench.faults.History.DAY_MINUTES;
 
@@ -25,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the published rows against each other and against the counts that the verdicts allow. */

@@ -218,7 +218,8 @@ final class VerdictJudge {
                 } else if (nth <= rules.kinds().get(kind).perKey()) {
                     perhapsInRollup.add(new int[] {key}, event.minute);
                     // Each costs a point at least.
-                    if (byDayAndKind.merge(List.of(event.minute / DAY_MINUTES, kind), 1, Integer::sum) > rules.kinds().get(kind).points()) {
+                    if (byDayAndKind.merge(List.of(event.minute / DAY_MINUTES, kind), 1, Integer::sum)
+                            > rules.kinds().get(kind).points()) {
                         beyondRollupPoints.add(new int[] {kind}, event.minute);
                     }
                 }

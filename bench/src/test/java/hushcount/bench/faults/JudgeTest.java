@@ -281,16 +281,16 @@ class JudgeTest {
 
     @ParameterizedTest
     @CsvSource({"0, true", "1, false"})
-    void aRollupHoldsNoMoreOfAListenerThanItsOwnPointsPayFor(int third, boolean allowed) {
+    void aRollupHoldsNoMoreOfAListenerThanItsOwnPointsPayFor(int beyond, boolean allowed) {
         Rules rules = rules(
                 Rules.SQUARED,
                 new Kind(KEY, 0.5, 6, 2, false, 1, 0, 0, 2, 2),
                 new Kind(List.of("track"), 0.5, 2, 2, false, 1, 0, 0, 2, 2));
         Story story = new Story().pastMidnight();
         story.history.listings.clear();
-        for (int key : List.of(4, 6, 8)) {
+        for (int key : List.of(4, 6, 8, 10)) {
             Play play = story.play(7, key);
-            story.send(play, COUNTED).row(AFTER, new Keys(rules.kinds(), "run").of(play)[1], key == 8 ? third : 1);
+            story.send(play, COUNTED).row(AFTER, new Keys(rules.kinds(), "run").of(play)[1], key >= 8 ? beyond : 1);
         }
 
         assertThat(story.broken(rules)).isEqualTo(allowed ? Set.of() : Set.of(P4_CAPS));

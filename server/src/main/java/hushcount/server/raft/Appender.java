@@ -138,7 +138,8 @@ final class Appender extends LogAppenderBase {
             diskKeptUpNanos = System.nanoTime();
         }
         return System.nanoTime() - diskKeptUpNanos
-                > parts.link().tuning().diskStall().toNanos() && getServer().getRaftConf().getCurrentPeers().size() > 2;
+                        > parts.link().tuning().diskStall().toNanos()
+                && getServer().getRaftConf().getCurrentPeers().size() > 2;
     }
 
     private void recover(Exception failure) throws InterruptedException {

@@ -1,8 +1,5 @@
 package hushcount.server.raft;
 
-import java.util.OptionalLong;
-import java.util.ArrayList;
-import java.util.List;
 import hushcount.env.Urgency;
 import hushcount.server.store.Directories;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -10,6 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;

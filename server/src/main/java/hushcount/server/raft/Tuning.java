@@ -12,7 +12,8 @@ import java.time.Duration;
 record Tuning(Duration electionTimeout, long leastLogBytes, Duration catchUpWindow) {
     /** A longer log saves snapshots. It costs a dozen replicas a tenth of the disk, and a restart a second for each. */
     static Tuning forDisk(long diskBytes) {
-        return new Tuning(Duration.ofMillis(700), Math.clamp(diskBytes / 128, 32 << 20, 256 << 20), Duration.ofMinutes(1));
+        return new Tuning(
+                Duration.ofMillis(700), Math.clamp(diskBytes / 128, 32 << 20, 256 << 20), Duration.ofMinutes(1));
     }
 
     Duration longestElectionTimeout() {

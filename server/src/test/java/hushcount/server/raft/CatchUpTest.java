@@ -26,12 +26,20 @@ class CatchUpTest {
         away = group.others(group.leader()).getFirst();
         group.stop(away);
         byte[] entry = "12345678 a listener's hash".getBytes(StandardCharsets.US_ASCII);
-        group.await("the entry", () -> group.node(group.leader()).replica().propose(entry).handle((answer, _) -> answer != null).join());
+        group.await(
+                "the entry",
+                () -> group.node(group.leader())
+                        .replica()
+                        .propose(entry)
+                        .handle((answer, _) -> answer != null)
+                        .join());
         for (int round = 0; round < 2; round++) {
             long before = group.status(group.leader()).lastIndex();
             group.write(25, LARGE);
             for (String node : group.running()) {
-                group.await("a snapshot", () -> group.tryWrite(LARGE) && group.status(node).snapshotIndex() > before);
+                group.await(
+                        "a snapshot",
+                        () -> group.tryWrite(LARGE) && group.status(node).snapshotIndex() > before);
             }
         }
         assertThat(group.running()).allMatch(node -> group.logHolds(node, "listener"));

@@ -1,12 +1,12 @@
 package hushcount.server.raft;
 
-import java.time.Duration;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.FileCopier;
 import hushcount.simulation.machine.SimulatedProcess;
 import hushcount.wire.ByteReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,7 +31,12 @@ public final class ModelHost implements RaftHost {
 
     /** @param logBytes how much a replica applies between two snapshots */
     public ModelHost(SimulatedProcess process, Path directory, Peers peers, FileCopier copier, long logBytes) {
-        this(process, directory, peers, copier, new Tuning(Tuning.forDisk(0).electionTimeout(), logBytes, Duration.ZERO));
+        this(
+                process,
+                directory,
+                peers,
+                copier,
+                new Tuning(Tuning.forDisk(0).electionTimeout(), logBytes, Duration.ZERO));
     }
 
     ModelHost(SimulatedProcess process, Path directory, Peers peers, FileCopier copier, Tuning tuning) {
