@@ -258,7 +258,7 @@ public final class ControllerService implements AutoCloseable {
         for (Question question = questions.poll(); question != null; question = questions.poll()) {
             question.answer().completeExceptionally(notLeading());
         }
-        return IDLE_STEP;
+        return local == null && rosters.confirmed() ? rosters.heartbeat().dividedBy(4) : IDLE_STEP;
     }
 
     private void eraseExpiredSecrets() {
@@ -277,7 +277,7 @@ public final class ControllerService implements AutoCloseable {
                     "This node cannot join the controller of {}: {}",
                     rosters.current().controller().members(),
                     local == null
-                            ? "most of those nodes do not answer"
+                            ? "it has no leader, or most of those nodes do not answer"
                             : local.status().problem());
         }
     }

@@ -133,6 +133,12 @@ public final class RosterKeeper {
         return current().controller().members();
     }
 
+    /** Some nodes that this one talks to even if it holds no shard: its cell's heads, or else the controller's. */
+    public List<String> nearestGroup() {
+        List<String> heads = cells().heads(peers.self());
+        return heads.isEmpty() ? controllerMembers() : heads;
+    }
+
     boolean confirmed() {
         return confirmed;
     }

@@ -168,7 +168,7 @@ public final class Services implements AutoCloseable {
                 .map(shard -> shard.placement().members())
                 .filter(members -> members.contains(self))
                 .findFirst()
-                .orElseGet(rosters::controllerMembers));
+                .orElseGet(rosters::nearestGroup));
     }
 
     private Duration saveTokens() throws IOException {
