@@ -589,6 +589,9 @@ components:
         known_keys:
           description: Whether keys that were public before the day, such as the day before's, are listed below the thresholds and the floor.
           type: boolean
+        preferred_keys:
+          description: Whether the last 30% of each listener's points are kept for the day before's largest keys and for new releases.
+          type: boolean
         cap_rule_version: {description: A day keeps the rules that it began with., type: integer}
         estimator_version: {type: integer}
         lateness_seconds: {type: integer}

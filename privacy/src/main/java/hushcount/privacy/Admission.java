@@ -29,9 +29,14 @@ public final class Admission {
     /** The listener's 16 bits on each of the event's keys, by key index. */
     public final int[] keyStates;
 
+    /** Whether the event's main key is among the day's {@link PreferredKeys}. The caller keeps such events' tallies apart. */
+    public boolean preferred;
+
     private final boolean paces;
     private final boolean estimates;
     private final CapRule[] rules;
+    /** It differs from the main key's rule only in what fits and what is kept. */
+    private final CapRule forPreferred;
     /** Without estimates, pacing still needs the main key's sample. */
     private final TallyRule[] tallyRules;
 
@@ -42,6 +47,12 @@ public final class Admission {
         rules = IntStream.range(0, parameters.capRules())
                 .mapToObj(keyIndex -> new CapRule(calibration, keyIndex))
                 .toArray(CapRule[]::new);
+        if (calibration.preferredKeys() == null) {
+            forPreferred = rules[0];
+        } else {
+            forPreferred = new CapRule(calibration, 0, 1, PreferredKeys.USUAL_DEMAND);
+            rules[0] = new CapRule(calibration, 0, PreferredKeys.OPEN_SHARE, 1);
+        }
         tallyRules = IntStream.range(0, estimates ? rules.length : paces ? 1 : 0)
                 .mapToObj(keyIndex -> new TallyRule(parameters, keyIndex))
                 .toArray(TallyRule[]::new);
@@ -62,8 +73,8 @@ public final class Admission {
      *     they refuse once they refuse whenever it comes again.
      */
     public Fit fit(int minute, int ownMinute, long fingerprint) {
-        return rules[0].pacedFit(
-                capStates[0], keyStates, paces ? Math.clamp(ownMinute, 0, minute) : minute, fingerprint);
+        return mainRule()
+                .pacedFit(capStates[0], keyStates, paces ? Math.clamp(ownMinute, 0, minute) : minute, fingerprint);
     }
 
     /**
@@ -73,7 +84,7 @@ public final class Admission {
      */
     public int count(int minute, long fingerprint, long listenerHash, Sink sink) {
         if (paces) {
-            ask(minute, 1 / rules[0].chance(capStates[0], minute), sink);
+            ask(minute, 1 / mainRule().chance(capStates[0], minute), sink);
         }
         int countedKeys = charge(0, minute);
         for (int rollup = 1; rollup < rules.length; rollup++) {
@@ -107,12 +118,16 @@ public final class Admission {
     /** Tallies a refused event, which is missing from every rollup too. Unless it was thinned, it adds to the demand. */
     public void sampleRefusal(int minute, long fingerprint, Sink sink) {
         int mainTier = paces ? tierOfCapped(0, fingerprint) : TallyRule.NO_TIER;
-        if (mainTier != TallyRule.NO_TIER && rules[0].fit(capStates[0], keyStates, minute) != Fit.FITS) {
+        if (mainTier != TallyRule.NO_TIER && mainRule().fit(capStates[0], keyStates, minute) != Fit.FITS) {
             ask(minute, (double) tallyRules[0].stride(mainTier), sink);
         }
         for (int index = 0; index < tallyRules.length; index++) {
             tally(index, tierOfCapped(index, fingerprint), sink);
         }
+    }
+
+    private CapRule mainRule() {
+        return preferred ? forPreferred : rules[0];
     }
 
     private void ask(int minute, double events, Sink sink) {

@@ -98,7 +98,8 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
         if (estimation.enabled()) {
             boolean own = versions.rollupsHaveOwnCaps();
             for (KeySpec key : own ? keys : keys.subList(0, 1)) {
-                parts.addAll(tallies(estimation.share() * (own ? key.share() : 1), estimation.groups(key), versions));
+                parts.addAll(
+                        tallies(estimation.share() * (own ? key.share() : 1), estimation.groups(key), caps, versions));
             }
         }
         if (caps.selfSet()) {
@@ -107,9 +108,10 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
         return parts;
     }
 
-    private static List<Part> tallies(double share, boolean grouped, RuleVersions versions) {
+    private static List<Part> tallies(double share, boolean grouped, Caps caps, RuleVersions versions) {
         double ofAll = Tallies.shareOfAll(grouped);
-        Part overEveryone = new Part(Tallies.NORM / Math.sqrt(share * ofAll), TallyRule.tiers(versions));
+        Part overEveryone = new Part(
+                Tallies.NORM / Math.sqrt(share * ofAll), TallyRule.tiers(versions) * (caps.prefersKnownKeys() ? 2 : 1));
         return grouped
                 ? List.of(
                         overEveryone,

@@ -3,6 +3,7 @@ package hushcount.privacy;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything public about a day's noise and listing. It is computed once and stored, so that a later program reads the
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
  * @param anchorZ the same for the minutes that end a span of 32
  * @param scales the noise that a single release would have: for each of the parameters' keys, then as in {@link Budget}
  * @param floors for each of the parameters' keys, the least exact count at which it can be listed
+ * @param preferredKeys null on a day that treats all keys alike
  */
 public record Calibration(
         Parameters parameters,
@@ -20,7 +22,8 @@ public record Calibration(
         double z,
         double anchorZ,
         List<Double> scales,
-        List<Long> floors) {
+        List<Long> floors,
+        @Nullable PreferredKeys preferredKeys) {
     private static final double HUNTED_KEYS = 0x1p48;
 
     /** Estimates start from the anchor minutes, whose noise has none of the finest levels, so those get less. */
@@ -47,6 +50,17 @@ public record Calibration(
         floors.forEach(floor -> Require.range("a floor", floor, 1, Long.MAX_VALUE));
         Require.range("z", z, 1, 40);
         Require.range("anchorZ", anchorZ, 1, 40);
+        Require.that(preferredKeys == null || PreferredKeys.suit(parameters.caps()), "these caps prefer no keys");
+    }
+
+    public Calibration(
+            Parameters parameters,
+            List<Double> levelShares,
+            double z,
+            double anchorZ,
+            List<Double> scales,
+            List<Long> floors) {
+        this(parameters, levelShares, z, anchorZ, scales, floors, null);
     }
 
     public static Calibration of(Parameters parameters, RuleVersions versions) {
@@ -76,6 +90,23 @@ public record Calibration(
                         .limit(keys)
                         .map(scale -> (long) Math.ceil(scale))
                         .toList());
+    }
+
+    /** The same with these keys preferred, if its caps suit that. */
+    public Calibration preferring(@Nullable PreferredKeys keys) {
+        return new Calibration(
+                parameters,
+                levelShares,
+                z,
+                anchorZ,
+                scales,
+                floors,
+                PreferredKeys.suit(parameters.caps()) ? keys : null);
+    }
+
+    /** Tells which main keys are preferred. Making one decodes the filter. */
+    public PreferredKeys.Filter preferences() {
+        return preferredKeys == null ? PreferredKeys.Filter.NONE : preferredKeys.filter();
     }
 
     public RuleVersions versions() {

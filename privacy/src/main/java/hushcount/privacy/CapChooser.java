@@ -25,6 +25,9 @@ public final class CapChooser {
      */
     private static final double REFUSED_FOR_COUNTS = 0.05;
 
+    /** The same where {@link PreferredKeys} bear less of the refusals. */
+    private static final double REFUSED_WITH_PREFERRED_KEYS = 0.1;
+
     /** They fall less far, and allow for all of a level's listeners being at its top: a count that was right should stay so. */
     private static final double REFUSED_WHEN_FALLING = 0.1;
 
@@ -122,10 +125,11 @@ public final class CapChooser {
         return within(Math.max(wanted / points, points / wanted) < LEAST_CHANGE ? points : wanted, activity);
     }
 
-    private static double leastPointsFor(Activity activity) {
+    private double leastPointsFor(Activity activity) {
+        double forCounts = given.prefersKnownKeys() ? REFUSED_WITH_PREFERRED_KEYS : REFUSED_FOR_COUNTS;
         return Math.max(
                 pointsFor(activity, REFUSED_FOR_ESTIMATES),
-                Math.min(pointsFor(activity, REFUSED_FOR_COUNTS), Caps.MOST_EXACT_POINTS));
+                Math.min(pointsFor(activity, forCounts), Caps.MOST_EXACT_POINTS));
     }
 
     private static double pointsFor(Activity activity, double refusedShare) {

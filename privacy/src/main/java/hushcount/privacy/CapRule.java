@@ -34,6 +34,7 @@ public final class CapRule {
     private static final int MINUTE_MASK = (1 << MINUTE_BITS) - 1;
 
     private final long budget;
+    private final double ofDemand;
     private final int perKey;
     private final int perHour;
     private final boolean spaced;
@@ -50,10 +51,21 @@ public final class CapRule {
     }
 
     CapRule(Calibration calibration, int keyIndex) {
+        this(calibration, keyIndex, 1, 1);
+    }
+
+    /**
+     * For some of the events on a day with {@link PreferredKeys}.
+     *
+     * @param ofPoints the share of the points that they can reach
+     * @param ofDemand the share of the demand that they are paced for
+     */
+    CapRule(Calibration calibration, int keyIndex, double ofPoints, double ofDemand) {
+        this.ofDemand = ofDemand;
         Parameters parameters = calibration.parameters();
         Caps caps = parameters.capsOf(keyIndex);
         firstKey = keyIndex;
-        budget = (long) caps.points() * KeySpec.UNITS;
+        budget = (long) (ofPoints * caps.points() * KeySpec.UNITS);
         perKey = caps.perKey();
         perHour = caps.perHour();
         spaced = caps.repeats() == Repeats.SPACED;
@@ -93,7 +105,7 @@ public final class CapRule {
 
     /** That {@link Pacing} keeps an event which fits. */
     double chance(long listener, int minute) {
-        return Pacing.chance(pacing(listener), spent(listener), budget, minute);
+        return Pacing.chance(pacing(listener), ofDemand, spent(listener), budget, minute);
     }
 
     /** The listener's state after so many events like this one have asked for their points, whether they get them or not. */

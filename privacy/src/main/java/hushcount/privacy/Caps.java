@@ -58,7 +58,7 @@ public record Caps(
                 Objects.requireNonNullElse(perKey, DEFAULT.perKey),
                 Objects.requireNonNullElse(perHour, DEFAULT.perHour),
                 Objects.requireNonNullElse(repeats, squared ? Repeats.SQUARED : DEFAULT.repeats),
-                points == null && perHour == null ? new SelfSetting(perKey, null, null) : null);
+                points == null && perHour == null ? new SelfSetting(perKey, null, null, false) : null);
     }
 
     /** With the hints of a configuration file, either of which may be null. */
@@ -69,7 +69,31 @@ public record Caps(
                     "caps.expected_events and caps.expected_listeners are for caps that set themselves: leave out caps.points and caps.per_hour");
             return this;
         }
-        return new Caps(points, perKey, perHour, repeats, new SelfSetting(selfSetting.perKey(), events, listeners));
+        return new Caps(
+                points,
+                perKey,
+                perHour,
+                repeats,
+                new SelfSetting(selfSetting.perKey(), events, listeners, selfSetting.prefersKnownKeys()));
+    }
+
+    /** With {@code caps.prefer_known_keys} turned on. */
+    public Caps preferringKnownKeys() {
+        if (selfSetting == null) {
+            throw new IllegalArgumentException(
+                    "caps.prefer_known_keys is for caps that set themselves: leave out caps.points and caps.per_hour");
+        }
+        return new Caps(
+                points,
+                perKey,
+                perHour,
+                repeats,
+                new SelfSetting(
+                        selfSetting.perKey(), selfSetting.expectedEvents(), selfSetting.expectedListeners(), true));
+    }
+
+    public boolean prefersKnownKeys() {
+        return selfSetting != null && selfSetting.prefersKnownKeys();
     }
 
     /** The same limits for every day, without pacing. */

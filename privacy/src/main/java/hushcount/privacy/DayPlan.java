@@ -60,6 +60,10 @@ public record DayPlan(
         if (knownKeys != null) {
             names.append(" known ").append(knownKeys);
         }
+        PreferredKeys preferred = calibration.preferredKeys();
+        if (preferred != null) {
+            names.append(" preferred ").append(preferred.bits());
+        }
         Mac mac = secret.mac();
         mac.update(numbers.flip());
         return ByteBuffer.wrap(mac.doFinal(names.toString().getBytes(StandardCharsets.UTF_8)))

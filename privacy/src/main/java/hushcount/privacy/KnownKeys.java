@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a day's known keys: those whose names are public before it starts. Naming one betrays no listener, so it is
@@ -110,6 +112,25 @@ public final class KnownKeys {
                 inEach(keyIndex, catalogue, largestThatFit(markets, catalogue), UNLISTED_YESTERDAY, sink);
             }
         }
+    }
+
+    /**
+     * Yesterday's largest main keys, and the releases in the largest markets, which get at most a quarter of the room. Null if
+     * the settings prefer no keys, or there are none.
+     */
+    public @Nullable PreferredKeys preferred(List<String> releases) {
+        if (!parameters.caps().prefersKnownKeys()) {
+            return null;
+        }
+        Stream<byte[]> newest = listedMarkets(0).stream()
+                .flatMap(market -> releases.stream().map(item -> encode(0, item, market.value)))
+                .limit(PreferredKeys.MOST / 4);
+        Stream<byte[]> largest = rows.getFirst().stream()
+                .sorted(Comparator.comparingLong(Row::count).reversed())
+                .map(row -> KeyCodec.encode(0, row.values));
+        List<byte[]> keys =
+                Stream.concat(newest, largest).limit(PreferredKeys.MOST).toList();
+        return keys.isEmpty() ? null : PreferredKeys.of(keys);
     }
 
     private static <T> List<T> largestThatFit(List<T> markets, List<String> items) {

@@ -47,10 +47,11 @@ final class Pacing {
      * day would ask for at the pace so far. For a given minute it only falls as the state moves on, so a thinned event
      * stays thinned.
      *
+     * @param ofDemand the share of the demand that is for events like this one
      * @param budget the day's points, in thousandths, as {@code spent} is
      */
-    static double chance(int state, long spent, long budget, int minute) {
-        long demand = (long) demand(state) * KeySpec.UNITS;
+    static double chance(int state, double ofDemand, long spent, long budget, int minute) {
+        long demand = (long) (ofDemand * demand(state) * KeySpec.UNITS);
         if (demand(state) < FREE_POINTS || FREE_PART * demand < budget) {
             return 1;
         }

@@ -58,6 +58,9 @@ public record Parameters(
         Require.that(
                 !caps.selfSet() || versions.capsCanSetThemselves(),
                 "caps cannot set themselves under the first cap rule");
+        Require.that(
+                !caps.prefersKnownKeys() || (keys.size() == 1 && lookups == Lookups.ANY),
+                "caps.prefer_known_keys cannot go with rollups, whose estimates it would bias, or with privacy.lookups = \"listed\", which has no known keys");
         var _ = Budget.of(epsilon, delta, caps, keys, estimation, versions); // Refuses what cannot be calibrated.
     }
 

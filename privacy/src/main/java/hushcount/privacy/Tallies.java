@@ -75,18 +75,26 @@ public final class Tallies {
         return indexOf(ofGroup ? GROUP_COUNTED : ALL_COUNTED, keyIndex) + Math.min(tier, UNNAMED_TIERS - 1);
     }
 
-    /** The fields that a tier's key has after its group's. */
-    public static List<String> fieldsOfTier(int tier) {
-        return tier < UNNAMED_TIERS ? List.of() : List.of(Integer.toString(tier));
+    /** The fields that a tier's key has after its group's. {@link PreferredKeys} have tallies of their own. */
+    public static List<String> fieldsOfTier(int tier, boolean preferred) {
+        List<String> fields = tier < UNNAMED_TIERS ? List.of() : List.of(Integer.toString(tier));
+        return preferred
+                ? Stream.concat(fields.stream(), Stream.of("preferred")).toList()
+                : fields;
     }
 
     /** By tier, the tallies that serve a key index: a group's, or everyone's if no values are given. */
     public static List<byte[]> keys(Parameters parameters, int keyIndex, List<String> group) {
+        return keys(parameters, keyIndex, group, false);
+    }
+
+    /** The same for the preferred keys, or for the others. */
+    public static List<byte[]> keys(Parameters parameters, int keyIndex, List<String> group, boolean preferred) {
         int owner = ownerOf(parameters, keyIndex);
         return IntStream.range(0, TallyRule.tiers(parameters.versions()))
                 .mapToObj(tier -> KeyCodec.encode(
                         indexOfTier(tier, owner, !group.isEmpty()),
-                        Stream.concat(group.stream(), fieldsOfTier(tier).stream())
+                        Stream.concat(group.stream(), fieldsOfTier(tier, preferred).stream())
                                 .toList()))
                 .toList();
     }

@@ -48,7 +48,7 @@ class ParametersTest {
         assertThat(Caps.withDefaults(null, null, null, null)).isEqualTo(Caps.DEFAULT);
         assertThat(Caps.withDefaults(256, null, null, null)).isEqualTo(new Caps(256, 4, 0, Repeats.SPACED));
         assertThat(Caps.withDefaults(null, 31, null, null))
-                .isEqualTo(new Caps(120, 31, 0, Repeats.SPACED, new SelfSetting(31, null, null)));
+                .isEqualTo(new Caps(120, 31, 0, Repeats.SPACED, new SelfSetting(31, null, null, false)));
         assertThat(Caps.withDefaults(null, null, 9, null)).isEqualTo(new Caps(120, 4, 9, Repeats.SPACED));
         assertThat(Caps.withDefaults(null, 32, null, null).repeats()).isEqualTo(Repeats.SQUARED);
         assertThat(Caps.withDefaults(256, 4, null, null).repeats()).isEqualTo(Repeats.SQUARED);

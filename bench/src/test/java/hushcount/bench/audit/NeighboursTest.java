@@ -8,6 +8,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Tallies;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.settings.SettingsToml;
@@ -90,6 +91,40 @@ class NeighboursTest {
     }
 
     @Test
+    void aBotStaysWithinTheCapsOverPreferredAndOtherKeysTogether() throws IOException {
+        Parameters parameters =
+                SettingsToml.parse("caps.prefer_known_keys = true").privacy();
+        List<byte[]> tracks = IntStream.range(0, 4000)
+                .mapToObj(track -> KeyCodec.encode(0, List.of("t" + track, "US")))
+                .toList();
+        Calibration calibration = Calibration.of(parameters).preferring(PreferredKeys.of(tracks.subList(3000, 4000)));
+        SplittableRandom random = new SplittableRandom(1);
+        List<Play> plays = IntStream.range(0, 8000)
+                .mapToObj(event -> new Play(
+                        event / 6,
+                        event % 2 == 0 ? TARGET : 1 + random.nextInt(100),
+                        random.nextLong(),
+                        List.of("t" + (event / 2 * 1009) % 4000, "US")))
+                .toList();
+        List<byte[]> keys = Stream.of(
+                        tracks,
+                        Tallies.keys(parameters, 0, List.of(), false),
+                        Tallies.keys(parameters, 0, List.of(), true))
+                .flatMap(List::stream)
+                .toList();
+
+        long[] moved = movedByTarget(calibration, plays, keys);
+
+        assertThat(Arrays.stream(moved, 0, 4000).map(each -> each * each).sum()).isBetween(110L, 120L);
+        assertThat(Arrays.stream(moved, 3000, 4000).sum()).isGreaterThan(40);
+        assertThat(Arrays.stream(moved, moved.length - 5, moved.length).sum()).isPositive();
+        assertThat(Arrays.stream(moved, 4000, moved.length)
+                        .map(each -> each * each)
+                        .sum())
+                .isBetween(100L, 32L * 32);
+    }
+
+    @Test
     void keysThatLookAlikeAreCappedAndCountedApart() throws IOException {
         List<List<String>> alike = List.of(
                 List.of("a", "bc"),
@@ -111,9 +146,14 @@ class NeighboursTest {
     }
 
     private static long[] movedByTarget(Parameters parameters, List<Play> plays, List<byte[]> keys) throws IOException {
-        List<KeyCounts> with = publish(parameters, plays, keys);
+        return movedByTarget(Calibration.of(parameters), plays, keys);
+    }
+
+    private static long[] movedByTarget(Calibration calibration, List<Play> plays, List<byte[]> keys)
+            throws IOException {
+        List<KeyCounts> with = publish(calibration, plays, keys);
         List<KeyCounts> without = publish(
-                parameters,
+                calibration,
                 plays.stream().filter(play -> play.listener() != TARGET).toList(),
                 keys);
         return IntStream.range(0, keys.size())
@@ -121,11 +161,12 @@ class NeighboursTest {
                 .toArray();
     }
 
-    private static List<KeyCounts> publish(Parameters parameters, List<Play> plays, List<byte[]> keys)
+    private static List<KeyCounts> publish(Calibration calibration, List<Play> plays, List<byte[]> keys)
             throws IOException {
-        try (Pipeline day = new Pipeline(Calibration.of(parameters), Bug.NONE, 1)) {
+        try (Pipeline day = new Pipeline(calibration, Bug.NONE, 1)) {
             for (Play play : plays) {
-                EventBatch.Writer event = new EventBatch.Writer(parameters.fields())
+                EventBatch.Writer event = new EventBatch.Writer(
+                                calibration.parameters().fields())
                         .add(play.listener(), 0, play.id(), Pipeline.millis(play.minute()));
                 play.key().forEach(event::value);
                 day.send(play.minute(), event.finish());

@@ -6,7 +6,6 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Estimate;
 import hushcount.privacy.Estimator;
 import hushcount.privacy.HeavyListening;
-import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
@@ -32,16 +31,19 @@ public final class Releases {
     private final long[] thresholds;
     private final long leastListable;
     /** By group, made when first needed, and last over everyone. */
-    private final Map<Integer, Estimator> estimators = new HashMap<>();
+    private final Map<Group, Estimator> estimators = new HashMap<>();
 
     private final long[] counts = new long[MINUTES];
     private final long[] estimates = new long[MINUTES];
     private Map<Long, Double> knownKeys = Map.of();
     private int readableFrom;
+    private boolean preferred;
+
+    private record Group(int number, boolean preferred) {}
 
     /** Gives exact running tallies as {@link Trial#tally} does, in a new array. */
     interface TallySource {
-        long[] tally(int firstGroup, int endGroup, int tier, double scale);
+        long[] tally(int firstGroup, int endGroup, int series, double scale);
     }
 
     public Releases(Simulation simulation, Trial trial) {
@@ -96,13 +98,14 @@ public final class Releases {
     }
 
     int publish(long key, long[] exact) {
+        preferred = trial.prefers(key);
         int listed = publishAndList(key, exact);
         readableFrom = calibration.parameters().lookups() == Lookups.ANY ? 0 : listed;
         return listed;
     }
 
     private int publishAndList(long key, long[] exact) {
-        byte[] name = KeyCodec.encode(keyIndex, List.of(Long.toString(key)));
+        byte[] name = trial.nameOf(key);
         System.arraycopy(exact, 0, counts, 0, MINUTES);
         publisher.publishSeries(name, 0, name.length, 0, MINUTES - 1, counts);
         Double deviations = knownKeys.get(key);
@@ -166,20 +169,20 @@ public final class Releases {
     }
 
     private Estimator estimatorOf(int group) {
-        Estimator estimator = estimators.get(group);
+        Estimator estimator = estimators.get(new Group(group, preferred));
         if (estimator == null) {
             estimator = group == groups
                     ? new Estimator(calibration, keyIndex, tallies(0, group, List.of()), activity())
                     : estimatorOf(groups).ofGroup(tallies(group, group + 1, List.of(Integer.toString(group))));
-            estimators.put(group, estimator);
+            estimators.put(new Group(group, preferred), estimator);
         }
         return estimator;
     }
 
     private Estimator.Published tallies(int firstGroup, int endGroup, List<String> name) {
         return published(
-                Tallies.keys(calibration.parameters(), keyIndex, name),
-                tier -> tallySource.tally(firstGroup, endGroup, tier, scale));
+                Tallies.keys(calibration.parameters(), keyIndex, name, preferred),
+                tier -> tallySource.tally(firstGroup, endGroup, trial.series(tier, preferred), scale));
     }
 
     private Estimator.Published activity() {

@@ -9,7 +9,9 @@ import hushcount.privacy.CapChooser;
 import hushcount.privacy.CapRule;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
+import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Publisher;
 import hushcount.privacy.TallyRule;
 import java.util.Arrays;
@@ -21,12 +23,13 @@ import java.util.stream.IntStream;
 /** The product's own caps under one setting, as a bounding of the keys that a {@link Population} follows. */
 public final class Trial implements Bounding {
     private final DayPlan plan;
+    private final PreferredKeys.Filter preferences;
 
     @SuppressWarnings("ThreadLocalUsage") // One for each of the simulation's workers.
     private final ThreadLocal<Admission> admissions;
 
     private final Population population;
-    /** By group, then tier, then minute. */
+    /** By group, then {@link #series}, then minute. */
     private final AtomicLongArray tallies;
 
     /** By level, then minute. */
@@ -34,13 +37,16 @@ public final class Trial implements Bounding {
 
     /** The seed decides the noise. */
     public Trial(Parameters parameters, Population population, long seed) {
+        this(Calibration.of(parameters), population, seed);
+    }
+
+    public Trial(Calibration calibration, Population population, long seed) {
+        preferences = calibration.preferences();
         plan = new DayPlan(
-                0,
-                Calibration.of(parameters),
-                new DaySecret(HexFormat.of().toHexDigits(seed).repeat(4)));
+                0, calibration, new DaySecret(HexFormat.of().toHexDigits(seed).repeat(4)));
         admissions = ThreadLocal.withInitial(() -> new Admission(plan.calibration()));
         this.population = population;
-        tallies = new AtomicLongArray(tiers() * population.groups() * MINUTES);
+        tallies = new AtomicLongArray(2 * tiers() * population.groups() * MINUTES);
     }
 
     public DayPlan plan() {
@@ -53,6 +59,24 @@ public final class Trial implements Bounding {
 
     int tiers() {
         return TallyRule.tiers(plan.calibration().versions());
+    }
+
+    /** The number of a tier's tally, of preferred keys or of the others. */
+    int series(int tier, boolean preferred) {
+        return preferred ? tiers() + tier : tier;
+    }
+
+    /** What the product calls a key that is followed. */
+    public byte[] nameOf(long key) {
+        return KeyCodec.encode(keyIndex(), List.of(Long.toString(key)));
+    }
+
+    boolean prefers(long key) {
+        if (preferences.isEmpty()) {
+            return false;
+        }
+        byte[] name = nameOf(key);
+        return preferences.contains(name, 0, name.length);
     }
 
     @Override
@@ -70,6 +94,7 @@ public final class Trial implements Bounding {
             Arrays.fill(admission.keyStates, 0);
             admission.keyStates[0] = mainStates[diary.firstOnMainKey(event)];
             admission.keyStates[followed] = keyStates[diary.firstOnKey(event)];
+            admission.preferred = prefers(diary.key(event));
             recorder.minute = minute;
             recorder.key = diary.key(event);
             int countedKeys = 0;
@@ -92,7 +117,7 @@ public final class Trial implements Bounding {
         @Override
         public void tally(int keyIndex, int tier) {
             if (keyIndex == keyIndex()) {
-                tallies.incrementAndGet((tiers() * population.groupOf(key) + tier) * MINUTES + minute);
+                tallies.incrementAndGet(cell(population.groupOf(key), series(tier, prefers(key)), minute));
             }
         }
 
@@ -145,12 +170,16 @@ public final class Trial implements Bounding {
         return counts;
     }
 
-    /** A tier's exact running tally over the groups from {@code first} up to {@code end}. */
-    long[] tally(int first, int end, int tier, double scale) {
+    private int cell(int group, int series, int minute) {
+        return (2 * tiers() * group + series) * MINUTES + minute;
+    }
+
+    /** One {@link #series}' exact running tally over the groups from {@code first} up to {@code end}. */
+    long[] tally(int first, int end, int series, double scale) {
         long[] counts = new long[MINUTES];
         for (int group = first; group < end; group++) {
             for (int minute = 0; minute < MINUTES; minute++) {
-                counts[minute] += tallies.get((tiers() * group + tier) * MINUTES + minute);
+                counts[minute] += tallies.get(cell(group, series, minute));
             }
         }
         Simulation.accumulate(counts, scale);

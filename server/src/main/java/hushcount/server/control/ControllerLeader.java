@@ -163,8 +163,11 @@ final class ControllerLeader {
         // Both are asked every time, so that their waits run side by side.
         Optional<Parameters> parameters = caps.next(state(), nowMillis);
         Optional<KnownKeysPlanner.Choice> known = knownKeys.next(state(), nowMillis);
-        return parameters.flatMap(chosen -> known.map(choice ->
-                new DayPlan(day, Calibration.of(chosen), DaySecret.generate(env.secureRandom()), choice.file())));
+        return parameters.flatMap(chosen -> known.map(choice -> new DayPlan(
+                day,
+                Calibration.of(chosen).preferring(choice.preferred()),
+                DaySecret.generate(env.secureRandom()),
+                choice.file())));
     }
 
     private ControllerState state() {

@@ -6,6 +6,7 @@ import hushcount.privacy.Activity;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.PreferredKeys;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.KnownKeysFile;
 import hushcount.server.catalogue.SharedFiles;
@@ -51,11 +52,16 @@ final class KnownKeysPlanner {
     private static final List<Integer> DAYS_TO_RELEASE = List.of(0, 1, -1, -2);
 
     /** @param file null if the day has no known keys */
-    record Choice(@Nullable String file) {}
+    record Choice(@Nullable String file, @Nullable PreferredKeys preferred) {
+        static final Choice NONE = new Choice(null, null);
+    }
 
     /** All that a draft is made from. */
     private record Order(
-            int day, List<KeySpec> keys, @Nullable StoredCatalogue catalogue) {}
+            int day,
+            List<KeySpec> keys,
+            boolean prefers,
+            @Nullable StoredCatalogue catalogue) {}
 
     private final Environment env;
     private final KeyHasher hasher;
@@ -80,9 +86,8 @@ final class KnownKeysPlanner {
     Optional<Choice> next(ControllerState state, long nowMillis) {
         Parameters parameters = state.policy().settings().privacy();
         int day = Calendar.firstUnfrozenDay(state);
-        Optional<Choice> choice = KnownKeys.canList(parameters)
-                ? choose(state, parameters, day, nowMillis)
-                : Optional.of(new Choice(null));
+        Optional<Choice> choice =
+                KnownKeys.canList(parameters) ? choose(state, parameters, day, nowMillis) : Optional.of(Choice.NONE);
         if (choice.isPresent() && day < Minutes.day(Minutes.of(nowMillis))) {
             skippedDay = day;
         }
@@ -95,9 +100,9 @@ final class KnownKeysPlanner {
         StoredCatalogue catalogue = state.schedule().catalogue();
         boolean coming = standing == View.Unreadable.NOT_YET;
         if (!coming && !(standing instanceof View.Published) && catalogue == null) {
-            return Optional.of(new Choice(null));
+            return Optional.of(Choice.NONE);
         }
-        Order wanted = new Order(day, parameters.keys(), catalogue);
+        Order wanted = new Order(day, parameters.keys(), parameters.caps().prefersKnownKeys(), catalogue);
         int reached = Math.min(state.progress().nextMinute(), minute + 1);
         // Patience starts again with each release on the way to the one that is awaited.
         if (!wanted.equals(order) || reached != nextMinute) {
@@ -118,7 +123,7 @@ final class KnownKeysPlanner {
                     draft != null && draft.isCompletedExceptionally()
                             ? draft.exceptionNow().toString()
                             : "the day before's release did not come in time");
-            return Optional.of(new Choice(null));
+            return Optional.of(Choice.NONE);
         }
         if (!coming && (draft == null || (!underWay && env.nanoTime() - retryAtNanos >= 0))) {
             retryAtNanos = env.nanoTime() + BETWEEN_TRIES.toNanos();
@@ -183,13 +188,13 @@ final class KnownKeysPlanner {
             try (KnownKeysFile.Writer file = new KnownKeysFile.Writer(path)) {
                 known.choose(releases, all, (key, deviations) -> file.add(hasher.hash(key), key, deviations));
                 if (file.isEmpty()) {
-                    return new Choice(null);
+                    return Choice.NONE;
                 }
             }
             String id = files.add(path);
             Quorum.of(view.topology().roster().controller().members(), node -> files.copyTo(node, id))
                     .join();
-            return new Choice(id);
+            return new Choice(id, known.preferred(releases));
         } finally {
             Files.deleteIfExists(path);
         }

@@ -5,6 +5,7 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Estimator;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.TallyRule;
 import hushcount.privacy.Waypoints;
 import hushcount.server.admin.Refusal;
 import hushcount.server.counter.query.CounterReader;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the operator when the caps refuse most of the day's events, by the published tallies of the latest release. */
@@ -59,16 +62,20 @@ public final class CapFit {
         }
         int minute = Minutes.ofDay(release.minute());
         int midnight = release.minute() - minute;
+        int tiers = TallyRule.tiers(release.parameters().versions());
+        List<byte[]> keys = Stream.of(false, true)
+                .limit(release.calibration().preferredKeys() == null ? 1 : 2)
+                .flatMap(preferred -> Tallies.keys(release.parameters(), 0, List.of(), preferred).stream())
+                .toList();
         Fetch tallies = new Fetch(
-                counters,
-                release,
-                Tallies.keys(release.parameters(), 0, List.of()),
-                Estimator.tallyMinutes(minute).map(each -> midnight + each));
+                counters, release, keys, Estimator.tallyMinutes(minute).map(each -> midnight + each));
         tallies.await(env, FOR_TALLIES);
         double refused = new Estimator(
                         release.calibration(),
                         0,
-                        (tier, at) -> Objects.requireNonNullElse(tallies.count(tier, midnight + at), 0L),
+                        (tier, at) -> IntStream.iterate(tier, key -> key < keys.size(), key -> key + tiers)
+                                .mapToLong(key -> Objects.requireNonNullElse(tallies.count(key, midnight + at), 0L))
+                                .sum(),
                         // Activity decides only whether an estimate is saturated.
                         (_, _) -> 0)
                 .total(minute, Waypoints.NONE, 0)

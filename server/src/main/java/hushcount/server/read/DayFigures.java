@@ -6,6 +6,7 @@ import hushcount.privacy.HeavyListening;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.Waypoints;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * figures can be had once the look-up has finished. Keys are given by their positions.
  */
 final class DayFigures {
-    private record Group(int keyIndex, List<String> values) {}
+    private record Group(int keyIndex, List<String> values, boolean preferred) {}
 
     private record Noise(int keyIndex, int since, int minute) {}
 
@@ -44,9 +45,13 @@ final class DayFigures {
         this.keys = keys;
         midnight = Minutes.firstOf(Minutes.day(release.minute()));
         Parameters parameters = release.parameters();
+        PreferredKeys.Filter preferences = release.calibration().preferences();
         estimators = keys.stream()
                 .filter(_ -> parameters.estimation().enabled())
-                .map(key -> estimatorOf(new Group(KeyCodec.keyIndex(key, 0), Tallies.groupOf(parameters, key))))
+                .map(key -> estimatorOf(new Group(
+                        KeyCodec.keyIndex(key, 0),
+                        Tallies.groupOf(parameters, key),
+                        preferences.contains(key, 0, key.length))))
                 .toList();
         IntStream tallyMinutes = Arrays.stream(minutes)
                 .flatMap(minute -> Estimator.tallyMinutes(minute - midnight))
@@ -57,14 +62,16 @@ final class DayFigures {
     private Estimator estimatorOf(Group group) {
         Estimator estimator = byGroup.get(group);
         if (estimator == null) {
-            Estimator.Published published = want(Tallies.keys(release.parameters(), group.keyIndex, group.values));
+            Estimator.Published published =
+                    want(Tallies.keys(release.parameters(), group.keyIndex, group.values, group.preferred));
             estimator = group.values.isEmpty()
                     ? new Estimator(
                             release.calibration(),
                             group.keyIndex,
                             published,
                             want(HeavyListening.keys(release.parameters())))
-                    : estimatorOf(new Group(group.keyIndex, List.of())).ofGroup(published);
+                    : estimatorOf(new Group(group.keyIndex, List.of(), group.preferred))
+                            .ofGroup(published);
             byGroup.put(group, estimator);
         }
         return estimator;

@@ -54,6 +54,7 @@ public final class PrivacyReport {
                         .mapToObj(index -> describe(calibration, index))
                         .toList());
         report.put("known_keys", day.plan().knownKeys() != null);
+        report.put("preferred_keys", day.plan().calibration().preferredKeys() != null);
         report.put("cap_rule_version", calibration.versions().capRule());
         report.put("estimator_version", calibration.versions().estimator());
         report.put("lateness_seconds", day.lateness().toSeconds());

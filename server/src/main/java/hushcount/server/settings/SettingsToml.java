@@ -32,6 +32,7 @@ public final class SettingsToml {
             "caps.repeats",
             "caps.expected_events",
             "caps.expected_listeners",
+            "caps.prefer_known_keys",
             "estimate.share",
             "estimate.by",
             "time.lateness",
@@ -106,6 +107,9 @@ public final class SettingsToml {
             addIfGiven(lines, "per_key", selfSetting.perKey());
             addIfGiven(lines, "expected_events", selfSetting.expectedEvents());
             addIfGiven(lines, "expected_listeners", selfSetting.expectedListeners());
+            if (selfSetting.prefersKnownKeys()) {
+                lines.add("prefer_known_keys = true");
+            }
         }
         lines.add("repeats = " + quoted(caps.repeats()));
         lines.add("\n[estimate]");
@@ -166,19 +170,24 @@ public final class SettingsToml {
                         requireNonNullElse(privacy.number("epsilon"), defaults.epsilon()),
                         requireNonNullElse(privacy.number("delta"), defaults.delta()),
                         requireNonNullElse(privacy.choice("lookups", Lookups.class), defaults.lookups()),
-                        Caps.withDefaults(
-                                        caps.positiveInteger("points", Caps.MAX_POINTS),
-                                        caps.positiveInteger("per_key", Caps.MAX_PER_KEY),
-                                        caps.positiveInteger("per_hour", Caps.MAX_PER_HOUR),
-                                        caps.choice("repeats", Repeats.class))
-                                .expecting(
-                                        caps.positiveInteger("expected_events", Caps.MAX_POINTS),
-                                        caps.positiveInteger("expected_listeners", Integer.MAX_VALUE)),
+                        caps(caps),
                         key,
                         root.tables("rollups").stream()
                                 .map(rollup -> rollup(rollup, caps.choice("repeats", Repeats.class)))
                                 .toList())
                 .withEstimation(Estimation.withDefaults(estimate.number("share"), estimate.fieldNames("by"), key));
+    }
+
+    private static Caps caps(TomlTable table) {
+        Caps caps = Caps.withDefaults(
+                        table.positiveInteger("points", Caps.MAX_POINTS),
+                        table.positiveInteger("per_key", Caps.MAX_PER_KEY),
+                        table.positiveInteger("per_hour", Caps.MAX_PER_HOUR),
+                        table.choice("repeats", Repeats.class))
+                .expecting(
+                        table.positiveInteger("expected_events", Caps.MAX_POINTS),
+                        table.positiveInteger("expected_listeners", Integer.MAX_VALUE));
+        return table.isOn("prefer_known_keys") ? caps.preferringKnownKeys() : caps;
     }
 
     private static KeySpec rollup(TomlTable table, @Nullable Repeats mainRepeats) {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -126,6 +127,11 @@ final class TomlTable {
                         .flatMap(text -> choices.stream()
                                 .filter(choice -> choice.name().equalsIgnoreCase(text))
                                 .findAny()));
+    }
+
+    /** False if it is left out. */
+    boolean isOn(String name) {
+        return Objects.requireNonNullElse(read(name, "true or false", JsonNode::booleanValueOpt), false);
     }
 
     private <T> @Nullable T read(String name, String expected, Function<JsonNode, Optional<T>> convert) {

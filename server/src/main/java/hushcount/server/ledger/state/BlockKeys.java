@@ -88,6 +88,11 @@ final class BlockKeys {
         outflow.addAll(minute, hashes[key], bytes.array(), starts[key], lengths[key], listed, count);
     }
 
+    boolean isPreferred(int event, CompiledDayRules book) {
+        return !book.preferences.isEmpty()
+                && book.preferences.contains(bytes.array(), starts[0][event], lengths[0][event]);
+    }
+
     void writeGroup(int event, CompiledDayRules book, ByteWriter out) {
         book.writeGroup(bytes.array(), starts[0][event], out);
     }

@@ -35,7 +35,9 @@ final class BlockRows implements Admission.Sink {
     private final Outflow outflow;
     private final HashedKey[] levels;
     /** By key index and tier: the tallies over everyone. */
-    private final HashedKey[][] totals = new HashedKey[Parameters.MAX_KEYS][TallyRule.tiers(RuleVersions.NEWEST)];
+    private final HashedKey[][] totals;
+    /** The same for preferred keys. */
+    private final HashedKey[][] preferredTotals;
 
     /** By event: a bit for each key index on which it counted. */
     private final int[] countedKeys = new int[CAPACITY];
@@ -55,12 +57,19 @@ final class BlockRows implements Admission.Sink {
         this.keys = keys;
         this.outflow = outflow;
         this.levels = Activity.keys().stream().map(this::hashed).toArray(HashedKey[]::new);
-        for (int key = 0; key < totals.length; key++) {
-            for (int tier = 0; tier < totals[key].length; tier++) {
-                totals[key][tier] =
-                        hashed(KeyCodec.encode(Tallies.indexOfTier(tier, key, false), Tallies.fieldsOfTier(tier)));
+        this.totals = totals(false);
+        this.preferredTotals = totals(true);
+    }
+
+    private HashedKey[][] totals(boolean preferred) {
+        HashedKey[][] byKey = new HashedKey[Parameters.MAX_KEYS][TallyRule.tiers(RuleVersions.NEWEST)];
+        for (int key = 0; key < byKey.length; key++) {
+            for (int tier = 0; tier < byKey[key].length; tier++) {
+                byKey[key][tier] = hashed(
+                        KeyCodec.encode(Tallies.indexOfTier(tier, key, false), Tallies.fieldsOfTier(tier, preferred)));
             }
         }
+        return byKey;
     }
 
     private HashedKey hashed(byte[] key) {
@@ -130,7 +139,8 @@ final class BlockRows implements Admission.Sink {
         int note = firstNote;
         for (; note < notes && noteEvents[note] < endEvent; note++) {
             int key = noteKeys[note];
-            HashedKey reserved = key == ACTIVITY ? levels[noteSteps[note]] : totals[key][noteSteps[note]];
+            HashedKey[][] tallies = keys.isPreferred(noteEvents[note], book) ? preferredTotals : totals;
+            HashedKey reserved = key == ACTIVITY ? levels[noteSteps[note]] : tallies[key][noteSteps[note]];
             outflow.add(minute, reserved.hash(), reserved.bytes(), 0, reserved.bytes().length);
             if (key != ACTIVITY && book.hasGroups(key)) {
                 addGroupsTally(book, minute, note, reserved.bytes());

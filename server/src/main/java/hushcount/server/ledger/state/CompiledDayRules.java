@@ -3,6 +3,7 @@ package hushcount.server.ledger.state;
 import hushcount.privacy.Admission;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
+import hushcount.privacy.PreferredKeys;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 final class CompiledDayRules {
     final DayRules rules;
     final Admission admission;
+    final PreferredKeys.Filter preferences;
 
     private final List<KeySpec> keys;
     /** For each key, whether it has tallies by group. */
@@ -28,6 +30,7 @@ final class CompiledDayRules {
     CompiledDayRules(DayRules rules) {
         this.rules = rules;
         this.admission = new Admission(rules.calibration());
+        this.preferences = rules.calibration().preferences();
         this.keys = rules.calibration().parameters().keys();
         this.grouped = new boolean[keys.size()];
         for (int key = 0; key < grouped.length; key++) {

@@ -169,7 +169,7 @@ final class Judge {
             table.find(block, from, events.size());
         }
         if (table != null) {
-            charge(book.admission, table, from, to, minute, outflow.hasRoomFor(minute));
+            charge(book, table, from, to, minute, outflow.hasRoomFor(minute));
             table.store(block);
         }
     }
@@ -184,12 +184,14 @@ final class Judge {
     }
 
     /** Listeners share the room for rows, so a lack of it may put an event off but never changes what the event adds. */
-    private void charge(Admission admission, ListenerDay table, int from, int to, int minute, boolean hasRoom) {
+    private void charge(CompiledDayRules book, ListenerDay table, int from, int to, int minute, boolean hasRoom) {
+        Admission admission = book.admission;
         int minuteOfDay = Minutes.ofDay(minute);
         for (int event = from; event < to; event++) {
             if (codes[event] != COUNTED) {
                 continue;
             }
+            admission.preferred = keys.isPreferred(event, book);
             long id = events.fingerprints[event];
             table.readStates(event, admission);
             CapRule.Fit fit =

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.RollupCaps;
 import hushcount.privacy.RuleVersions;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -73,8 +76,13 @@ class LedgerModelTest {
                                             new KeySpec(
                                                     List.of("region"), 0.1, new RollupCaps(90, 20, Repeats.SPACED))))
                             .withEstimation(Parameters.DEFAULT.estimation()),
-                    Parameters.of(2, 1e-9, Lookups.ANY, new Caps(500, 4, 9), List.of("track"), List.of()))
-            .map(Calibration::of)
+                    Parameters.of(2, 1e-9, Lookups.ANY, new Caps(500, 4, 9), List.of("track"), List.of()),
+                    Parameters.DEFAULT.withCaps(
+                            new Caps(50, 3, 0, Repeats.SPACED, SelfSetting.WITHOUT_HINTS).preferringKnownKeys()))
+            .map(parameters -> Calibration.of(parameters)
+                    .preferring(PreferredKeys.of(IntStream.range(0, 100)
+                            .mapToObj(track -> KeyCodec.encode(0, List.of("t" + 2 * track, "US")))
+                            .toList())))
             .toList();
 
     @Test

@@ -89,10 +89,16 @@ final class ReferenceLedger {
                 new Holder(day.day(), event.user(), ""), _ -> new long[admission.capStates.length]);
         Arrays.setAll(admission.capStates, index -> states[index]);
         Arrays.setAll(admission.keyStates, index -> keyStates.getOrDefault(keys.get(index), 0));
+        byte[] mainKey = KeyCodec.encode(
+                0,
+                day.calibration().parameters().keys().getFirst().fields().stream()
+                        .map(event::valueOf)
+                        .toList());
+        admission.preferred = day.calibration().preferences().contains(mainKey, 0, mainKey.length);
         Admission.Sink sink = new Admission.Sink() {
             @Override
             public void tally(int keyIndex, int tier) {
-                addTally(event, day, minute, keyIndex, tier);
+                addTally(event, day, minute, keyIndex, tier, admission.preferred);
             }
 
             @Override
@@ -123,14 +129,14 @@ final class ReferenceLedger {
         return new Ruling(Verdict.COUNTED, minute);
     }
 
-    private void addTally(Event event, DayRules day, int minute, int keyIndex, int tier) {
+    private void addTally(Event event, DayRules day, int minute, int keyIndex, int tier, boolean preferred) {
         Parameters parameters = day.calibration().parameters();
         List<List<String>> groups = new ArrayList<>(List.of(List.of()));
         if (parameters.estimation().groups(parameters.keys().get(keyIndex))) {
             groups.add(parameters.estimation().by().stream().map(event::valueOf).toList());
         }
         for (List<String> group : groups) {
-            byte[] key = Tallies.keys(parameters, keyIndex, group).get(tier);
+            byte[] key = Tallies.keys(parameters, keyIndex, group, preferred).get(tier);
             count(minute, KeyCodec.keyIndex(key, 0) + ":" + String.join("/", KeyCodec.decode(key)));
         }
     }
