@@ -7,6 +7,7 @@ import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.view.LedgerShard;
 import hushcount.simulation.HostProcess;
 import hushcount.simulation.disk.Disk;
+import hushcount.simulation.machine.Costs;
 import hushcount.simulation.machine.Endpoint;
 import hushcount.simulation.machine.Log;
 import hushcount.simulation.machine.Machine;
@@ -14,7 +15,6 @@ import hushcount.simulation.machine.Network;
 import hushcount.simulation.machine.Scheduler;
 import hushcount.simulation.machine.SimulatedProcess;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -148,7 +148,7 @@ public final class ShuffleCluster {
 
     /** Its counters begin at the first minute. */
     void start(String node, UnaryOperator<Peers> wrapper) {
-        SimulatedProcess process = new SimulatedProcess(scheduler, new Machine(node, 1, 1));
+        SimulatedProcess process = new SimulatedProcess(scheduler, new Machine(node, 1, 1, Costs.SMALL_MACHINE));
         Endpoint endpoint = network.attach(process);
         Map<Integer, StandInLedger> held = new HashMap<>();
         ledgers.stream()
@@ -161,9 +161,9 @@ public final class ShuffleCluster {
     }
 
     private void open() throws IOException {
-        Path disk = new Disk(scheduler).mount();
         for (LedgerShard shard : layout.topology().ledgers()) {
-            ledgers.add(new StandInLedger(shard, new Outbox(outside, disk.resolve("l" + shard.id())), FIRST_MINUTE));
+            Outbox outbox = new Outbox(outside, new Disk(scheduler).mount().resolve("outbox"));
+            ledgers.add(new StandInLedger(shard, outbox, FIRST_MINUTE));
         }
         for (int node = 0; node < shape.nodes(); node++) {
             start(Layout.name(node), UnaryOperator.identity());
