@@ -79,6 +79,11 @@ final class Link {
 
     void add(Stream stream) {
         streams.add(stream);
+        probe();
+    }
+
+    /** Grants a new credit, which has the sender answer the open one at once. */
+    void probe() {
         if (up) {
             creditAt = Math.min(creditAt, owner.thread().now() + GATHERING_MILLIS);
         }

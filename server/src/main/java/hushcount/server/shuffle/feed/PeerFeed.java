@@ -161,6 +161,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         if (!pull.isPatient() && deliveredAt > now - LATE_MILLIS) {
             alarms.add(new Alarm(deliveredAt + LATE_MILLIS, pull));
         } else {
+            pull.ways.forEach(way -> way.link().probe());
             pull.fallLate();
             route(pull);
         }
@@ -175,8 +176,9 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
                         source -> routes.to(source).isUp());
         pull.ways.removeIf(way -> {
             Ask ask = way.stream().ask;
+            // A pull that becomes patient leaves its first ask as it is, since the rows may be on their way.
             boolean stays = chosen.contains(ask.source())
-                    && ask.patient() == pull.isPatient()
+                    && (pull.isPatient() || !ask.patient())
                     && way.link().equals(routes.to(ask.source()));
             if (!stays) {
                 way.link().remove(way.stream());
@@ -221,10 +223,13 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         }
     }
 
+    /** A patient pull asks again patiently: at once if it had not, and otherwise after a pause. */
     private void refuse(Pull pull, Ask ask, Reply.NoRows reply) {
-        pull.hear(ask.source(), reply);
-        if (pull.isPatient()) {
-            alarms.add(new Alarm(thread.now() + LATE_MILLIS, pull));
+        if (reply != Reply.NoRows.REFUSED || !pull.isPatient() || ask.patient()) {
+            pull.hear(ask.source(), reply);
+            if (pull.isPatient()) {
+                alarms.add(new Alarm(thread.now() + LATE_MILLIS, pull));
+            }
         }
     }
 }
