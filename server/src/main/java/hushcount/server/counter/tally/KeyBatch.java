@@ -12,21 +12,18 @@ final class KeyBatch {
     final long[] fingerprints = new long[MOST];
     final int[] ordinals = new int[MOST];
 
+    /** See {@link Slots}. */
+    final long[] places = new long[MOST];
+
     /** Of the keys' slots, and then of their entries. */
     final long[] addresses = new long[MOST];
 
     /** What the last step read. */
     final long[] words = new long[MOST];
 
-    /** The places of the keys that are still sought among the slots, and the line that each has come to. */
-    final int[] searching = new int[MOST];
-
-    final long[] lines = new long[MOST];
-
-    /** The places of the few keys that a step left for a slower one. */
+    /** The indexes of the few keys that a step left for a slower one. */
     final int[] left = new int[MOST];
 
-    int leftCount;
     int size;
 
     /**

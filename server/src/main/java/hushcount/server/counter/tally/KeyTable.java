@@ -50,7 +50,9 @@ final class KeyTable implements AutoCloseable {
         int firstNew = entries.size();
         int unknown = slots.find(batch);
         entries.reserve(unknown);
-        for (int next = addNew(batch, unknown) - 1; next >= 0; next--) {
+        int unclear = addNew(batch, unknown);
+        Slots.fetchNextLines(batch, unclear);
+        for (int next = 0; next < unclear; next++) {
             int i = batch.left[next];
             batch.ordinals[i] = findOrAdd(batch.tags[i], batch.fingerprints[i]);
         }
@@ -122,7 +124,7 @@ final class KeyTable implements AutoCloseable {
         int left = 0;
         for (int next = 0; next < count; next++) {
             int i = batch.left[next];
-            if (Slots.tryFill(batch.addresses[i], batch.tags[i], entries.size())) {
+            if (Slots.addIfPlainlyNew(batch, i, entries.size())) {
                 batch.ordinals[i] = entries.appendReserved(batch.tags[i], batch.fingerprints[i]);
             } else {
                 batch.left[left++] = i;
@@ -132,23 +134,23 @@ final class KeyTable implements AutoCloseable {
     }
 
     private int findOrAdd(int tag, long fingerprint) {
-        long home = slots.home(tag);
-        long at = Slots.search(home, tag);
-        for (; Slots.ordinal(at) >= 0; at = Slots.search(Slots.next(at), tag)) {
-            if (Entries.holds(entries.at(Slots.ordinal(at)), tag, fingerprint)) {
-                return Slots.ordinal(at);
+        for (int skipped = 0; ; skipped++) {
+            int ordinal = slots.ordinal(tag, skipped);
+            if (ordinal < 0) {
+                return add(tag, fingerprint);
+            }
+            if (Entries.holds(entries.at(ordinal), tag, fingerprint)) {
+                return ordinal;
             }
         }
-        return add(home, at, tag, fingerprint);
     }
 
-    private int add(long home, long at, int tag, long fingerprint) {
+    private int add(int tag, long fingerprint) {
         entries.reserve(1);
-        int ordinal = entries.appendReserved(tag, fingerprint);
-        if (Slots.fill(home, at, tag, ordinal)) {
+        while (!slots.tryAdd(tag, entries.size())) {
             split(tag);
         }
-        return ordinal;
+        return entries.appendReserved(tag, fingerprint);
     }
 
     private int ordinalOf(KeyId key, int known) {
@@ -157,9 +159,8 @@ final class KeyTable implements AutoCloseable {
             if (closed) {
                 throw new IllegalStateException("the day was closed");
             }
-            for (long at = slots.home(key.tag()); ; at = Slots.next(at)) {
-                at = Slots.search(at, key.tag());
-                int ordinal = Slots.ordinal(at);
+            for (int skipped = 0; ; skipped++) {
+                int ordinal = slots.ordinal(key.tag(), skipped);
                 if (ordinal < 0) {
                     readStandIn(key, known);
                     return KeyIndex.ABSENT;

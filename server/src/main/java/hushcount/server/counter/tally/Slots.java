@@ -1,249 +1,163 @@
 package hushcount.server.counter.tally;
 
 import static hushcount.server.store.NativeMemory.ALL;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import hushcount.server.counter.file.Pages;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
- * An extendible hash table from tags to ordinals. A tag's high bits choose a page, its low bits a cache line there, and
- * its search goes on from that line to the first with room. A crowded page splits in two, so the table grows without a
- * pause and never gives up memory that it has touched.
- *
- * <p>A line is a word of marks, and seven slots that fill in order. A slot holds a tag above its ordinal plus one, or is
- * 0. Its mark is one byte of the tag, never 0, so one word shows without a branch which slot may have a tag.
+ * An extendible hash table from tags to ordinals. A tag's {@linkplain #place place} chooses a page with its highest bits,
+ * and a {@link SlotLine} there with the next. Its search goes on from that line to the first with room. A crowded page
+ * splits in two, so the table grows without a pause and never gives up memory that it has touched.
  */
 final class Slots {
-    private static final int LINE_BYTES = 64;
-    private static final int LINE_WORDS = LINE_BYTES / Long.BYTES;
-    private static final int PER_LINE = LINE_WORDS - 1;
-    private static final int LINES = Pages.BYTES / LINE_BYTES;
-    private static final int LINE_BITS = Integer.numberOfTrailingZeros(LINES);
-    private static final int PAGE_WORDS = LINES * LINE_WORDS;
     private static final long IN_PAGE = Pages.BYTES - 1;
-    private static final long LOW_BITS = 0x01_0101_0101_0101L;
-    private static final long HIGH_BITS = LOW_BITS << 7;
-
-    private static final int LAST_MARK_SHIFT = (PER_LINE - 1) * Byte.SIZE;
-
-    /** The few searches that need more lines are finished one by one. */
-    private static final int BATCH_LINES = 4;
-
-    /** A search this long first happens in a page that is nearly four fifths full. */
-    private static final int CROWDED_BYTES = 14 * LINE_BYTES;
-
-    private static final ThreadLocal<Split> SPLITS = ThreadLocal.withInitial(Split::new);
+    private static final ThreadLocal<long[]> MOVING =
+            ThreadLocal.withInitial(() -> new long[SlotLine.PER_PAGE * SlotLine.SLOTS]);
 
     private final Pages.Lease source;
 
-    /** A page's address plus the number of high bits that its tags' places share. */
+    /** A page's address plus its depth: the number of high bits that its places share. */
     private long[] directory;
 
     private int depth;
 
     Slots(Pages.Lease source) {
         this.source = source;
-        directory = new long[] {source.resident()};
-        ALL.asSlice(directory[0], Pages.BYTES).fill((byte) 0);
-    }
-
-    /** The address of the first line to search. A split changes it. */
-    long home(int tag) {
-        return (directory[index(tag)] & ~IN_PAGE) + (long) (tag & (LINES - 1)) * LINE_BYTES;
+        directory = new long[] {emptied(source.resident())};
     }
 
     /**
-     * Sets the ordinals of the keys whose tag has the first slot with its mark, in one of its first lines. Returns the number
-     * of the others, which are {@link KeyBatch#left}. Each of those has the address of the last line searched.
+     * Sets the ordinals of the keys whose tag has the first slot with its mark, in its first line. Returns the number of the
+     * others, which are {@link KeyBatch#left}.
      */
     int find(KeyBatch batch) {
         findHomes(batch);
-        batch.leftCount = 0;
-        int searching = batch.size;
-        for (int line = 1; searching > 0; line++) {
-            KeyBatch.load(batch.lines, 0, searching, batch.words);
-            searching = searchLines(batch, searching, line < BATCH_LINES ? 1 : 0);
-        }
-        return batch.leftCount;
+        KeyBatch.load(batch.addresses, 0, batch.size, batch.words);
+        return searchHomes(batch);
     }
 
-    /** Gives a key that {@link #find} left the next slot of its line, unless the line is full or has its mark. */
-    static boolean tryFill(long line, int tag, int ordinal) {
-        long marks = read(line);
-        if ((matches(marks, tag) | marks >>> LAST_MARK_SHIFT) != 0) {
-            return false;
+    /** Brings the second lines of so many keys that are left into the cache. */
+    static void fetchNextLines(KeyBatch batch, int left) {
+        for (int next = 0; next < left; next++) {
+            batch.words[next] = SlotLine.next(batch.addresses[batch.left[next]]);
         }
-        int used = used(marks);
-        ALL.set(JAVA_LONG_UNALIGNED, line + (1L + used) * Long.BYTES, (long) tag << Integer.SIZE | (ordinal + 1L));
-        ALL.set(JAVA_LONG_UNALIGNED, line, marks | mark(tag) << (used * Byte.SIZE));
-        return true;
+        KeyBatch.load(batch.words, 0, left, batch.words);
     }
 
-    /** The address of the first slot from this address on that is free or has the tag. */
-    static long search(long from, int tag) {
-        long line = from & -LINE_BYTES;
-        long wanted = -1L << Math.max(0, from - line - Long.BYTES);
-        while (true) {
-            long marks = read(line);
-            for (long hits = matches(marks, tag) & wanted; hits != 0; hits &= hits - 1) {
-                long at = firstOf(hits, line);
-                if ((int) (read(at) >>> Integer.SIZE) == tag) {
-                    return at;
+    /** Adds a key that {@link #find} left, if its first line shows at a glance that it is new. No page may have split since. */
+    static boolean addIfPlainlyNew(KeyBatch batch, int i, int ordinal) {
+        long line = batch.addresses[i];
+        long place = batch.places[i];
+        return SlotLine.firstMarked(line, place) == SlotLine.SLOTS && SlotLine.tryAdd(line, place, ordinal);
+    }
+
+    /** The ordinal in the slot with this tag that follows so many others with it; negative if there is none. */
+    int ordinal(int tag, int skipped) {
+        long place = place(tag);
+        long line = home(place);
+        int toSkip = skipped;
+        for (int step = 0; step < SlotLine.REACH; step++, line = SlotLine.next(line)) {
+            int used = SlotLine.used(line);
+            for (int slot = SlotLine.firstMarked(line, place); slot < used; slot++) {
+                int ordinal = SlotLine.ordinal(line, slot, place);
+                if (ordinal >= 0 && toSkip-- == 0) {
+                    return ordinal;
                 }
             }
-            if (used(marks) < PER_LINE) {
-                return line + (1L + used(marks)) * Long.BYTES;
+            if (used < SlotLine.SLOTS) {
+                break;
             }
-            line = nextLine(line);
-            wanted = -1;
         }
+        return -1;
     }
 
-    static long next(long at) {
-        return (at & ~IN_PAGE) | ((at + Long.BYTES) & IN_PAGE);
-    }
-
-    /** Negative for a free slot. */
-    static int ordinal(long at) {
-        return (int) read(at) - 1;
-    }
-
-    /** Fills the free slot at which a search ended, and returns whether its page should now be split. */
-    static boolean fill(long home, long at, int tag, int ordinal) {
-        long line = at & -LINE_BYTES;
-        ALL.set(JAVA_LONG_UNALIGNED, at, (long) tag << Integer.SIZE | (ordinal + 1L));
-        ALL.set(JAVA_LONG_UNALIGNED, line, read(line) | mark(tag) << (at - line - Long.BYTES));
-        return ((at - home) & IN_PAGE) >= CROWDED_BYTES;
+    /** Returns false if the tag's page must be split first. That happens when it is about four fifths full. */
+    boolean tryAdd(int tag, int ordinal) {
+        return addFrom(home(place(tag)), place(tag), ordinal);
     }
 
     /** Splits the page of a tag. Nobody may search meanwhile. */
     void split(int tag) {
-        long low = directory[index(tag)] & ~IN_PAGE;
-        int shared = (int) (directory[index(tag)] & IN_PAGE) + 1;
-        long high = source.resident();
+        long place = place(tag);
+        long old = directory[index(place)];
+        int shared = (int) (old & IN_PAGE) + 1;
+        if (shared > SlotLine.MOST_DEPTH) {
+            throw new IllegalStateException("a counter shard has more keys than its table can number");
+        }
+        long high = emptied(source.resident()) + shared;
         if (shared > depth) {
-            long[] old = directory;
-            directory = new long[2 * old.length];
-            Arrays.setAll(directory, index -> old[index / 2]);
+            long[] before = directory;
+            directory = new long[2 * before.length];
+            Arrays.setAll(directory, index -> before[index / 2]);
             depth++;
         }
+        long[] moving = MOVING.get();
+        int count = SlotLine.readPage(old, moving);
+        long low = emptied(old & ~IN_PAGE) + shared;
         int half = 1 << (depth - shared);
-        int first = index(tag) & (-2 * half);
-        Arrays.fill(directory, first, first + half, low + shared);
-        Arrays.fill(directory, first + half, first + 2 * half, high + shared);
-        SPLITS.get().divide(low, high, shared);
+        int first = index(place) & (-2 * half);
+        Arrays.fill(directory, first, first + half, low);
+        Arrays.fill(directory, first + half, first + 2 * half, high);
+        spread(moving, count, low, high, SlotLine.PLACE_BITS - shared);
+    }
+
+    private static void spread(long[] moving, int count, long low, long high, int decidingBit) {
+        for (int i = 0; i < count; i++) {
+            long place = moving[i] >>> SlotLine.ORDINAL_BITS;
+            long page = low + (high - low) * ((place >>> decidingBit) & 1);
+            if (!addFrom(SlotLine.home(page, place), place, (int) moving[i] & Integer.MAX_VALUE)) {
+                throw new IllegalStateException("too many keys share a hash");
+            }
+        }
+    }
+
+    private static boolean addFrom(long home, long place, int ordinal) {
+        long line = home;
+        for (int left = SlotLine.REACH - 1; left > 0 && SlotLine.used(line) == SlotLine.SLOTS; left--) {
+            line = SlotLine.next(line);
+        }
+        return SlotLine.tryAdd(line, place, ordinal);
     }
 
     private void findHomes(KeyBatch batch) {
         for (int i = 0; i < batch.size; i++) {
-            batch.lines[i] = home(batch.tags[i]);
-            batch.searching[i] = i;
+            long place = place(batch.tags[i]);
+            batch.places[i] = place;
+            batch.addresses[i] = home(place);
         }
     }
 
-    /** Searches one line for each key, without a branch. Returns how many go on to their next line. */
-    private static int searchLines(KeyBatch batch, int count, int mayGoOn) {
-        int left = batch.leftCount;
-        int goingOn = 0;
-        for (int next = 0; next < count; next++) {
-            int i = batch.searching[next];
-            int tag = batch.tags[i];
-            long line = batch.lines[next];
-            long marks = batch.words[next];
-            long hits = matches(marks, tag);
-            // Without a mark it reads the last slot, which is then free or has another tag.
-            long slot = read(firstOf(hits | Long.highestOneBit(HIGH_BITS), line));
-            int ordinal = (int) slot - 1;
-            int other = (int) (slot >>> Integer.SIZE) ^ tag;
-            int goesOn = (int) (((hits - 1) & -(marks >>> LAST_MARK_SHIFT)) >>> (Long.SIZE - 1)) & mayGoOn;
+    private static int searchHomes(KeyBatch batch) {
+        int left = 0;
+        for (int i = 0; i < batch.size; i++) {
+            int ordinal = SlotLine.firstOrdinal(batch.addresses[i], batch.places[i]);
             batch.ordinals[i] = ordinal;
-            batch.addresses[i] = line;
-
             batch.left[left] = i;
-            left += ((ordinal | other | -other) >>> (Integer.SIZE - 1)) - goesOn;
-            batch.searching[goingOn] = i;
-            batch.lines[goingOn] = nextLine(line);
-            goingOn += goesOn;
+            left += ordinal >>> (Integer.SIZE - 1);
         }
-        batch.leftCount = left;
-        return goingOn;
+        return left;
     }
 
-    /** The high bit of each byte that equals the tag's mark, and perhaps of bytes above the first that does. */
-    private static long matches(long marks, int tag) {
-        long other = marks ^ mark(tag) * LOW_BITS;
-        return (other - LOW_BITS) & ~other & HIGH_BITS;
+    private long home(long place) {
+        return SlotLine.home(directory[index(place)], place);
     }
 
-    private static long firstOf(long hits, long line) {
-        return line + Long.numberOfTrailingZeros(hits) + 1;
+    private int index(long place) {
+        return (int) (place >>> (SlotLine.PLACE_BITS - depth));
     }
 
-    private static long mark(int tag) {
-        return Math.max(1, tag >>> LINE_BITS & 0xff);
-    }
-
-    private static int used(long marks) {
-        return (Long.SIZE + 7 - Long.numberOfLeadingZeros(marks)) >>> 3;
-    }
-
-    private static long nextLine(long line) {
-        return (line & ~IN_PAGE) | ((line + LINE_BYTES) & IN_PAGE);
-    }
-
-    private int index(int tag) {
-        return (int) (place(tag) >>> (Integer.SIZE - depth));
-    }
-
-    /** Makes low places twice as likely as high ones. Otherwise all pages would fill, and split, at the same time. */
+    /**
+     * Each tag has its own, and low places are twice as likely as high ones. Otherwise all pages would fill, and split, at the
+     * same time.
+     */
     private static long place(int tag) {
         long even = Integer.toUnsignedLong(tag);
-        return (2 * even + ((even * even) >>> Integer.SIZE)) / 3;
+        return (2 * even + ((even * even) >>> Integer.SIZE)) * 2 / 3;
     }
 
-    private static long read(long at) {
-        return ALL.get(JAVA_LONG_UNALIGNED, at);
-    }
-
-    /** Lays out a page's two halves on the heap, where they stay in the cache. */
-    private static final class Split {
-        private final long[] slots = new long[PAGE_WORDS];
-        private final long[] halves = new long[2 * PAGE_WORDS];
-
-        void divide(long low, long high, int shared) {
-            MemorySegment.copy(ALL, JAVA_LONG_UNALIGNED, low, slots, 0, PAGE_WORDS);
-            Arrays.fill(halves, 0);
-            spread(compact(), shared);
-            MemorySegment.copy(halves, 0, ALL, JAVA_LONG_UNALIGNED, low, PAGE_WORDS);
-            MemorySegment.copy(halves, PAGE_WORDS, ALL, JAVA_LONG_UNALIGNED, high, PAGE_WORDS);
-        }
-
-        private int compact() {
-            int count = 0;
-            for (int line = 0; line < PAGE_WORDS; line += LINE_WORDS) {
-                int used = used(slots[line]);
-                for (int slot = 0; slot < PER_LINE; slot++) {
-                    slots[count + slot] = slots[line + 1 + slot];
-                }
-                count += used;
-            }
-            return count;
-        }
-
-        private void spread(int count, int shared) {
-            for (int i = 0; i < count; i++) {
-                int tag = (int) (slots[i] >>> Integer.SIZE);
-                int half = ((int) (place(tag) >>> (Integer.SIZE - shared)) & 1) * PAGE_WORDS;
-                int line = (tag & (LINES - 1)) * LINE_WORDS;
-                while (used(halves[half + line]) == PER_LINE) {
-                    line = (line + LINE_WORDS) & (PAGE_WORDS - 1);
-                }
-                int used = used(halves[half + line]);
-                halves[half + line] |= mark(tag) << (used * Byte.SIZE);
-                halves[half + line + 1 + used] = slots[i];
-            }
-        }
+    private static long emptied(long page) {
+        ALL.asSlice(page, Pages.BYTES).fill((byte) 0);
+        return page;
     }
 }

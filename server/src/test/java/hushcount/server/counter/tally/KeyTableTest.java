@@ -58,8 +58,8 @@ class KeyTableTest {
         try (KeyTable table = new KeyTable(new Pages(root, SMALL_MACHINE).lease(), 0)) {
             List<KeyId> ids = new ArrayList<>();
             for (int number = 0; number < 60; number++) {
-                // The first line and the last, whose search wraps around; marks of 0 and 1; and each tag twice.
-                int tag = (number / 8) << 20 | (number & 2) << 8 | (number & 4) / 4 * 511;
+                // The first line and the last, whose search wraps around; some marks twice, 0 too; and each tag twice.
+                int tag = (number / 4 * 96) ^ -(number / 2 % 2);
                 ids.add(new KeyId(tag, number));
                 KeyBatch batch = new KeyBatch();
                 ids.forEach(id -> batch.add(id.tag(), id.fingerprint()));
