@@ -60,6 +60,24 @@ class FormatsTest {
     }
 
     @Test
+    void columnsHoldTheEventsOfARangeAsACursorReadsThem() {
+        EventBatch.Cursor expected = batch().cursor();
+        expected.next();
+        expected.next();
+        EventBatch.Cursor cursor = batch().cursor();
+        EventColumns columns = new EventColumns(2);
+
+        assertThat(cursor.fill(columns, HashRange.ALL.split(2).getLast())).isTrue();
+        assertThat(columns.size()).isOne();
+        assertThat(List.of(columns.listenerHashes[0], columns.fingerprints[0], columns.timesMillis[0]))
+                .containsExactly(-5L, -7L, NOW - 3);
+        assertThat(List.of(
+                        columns.indexes[0], columns.listenerTags[0], columns.valuesOffsets[0], columns.valuesEnds[0]))
+                .containsExactly(1, 6, expected.valuesOffset(), expected.valuesEnd());
+        assertThat(cursor.fill(columns, HashRange.ALL)).isFalse();
+    }
+
+    @Test
     void aCursorReadsWhatWasWritten() {
         EventBatch batch = Ingest.decodeRequest(Ingest.encodeRequest(List.of(new Ingest.Part(300, batch()))))
                 .getFirst()

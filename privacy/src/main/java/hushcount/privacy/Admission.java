@@ -93,16 +93,31 @@ public final class Admission {
             countedKeys |= fit == Fit.FITS ? charge(rollup, minute) : 0;
         }
         if (tallyRules.length > 0) {
-            tally(0, tierOfCounted(0, fingerprint, listenerHash), sink);
+            tally(0, tierOfCounted(0, capStates[0], fingerprint, listenerHash), sink);
         }
         for (int rollup = 1; rollup < tallyRules.length; rollup++) {
             boolean counted = (countedKeys >>> rollup & 1) != 0;
             tally(
                     rollup,
-                    counted ? tierOfCounted(rollup, fingerprint, listenerHash) : tierOfCapped(rollup, fingerprint),
+                    counted
+                            ? tierOfCounted(rollup, capStates[rollup], fingerprint, listenerHash)
+                            : tierOfCapped(rollup, fingerprint),
                     sink);
         }
         return countedKeys;
+    }
+
+    /**
+     * A short cut past the other steps, for the commonest event: a first play of the only key, which fits and adds to no
+     * reserved key. What plainly fits would also fit if it were {@link #preferred}.
+     *
+     * @return the listener's new cap state, or else 0
+     */
+    public long countFirstPlay(long capState, int minute, long fingerprint, long listenerHash) {
+        long charged = keyStates.length == 1 ? rules[0].afterFirstPlay(capState, minute) : 0;
+        boolean reserved = rules[0].activityLevels(charged) != rules[0].activityLevels(capState)
+                || (tallyRules.length > 0 && tierOfCounted(0, charged, fingerprint, listenerHash) != TallyRule.NO_TIER);
+        return reserved ? 0 : charged;
     }
 
     /** Whether a refused event is in the sample. One that is not never will be. */
@@ -143,8 +158,7 @@ public final class Admission {
         return rules[index].advanceKeys(keyStates, minute);
     }
 
-    private int tierOfCounted(int index, long fingerprint, long listenerHash) {
-        long state = capStates[index];
+    private int tierOfCounted(int index, long state, long fingerprint, long listenerHash) {
         return tallyRules[index].tierOfCounted(CapRule.tallied(state), fingerprint, CapRule.spent(state), listenerHash);
     }
 

@@ -113,8 +113,11 @@ public final class CapRule {
         if (!paced || plays(keyStates[firstKey]) >= perKey) {
             return listener;
         }
-        long asked = Pacing.ask(pacing(listener), (long) (events * cost(keyStates, minute)), minute);
-        return (listener & ~HOURS_MASK) | asked << LATEST_SHIFT;
+        return asked(listener, (long) (events * cost(keyStates, minute)), minute);
+    }
+
+    private static long asked(long listener, long cost, int minute) {
+        return (listener & ~HOURS_MASK) | (long) Pacing.ask(pacing(listener), cost, minute) << LATEST_SHIFT;
     }
 
     /** How many levels of {@link Activity} the listener has reached; none under fixed caps. */
@@ -130,6 +133,21 @@ public final class CapRule {
     public long charge(long listener, int[] keyStates, int minute) {
         long charged = listener + cost(keyStates, minute);
         return perHour > 0 ? countInHour(charged, minute / 60) : charged;
+    }
+
+    /**
+     * The listener's state after a key's first play has asked and been charged, or 0 unless that play plainly fits. The
+     * rule must cover one key.
+     */
+    long afterFirstPlay(long listener, int minute) {
+        if (perHour > 0 || spent(listener) + KeySpec.UNITS > budget) {
+            return 0;
+        }
+        if (!paced) {
+            return listener + KeySpec.UNITS;
+        }
+        // Pacing is strictest with an event of the day's first minute.
+        return chance(listener, 0) < 1 ? 0 : asked(listener, KeySpec.UNITS, minute) + KeySpec.UNITS;
     }
 
     /** A key's state after an event that fits. Never 0. */

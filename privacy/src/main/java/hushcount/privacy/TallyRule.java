@@ -38,6 +38,9 @@ public final class TallyRule {
     /** By tier: one in a stride of all 32-bit numbers lies below this. */
     private final long[] sampledBelow;
 
+    private final long markUnits;
+    private final long markReciprocal;
+
     TallyRule(Parameters parameters, int keyIndex) {
         tiered = parameters.versions().talliesHaveTiers();
         int points = parameters.capsOf(keyIndex).points();
@@ -61,6 +64,8 @@ public final class TallyRule {
             nextTiers = IntStream.generate(() -> 1).limit(Tallies.NORM).toArray();
         }
         sampledBelow = LongStream.of(strides).map(each -> (1L << 32) / each).toArray();
+        markUnits = strides[COUNTED_TIER] * KeySpec.UNITS;
+        markReciprocal = Long.divideUnsigned(-1, markUnits);
     }
 
     public static int tiers(RuleVersions versions) {
@@ -92,9 +97,15 @@ public final class TallyRule {
      */
     int tierOfCounted(int tallied, long fingerprint, long spentUnits, long listenerHash) {
         boolean sampled = tiered
-                ? (spentUnits + (listenerHash & PHASE_MASK)) % (strides[COUNTED_TIER] * KeySpec.UNITS) < KeySpec.UNITS
+                ? sinceMark(spentUnits + (listenerHash & PHASE_MASK)) < KeySpec.UNITS
                 : tierOfCapped(tallied, fingerprint) != NO_TIER;
         return sampled ? COUNTED_TIER : NO_TIER;
+    }
+
+    /** The remainder by the marks' distance, without the division that would take as long as all the caps. */
+    private long sinceMark(long units) {
+        long beyond = units - Math.unsignedMultiplyHigh(units, markReciprocal) * markUnits - markUnits;
+        return beyond + (markUnits & beyond >> (Long.SIZE - 1));
     }
 
     boolean usesUpCapacity(int tier) {

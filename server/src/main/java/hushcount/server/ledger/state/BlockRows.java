@@ -76,13 +76,13 @@ final class BlockRows implements Admission.Sink {
         return new HashedKey(key, SipHash.hash64(countKey.k0(), countKey.k1(), key));
     }
 
-    /** Names the event that {@link #count}, {@link #tally} and {@link #reach} are about. */
+    /** Names the event that {@link #tally} and {@link #reach} are about. */
     void turnTo(int eventInBlock) {
         event = eventInBlock;
     }
 
-    void count(int keyBits) {
-        countedKeys[event] = keyBits;
+    void count(int counted, int keyBits) {
+        countedKeys[counted] = keyBits;
     }
 
     @Override

@@ -28,8 +28,6 @@ final class Judge {
     /** An event has this verdict until something speaks against it. */
     private static final byte COUNTED = Verdict.COUNTED.code();
 
-    private static final int DUPLICATE = Verdict.DUPLICATE.code();
-
     private final Days days;
     private final Outflow outflow;
     private final List<CompiledDayRules> books = new ArrayList<>();
@@ -43,6 +41,8 @@ final class Judge {
     private final int[] minutes = new int[CAPACITY];
     /** The events that are late, or not of the open minute, or lack a field. */
     private final int[] unusual = new int[CAPACITY];
+
+    private final int[] undecided = new int[CAPACITY];
 
     private boolean lackedRoom;
 
@@ -169,7 +169,9 @@ final class Judge {
             table.find(block, from, events.size());
         }
         if (table != null) {
-            charge(book, table, from, to, minute, outflow.hasRoomFor(minute));
+            boolean hasRoom = outflow.hasRoomFor(minute);
+            int left = countFirstPlays(book.admission, table, from, to, minute, hasRoom);
+            charge(book, table, left, minute, hasRoom);
             table.store(block);
         }
     }
@@ -177,20 +179,36 @@ final class Judge {
     private void markDuplicates(ListenerDay table, int firstMinute, int from, int to) {
         for (int event = from; event < to; event++) {
             int counted = table.countedMinute(event);
-            int isNew = counted >> (Integer.SIZE - 1);
-            codes[event] = (byte) ((codes[event] & isNew) | (DUPLICATE & ~isNew));
-            minutes[event] = (minutes[event] & isNew) | (firstMinute + counted & ~isNew);
+            if (counted >= 0) {
+                codes[event] = Verdict.DUPLICATE.code();
+                minutes[event] = firstMinute + counted;
+            }
         }
     }
 
-    /** Listeners share the room for rows, so a lack of it may put an event off but never changes what the event adds. */
-    private void charge(CompiledDayRules book, ListenerDay table, int from, int to, int minute, boolean hasRoom) {
-        Admission admission = book.admission;
+    /** Returns how many events it has left in {@link #undecided}. */
+    private int countFirstPlays(Admission admission, ListenerDay table, int from, int to, int minute, boolean hasRoom) {
         int minuteOfDay = Minutes.ofDay(minute);
+        int left = 0;
         for (int event = from; event < to; event++) {
             if (codes[event] != COUNTED) {
                 continue;
             }
+            if (hasRoom && table.noteIfFirstPlay(block, event, admission, minuteOfDay)) {
+                rows.count(event, 1);
+            } else {
+                undecided[left++] = event;
+            }
+        }
+        return left;
+    }
+
+    /** Listeners share the room for rows, so a lack of it may put an event off but never changes what the event adds. */
+    private void charge(CompiledDayRules book, ListenerDay table, int count, int minute, boolean hasRoom) {
+        Admission admission = book.admission;
+        int minuteOfDay = Minutes.ofDay(minute);
+        for (int at = 0; at < count; at++) {
+            int event = undecided[at];
             admission.preferred = keys.isPreferred(event, book);
             long id = events.fingerprints[event];
             table.readStates(event, admission);
@@ -204,7 +222,7 @@ final class Judge {
                 lackedRoom = true;
             } else if (fit == CapRule.Fit.FITS) {
                 int countedKeys = admission.count(minuteOfDay, id, events.listenerHashes[event], rows);
-                rows.count(countedKeys);
+                rows.count(event, countedKeys);
                 table.noteCounted(block, event, admission, countedKeys, minuteOfDay);
             } else {
                 codes[event] = verdictFor(fit).code();

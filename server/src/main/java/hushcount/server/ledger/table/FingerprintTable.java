@@ -1,5 +1,6 @@
 package hushcount.server.ledger.table;
 
+import static hushcount.server.ledger.table.FingerprintLine.PLACES;
 import static hushcount.server.ledger.table.Memory.LINE_BYTES;
 
 import hushcount.privacy.Tree;
@@ -7,36 +8,27 @@ import java.util.stream.LongStream;
 
 /**
  * The ids, or the keys, of all unpacked listeners in a slot: a cuckoo table in which an entry lies in one of two cache
- * lines. An entry names its owner in full, so listeners never meet. It has a minute, and its place is free again once that
- * has expired, so nothing is swept. An entry is named by the address of its word.
+ * lines. Its word is an id, or a key above its number of plays. It has a minute, and its place is free again once that has
+ * expired, so nothing is swept. An entry is named by the address of its word.
  *
- * <pre>
- * line: five words (8 each), their minutes plus one (12 bits each, in 8), their owners' numbers (3 each), spare (1)
- * word: an id, or a key above its number of plays
- * </pre>
+ * <p>An entry names its owner in full, so listeners never meet. Its tag holds the low 8 bits of the owner's number, and which
+ * of the two lines this is. The other bits are added to the line's number, and there are always more lines than they can count.
  */
 final class FingerprintTable {
     static final long NOWHERE = 0;
 
-    private static final int IN_LINE = 5;
-    private static final int MINUTES = IN_LINE * Long.BYTES;
-    private static final int OWNERS = MINUTES + Long.BYTES;
-    private static final int OWNER_BYTES = 3;
-    private static final int OWNER_MASK = (1 << (Byte.SIZE * OWNER_BYTES)) - 1;
-    private static final int LANE_BITS = 12;
-    private static final long LANE_MASK = (1 << LANE_BITS) - 1;
-    private static final long EACH_LANE = 0x001_001_001_001_001L;
-    private static final long LANE_SIGNS = EACH_LANE << (LANE_BITS - 1);
+    private static final int LOW_OWNER_BITS = FingerprintLine.TAG_BITS - 1;
+    private static final int LOW_OWNER_MASK = (1 << LOW_OWNER_BITS) - 1;
 
     private static final int LINES_IN_PAGE = PagePool.PAGE_BYTES / LINE_BYTES;
-    private static final int IN_PAGE = IN_LINE * LINES_IN_PAGE;
-    private static final double MOST_LOAD = 0.87;
-    private static final double FRESH_LOAD = 0.75;
-    private static final double LEAST_LOAD = 0.66;
+    private static final int IN_PAGE = PLACES * LINES_IN_PAGE;
+    private static final double MOST_LOAD = 0.9;
+    private static final double FRESH_LOAD = 0.8;
+    private static final double LEAST_LOAD = 0.72;
     /** A table that fills quickly grows in long strides, and is trimmed once it has settled. */
-    private static final double STRIDING_LOAD = 0.5;
+    private static final double STRIDING_LOAD = 0.55;
 
-    private static final int SETTLING_MINUTES = 15;
+    private static final int SETTLING_MINUTES = 8;
     private static final int MOST_EVICTIONS = 500;
 
     /** Takes the live entries of a table. */
@@ -55,6 +47,7 @@ final class FingerprintTable {
     private int resizedInMinute;
     private int live;
     private int most;
+    private int highestOwner;
 
     FingerprintTable(PagePool pool, long identity, long salt) {
         this.lines = new Region(pool, LINE_BYTES);
@@ -66,35 +59,59 @@ final class FingerprintTable {
         return live;
     }
 
+    /** If not, the owner has no entry, and no lines either. */
+    boolean mayHold(int owner) {
+        return live > 0 && owner >>> LOW_OWNER_BITS < lines.size();
+    }
+
     long code(int owner, long word) {
-        long code = Scramble.of(((word & identity) ^ salt) + owner * 0x9e3779b97f4a7c15L);
+        long code = Scramble.of(((word & identity) ^ salt) + (owner & LOW_OWNER_MASK) * 0x9e3779b97f4a7c15L);
         return code ^ code >>> Integer.SIZE;
     }
 
-    /** One of the two lines where an entry may be, in a table that has lines. */
-    long line(long code, int choice) {
-        return lines.at((long) LINE_BYTES * lineNumber(code, choice, lines.size()));
+    /** One of the two lines where an entry may be. */
+    long line(int owner, long code, int choice) {
+        int count = lines.size();
+        int beyond = start(code, choice, count) + (owner >>> LOW_OWNER_BITS) - count;
+        return lines.at((long) LINE_BYTES * (beyond + (count & beyond >> (Integer.SIZE - 1))));
     }
 
-    private static int lineNumber(long code, int choice, int lineCount) {
+    private static int start(long code, int choice, int lineCount) {
         return (int) ((Integer.toUnsignedLong((int) (code >>> (choice * Integer.SIZE))) * lineCount) >>> Integer.SIZE);
+    }
+
+    private static int tagOf(int owner, int choice) {
+        return choice << LOW_OWNER_BITS | (owner & LOW_OWNER_MASK);
+    }
+
+    private static int choiceAt(long line, int place) {
+        return FingerprintLine.tag(line, place) >>> LOW_OWNER_BITS;
+    }
+
+    private int ownerAt(Region region, int number, int place) {
+        long line = region.address(number);
+        int low = FingerprintLine.tag(line, place) & LOW_OWNER_MASK;
+        int high = number - start(code(low, FingerprintLine.word(line, place)), choiceAt(line, place), region.size());
+        return (high + (region.size() & high >> (Integer.SIZE - 1))) << LOW_OWNER_BITS | low;
     }
 
     /** A live entry, or {@link #NOWHERE}. */
     long find(int owner, long word) {
-        if (live == 0) {
-            return NOWHERE;
-        }
         long code = code(owner, word);
-        long entry = findIn(line(code, 0), owner, word);
-        return entry == NOWHERE ? findIn(line(code, 1), owner, word) : entry;
+        return mayHold(owner) ? findIn(line(owner, code, 0), line(owner, code, 1), owner, word) : NOWHERE;
     }
 
-    private long findIn(long line, int owner, long word) {
-        for (int place = 0; place < IN_LINE; place++) {
-            if (((word(line, place) ^ word) & identity) == 0
-                    && owner(line, place) == owner
-                    && minute(line, place) >= firstLiveMinute) {
+    /** The same, given the entry's two lines. */
+    long findIn(long first, long second, int owner, long word) {
+        long entry = findIn(first, tagOf(owner, 0), word);
+        return entry == NOWHERE ? findIn(second, tagOf(owner, 1), word) : entry;
+    }
+
+    private long findIn(long line, int tag, long word) {
+        for (int place = 0; place < PLACES; place++) {
+            if (((FingerprintLine.word(line, place) ^ word) & identity) == 0
+                    && FingerprintLine.tag(line, place) == tag
+                    && FingerprintLine.minute(line, place) >= firstLiveMinute) {
                 return line + Long.BYTES * (long) place;
             }
         }
@@ -106,25 +123,24 @@ final class FingerprintTable {
     }
 
     static int minute(long entry) {
-        return minute(entry & -LINE_BYTES, placeOf(entry));
+        return FingerprintLine.minute(entry & -LINE_BYTES, placeOf(entry));
     }
 
     /** Changes an entry of a table in which nothing expires. A minute of -1 removes it. */
-    void change(long entry, int owner, long word, int minute) {
-        lines.pool.beforeWrite(entry & -LINE_BYTES, LINE_BYTES);
-        write(entry & -LINE_BYTES, placeOf(entry), owner, word, minute);
+    void change(long entry, long word, int minute) {
+        long line = entry & -LINE_BYTES;
+        write(line, placeOf(entry), word, FingerprintLine.tag(line, placeOf(entry)), minute);
     }
 
     /** Adds an entry that is not there, unless it has expired already. */
     void add(int owner, long word, int minute) {
         if (minute >= firstLiveMinute) {
             latestMinute = Math.max(latestMinute, minute);
-            if (live >= most) {
+            highestOwner = Math.max(highestOwner, owner);
+            if (live >= most || owner >>> LOW_OWNER_BITS >= lines.size()) {
                 resize(pagesFor(live + 1, hasSettled() ? FRESH_LOAD : STRIDING_LOAD));
             }
-            if (!putInEmptierLine(owner, word, minute)) {
-                putByEvicting(owner, word, minute);
-            }
+            put(owner, word, minute);
             addedByMinute[minute]++;
             live++;
         }
@@ -155,9 +171,12 @@ final class FingerprintTable {
     void forEach(Visitor visitor) {
         for (int number = 0; number < lines.size(); number++) {
             long line = lines.address(number);
-            for (long left = livePlaces(line); left != 0; left &= left - 1) {
-                int place = firstPlace(left);
-                visitor.entry(owner(line, place), word(line, place), minute(line, place));
+            for (long left = FingerprintLine.live(line, firstLiveMinute); left != 0; left &= left - 1) {
+                int place = FingerprintLine.first(left);
+                visitor.entry(
+                        ownerAt(lines, number, place),
+                        FingerprintLine.word(line, place),
+                        FingerprintLine.minute(line, place));
             }
         }
     }
@@ -165,7 +184,8 @@ final class FingerprintTable {
     /** Counts the entries of lines that were loaded. */
     void recount() {
         noteSize();
-        forEach((_, _, minute) -> {
+        forEach((owner, _, minute) -> {
+            highestOwner = Math.max(highestOwner, owner);
             addedByMinute[minute]++;
             live++;
         });
@@ -182,21 +202,26 @@ final class FingerprintTable {
         return latestMinute - resizedInMinute >= SETTLING_MINUTES;
     }
 
+    private void put(int owner, long word, int minute) {
+        if (!putInEmptierLine(owner, word, minute)) {
+            putByEvicting(owner, word, minute);
+        }
+    }
+
     private boolean putInEmptierLine(int owner, long word, int minute) {
         long code = code(owner, word);
-        long first = line(code, 0);
-        long second = line(code, 1);
-        long inFirst = livePlaces(first);
-        long inSecond = livePlaces(second);
+        long first = line(owner, code, 0);
+        long second = line(owner, code, 1);
+        long inFirst = FingerprintLine.live(first, firstLiveMinute);
+        long inSecond = FingerprintLine.live(second, firstLiveMinute);
         // A branch here could not be predicted.
-        long takesSecond = ((long) Long.bitCount(inSecond) - Long.bitCount(inFirst)) >> (Integer.SIZE - 1);
-        long free = inFirst ^ ((inFirst ^ inSecond) & takesSecond) ^ LANE_SIGNS;
+        int takesSecond = (Long.bitCount(inSecond) - Long.bitCount(inFirst)) >> (Integer.SIZE - 1);
+        long free = inFirst ^ ((inFirst ^ inSecond) & takesSecond) ^ FingerprintLine.ALL_PLACES;
         if (free == 0) {
             return false;
         }
         long line = first ^ ((first ^ second) & takesSecond);
-        lines.pool.beforeWrite(line, LINE_BYTES);
-        write(line, firstPlace(free), owner, word, minute);
+        write(line, FingerprintLine.first(free), word, tagOf(owner, -takesSecond), minute);
         return true;
     }
 
@@ -204,18 +229,19 @@ final class FingerprintTable {
         int owner = newOwner;
         long word = newWord;
         int minute = newMinute;
-        long line = NOWHERE;
+        int choice = 0;
         int evictions = 0;
         do {
             long code = code(owner, word);
-            line = line(code, line(code, 0) == line ? 1 : 0);
-            int place = Math.floorMod(Scramble.spread(code, ++evictions), IN_LINE);
-            int evictedOwner = owner(line, place);
-            long evictedWord = word(line, place);
-            int evictedMinute = minute(line, place);
-            lines.pool.beforeWrite(line, LINE_BYTES);
-            write(line, place, owner, word, minute);
-            owner = evictedOwner;
+            int number = (start(code, choice, lines.size()) + (owner >>> LOW_OWNER_BITS)) % lines.size();
+            long line = lines.address(number);
+            int place = Math.floorMod(Scramble.spread(code, ++evictions), PLACES);
+            int tag = tagOf(owner, choice);
+            long evictedWord = FingerprintLine.word(line, place);
+            int evictedMinute = FingerprintLine.minute(line, place);
+            owner = ownerAt(lines, number, place);
+            choice = 1 - choiceAt(line, place);
+            write(line, place, word, tag, minute);
             word = evictedWord;
             minute = evictedMinute;
             if (evictions % MOST_EVICTIONS == 0) {
@@ -224,7 +250,7 @@ final class FingerprintTable {
         } while (!putInEmptierLine(owner, word, minute));
     }
 
-    /** An entry keeps its choice of line if there is room, so both tables are walked in order. */
+    /** An entry keeps its choice of line if there is room, so both tables are walked nearly in order. */
     private void resize(int pages) {
         Region old = lines;
         lines = new Region(old.pool, LINE_BYTES);
@@ -235,28 +261,35 @@ final class FingerprintTable {
         for (int number = 0; number < old.size(); number++) {
             moveLine(old, number, crowdedOut);
         }
-        crowdedOut.build().forEach(entry -> {
-            int owner = owner(entry & -LINE_BYTES, placeOf(entry));
-            if (!putInEmptierLine(owner, word(entry), minute(entry))) {
-                putByEvicting(owner, word(entry), minute(entry));
-            }
+        crowdedOut.build().forEach(where -> {
+            int number = (int) (where / PLACES);
+            int place = (int) (where % PLACES);
+            long line = old.address(number);
+            put(ownerAt(old, number, place), FingerprintLine.word(line, place), FingerprintLine.minute(line, place));
         });
         old.clear();
     }
 
     private void moveLine(Region old, int number, LongStream.Builder crowdedOut) {
         long from = old.address(number);
-        for (long left = livePlaces(from); left != 0; left &= left - 1) {
-            int place = firstPlace(left);
-            long code = code(owner(from, place), word(from, place));
-            long to = line(code, Integer.signum(lineNumber(code, 0, old.size()) ^ number));
-            int used = Long.bitCount(livePlaces(to));
-            if (used == IN_LINE) {
-                crowdedOut.add(from + Long.BYTES * (long) place);
+        for (long left = FingerprintLine.live(from, firstLiveMinute); left != 0; left &= left - 1) {
+            int place = FingerprintLine.first(left);
+            int owner = ownerAt(old, number, place);
+            long word = FingerprintLine.word(from, place);
+            long to = line(owner, code(owner, word), choiceAt(from, place));
+            int used = Long.bitCount(FingerprintLine.live(to, 0));
+            if (used == PLACES) {
+                crowdedOut.add((long) number * PLACES + place);
             } else {
-                write(to, used, owner(from, place), word(from, place), minute(from, place));
+                FingerprintLine.write(
+                        to, used, word, FingerprintLine.tag(from, place), FingerprintLine.minute(from, place));
             }
         }
+    }
+
+    private void write(long line, int place, long word, int tag, int minute) {
+        lines.pool.beforeWrite(line, LINE_BYTES);
+        FingerprintLine.write(line, place, word, tag, minute);
     }
 
     private void noteSize() {
@@ -266,42 +299,12 @@ final class FingerprintTable {
         }
     }
 
-    private static int pagesFor(int entries, double load) {
-        return (int) Math.ceil(entries / (load * IN_PAGE));
-    }
-
-    /** The top bit of each lane whose entry is live. */
-    private long livePlaces(long line) {
-        return (Memory.getLong(line, MINUTES) | LANE_SIGNS) - (firstLiveMinute + 1) * EACH_LANE & LANE_SIGNS;
-    }
-
-    /** The bit's number divided by the width of a lane. */
-    private static int firstPlace(long places) {
-        return (Long.numberOfTrailingZeros(places) * 5) >>> 6;
+    private int pagesFor(int entries, double load) {
+        int forOwners = entries == 0 ? 0 : (highestOwner >>> LOW_OWNER_BITS) / LINES_IN_PAGE + 1;
+        return Math.max(forOwners, (int) Math.ceil(entries / (load * IN_PAGE)));
     }
 
     private static int placeOf(long entry) {
         return ((int) entry & LINE_BYTES - 1) / Long.BYTES;
-    }
-
-    private static long word(long line, int place) {
-        return Memory.getLong(line, Long.BYTES * place);
-    }
-
-    private static int minute(long line, int place) {
-        return (int) (Memory.getLong(line, MINUTES) >>> (LANE_BITS * place) & LANE_MASK) - 1;
-    }
-
-    private static int owner(long line, int place) {
-        return Memory.getInt(line, OWNERS + OWNER_BYTES * place) & OWNER_MASK;
-    }
-
-    private static void write(long line, int place, int owner, long word, int minute) {
-        int shift = LANE_BITS * place;
-        int ownerAt = OWNERS + OWNER_BYTES * place;
-        Memory.putLong(line, Long.BYTES * place, word);
-        Memory.putLong(line, MINUTES, (Memory.getLong(line, MINUTES) & ~(LANE_MASK << shift)) | (minute + 1L) << shift);
-        Memory.putChar(line, ownerAt, owner);
-        Memory.putChar(line, ownerAt + 1, owner >>> Byte.SIZE);
     }
 }

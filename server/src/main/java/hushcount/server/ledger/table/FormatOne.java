@@ -106,7 +106,7 @@ public final class FormatOne {
         int mainKey = in.readInt();
         int mainState = in.readVarint();
         if (Head.listed(head) == Head.UNPACKED) {
-            slot.ids.change(slot.ids.find(listener, id), listener, 0, -1);
+            slot.ids.change(slot.ids.find(listener, id), 0, -1);
             setKeyState(0, hash, tag, mainKey, mainState);
         } else {
             slot.lists.removeLast(head);

@@ -48,8 +48,8 @@ final class ListSearch {
     /** The listeners' heads must have been read. */
     void search(long[] ids, int[] keys, int from, int to) {
         scanRecords(ids, keys, from, to);
-        locateChunks();
-        noteNewest();
+        noteMatchingRecords();
+        locateNewest();
         while (next.size > 0) {
             prefetcher.fetch(next.addresses, 0, next.size);
             if (matching.size > CAPACITY) {
@@ -67,28 +67,35 @@ final class ListSearch {
         for (int event = from; event < to; event++) {
             long piece = EventLists.firstPiece(found.heads[event]);
             long pattern = EventLists.pattern(ids[event], keys[event]);
-            int listed = found.listed[event];
-            int link = EventLists.link(piece);
             patterns[event] = pattern;
             found.pieces[event] = piece;
-            matching.set(matched, event, piece, Math.min(listed, EventLists.IN_RECORD));
-            matched += Bits.ifAny(EventLists.scanRecord(piece, pattern)) & Bits.ifNegative(-listed);
-            next.set(goingOn, event, link, listed);
-            goingOn += Bits.ifNegative(-link);
+            matching.events[matched] = event;
+            matched += Bits.ifAny(EventLists.scanRecord(piece, pattern)) & Bits.ifNegative(-found.listed[event]);
+            next.events[goingOn] = event;
+            goingOn += Bits.ifNegative(EventLists.IN_RECORD - found.listed[event]);
         }
         matching.size = matched;
         next.size = goingOn;
     }
 
-    private void locateChunks() {
-        for (int at = 0, count = next.size; at < count; at++) {
-            next.addresses[at] = table.piece(found.places[next.events[at]], (int) next.addresses[at]);
+    private void noteMatchingRecords() {
+        for (int at = 0, count = matching.size; at < count; at++) {
+            int event = matching.events[at];
+            matching.set(at, event, found.pieces[event], Math.min(found.listed[event], EventLists.IN_RECORD));
         }
     }
 
-    private void noteNewest() {
+    private void locateNewest() {
         for (int at = 0, count = next.size; at < count; at++) {
-            found.pieces[next.events[at]] = next.addresses[at];
+            int event = next.events[at];
+            found.pieces[event] = table.piece(found.places[event], EventLists.link(found.pieces[event]));
+            next.set(at, event, found.pieces[event], found.listed[event]);
+        }
+    }
+
+    private void locateChunks() {
+        for (int at = 0, count = next.size; at < count; at++) {
+            next.addresses[at] = table.piece(found.places[next.events[at]], (int) next.addresses[at]);
         }
     }
 

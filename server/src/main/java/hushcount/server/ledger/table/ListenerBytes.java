@@ -12,7 +12,7 @@ public final class ListenerBytes {
 
     private static final double PER_LISTED_EVENT = 15;
     /** An id or a key, in a table at its usual load. */
-    private static final double PER_ENTRY = 19;
+    private static final double PER_ENTRY = 15;
 
     private static final double PER_FILTERED_PLAY = 1.6;
     /** The share of a day's events that falls within an hour's lateness, at the peak of a daily rhythm. */

@@ -76,6 +76,19 @@ public final class ListenerDay implements AutoCloseable {
         return ~lookups[0].found.answers[event];
     }
 
+    /** Notes an event that is no duplicate, if {@link Admission#countFirstPlay} counts it, and says whether it did. */
+    public boolean noteIfFirstPlay(EventBlock block, int event, Admission admission, int minuteOfDay) {
+        Lookup main = lookups[0];
+        long capState = main.found.answers[event] != 0
+                ? 0
+                : admission.countFirstPlay(
+                        main.found.capStates[event], minuteOfDay, block.ids[event], block.hashes[event]);
+        if (capState != 0) {
+            main.additions.collect(event, capState, minuteOfDay);
+        }
+        return capState != 0;
+    }
+
     /** Gives the admission the states of the listener and of the event's keys, if it is no duplicate. */
     public void readStates(int event, Admission admission) {
         read(event, admission, 0);
@@ -121,7 +134,7 @@ public final class ListenerDay implements AutoCloseable {
     }
 
     public boolean wasTallied(EventBlock block, int event) {
-        return lookups[0].search(event, ~block.ids[event], 0) < 0;
+        return lookups[0].hasId(event, ~block.ids[event]);
     }
 
     /** Makes the changes that were noted. */

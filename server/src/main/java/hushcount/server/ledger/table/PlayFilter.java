@@ -26,7 +26,7 @@ final class PlayFilter {
     private static final int IN_NEWEST = COUNT + 4;
     private static final int IN_ALL = COUNT + 8;
     private static final int FILTERS = COUNT + 12;
-    private static final int MOST_FILTERS = (Head.RECORD_BYTES - FILTERS) / Long.BYTES;
+    static final int MOST_FILTERS = (Head.RECORD_BYTES - FILTERS) / Long.BYTES;
 
     private static final int WORDS = LINE_BYTES / Long.BYTES;
     private static final int LINE_BITS = LINE_BYTES * Byte.SIZE;
@@ -43,6 +43,8 @@ final class PlayFilter {
     private static final double FIRST_LEFT_AT = 13;
     private static final double LATER_SIZE = 10.5;
     private static final double LATER_LEFT_AT = 16;
+    /** Spaced repeats get this share of those bits. A play that is wrongly taken for a repeat costs less there. */
+    private static final double SPACED_SHARE = 0.85;
     /** A filter that is expected to last the day may be this much fuller than planned. */
     private static final double OVERFILL = 1.1;
     /** A burst says little of the hours after it. */
@@ -52,12 +54,11 @@ final class PlayFilter {
 
     final Region lines;
     private final Layout layout;
-    private final int mostPlays;
+    private final long[] keysLines = new long[MOST_FILTERS];
 
     PlayFilter(PagePool pool, Layout layout) {
         this.lines = new Region(pool, LINE_BYTES);
         this.layout = layout;
-        this.mostPlays = Math.min(MOST_PLAYS, layout.perKey());
     }
 
     /** Makes a listener's first filter, before {@link #restore} enters the plays that it has had. */
@@ -72,17 +73,31 @@ final class PlayFilter {
         enter(head, key, playsBefore, minute);
     }
 
-    static int filters(long head) {
+    private static int filters(long head) {
         return Memory.getChar(head, COUNT);
     }
 
     /** The key's {@link Plays} or more, up to {@link #MOST_PLAYS}. */
     int get(long head, int key) {
+        return plays(layout, keysLines, 0, listLines(head, key, keysLines, 0), key);
+    }
+
+    /** Appends the key's line in each of a listener's filters to a list, and returns the list's new end. */
+    int listLines(long head, int key, long[] list, int end) {
+        int filters = filters(head);
+        for (int filter = 0; filter != filters; filter++) {
+            list[end + filter] = line(head, filter, key);
+        }
+        return end + filters;
+    }
+
+    /** What {@link #get} answers, given the key's lines. */
+    static int plays(Layout layout, long[] list, int from, int to, int key) {
         int count = 0;
-        while (count < mostPlays && has(head, key, count)) {
+        while (count < Math.min(MOST_PLAYS, layout.perKey()) && has(layout, list, from, to, bitChoices(key, count))) {
             count++;
         }
-        return count == 0 || !layout.spaced() ? Plays.of(count, 0) : Plays.of(count, latestMinute(head, key));
+        return Plays.of(count, count == 0 || !layout.spaced() ? 0 : latestMinute(list, from, to, key));
     }
 
     /** Records a play, given the number that {@link #get} had answered. The head has the new cap state. */
@@ -109,11 +124,10 @@ final class PlayFilter {
         }
     }
 
-    private boolean has(long head, int key, int play) {
-        long choices = bitChoices(key, play);
+    private static boolean has(Layout layout, long[] list, int from, int to, long choices) {
         long found = 0;
-        for (int filter = filters(head) - 1; filter >= 0; filter--) {
-            long line = line(head, filter, key);
+        for (int at = from; at != to; at++) {
+            long line = list[at];
             long all = 1;
             for (int word = 0; word < WORDS - TIME_WORDS; word++) {
                 all &= bit(line, word, choices);
@@ -155,10 +169,10 @@ final class PlayFilter {
         }
     }
 
-    private int latestMinute(long head, int key) {
+    private static int latestMinute(long[] list, int from, int to, int key) {
         int latest = 0;
-        for (int filter = 0; filter < filters(head); filter++) {
-            long line = line(head, filter, key);
+        for (int at = from; at != to; at++) {
+            long line = list[at];
             latest = Math.max(latest, Math.min(cell(line, 0, key), cell(line, 1, key)));
         }
         return (latest + 1) * MINUTES_IN_CELL - 1;
@@ -180,7 +194,7 @@ final class PlayFilter {
         return Scramble.of((long) key << Integer.SIZE | play) >>> (Long.SIZE - BIT_CHOICE * WORDS);
     }
 
-    long line(long head, int filter, int key) {
+    private long line(long head, int filter, int key) {
         long spread = Integer.toUnsignedLong(key);
         long line = Memory.getInt(describe(head, filter), 0) + ((spread * lineCount(head, filter)) >>> Integer.SIZE);
         return lines.at(LINE_BYTES * line);
@@ -188,7 +202,7 @@ final class PlayFilter {
 
     private void makeRoom(long head, int inNewest, int minute) {
         boolean first = filters(head) == 1;
-        double bits = (double) lineCount(head, 0) * LINE_BITS;
+        double bits = (double) lineCount(head, 0) * plannedBitsInLine();
         if (inNewest * (first ? FIRST_LEFT_AT : LATER_LEFT_AT) < bits || filters(head) == MOST_FILTERS) {
             return;
         }
@@ -221,11 +235,15 @@ final class PlayFilter {
     }
 
     private void addFilter(long head, double bits) {
-        int lineCount = Math.max(1, (int) Math.ceil(bits / LINE_BITS));
+        int lineCount = Math.max(1, (int) Math.ceil(bits / plannedBitsInLine()));
         Memory.copy(describe(head, 0), describe(head, 1), filters(head) * Long.BYTES);
         Memory.putInt(describe(head, 0), 0, lines.add(lineCount));
         Memory.putInt(describe(head, 0), Integer.BYTES, lineCount);
         Memory.putChar(head, COUNT, filters(head) + 1);
+    }
+
+    private double plannedBitsInLine() {
+        return layout.spaced() ? LINE_BITS / SPACED_SHARE : LINE_BITS;
     }
 
     private static long describe(long head, int filter) {

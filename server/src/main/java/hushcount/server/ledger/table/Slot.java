@@ -85,16 +85,10 @@ final class Slot {
         pool.beforeWrite(head, Head.BYTES + EventLists.LINK_BYTES);
     }
 
-    /** Returns the complement of the minute of a live id, or else the key's {@link Plays}. */
-    int search(int listener, long head, long id, int key) {
-        if (Head.listed(head) != Head.UNPACKED) {
-            return lists.search(head, id, key, firstLiveMinute);
-        }
-        long entry = ids.find(listener, id);
-        if (entry != NOWHERE) {
-            return ~FingerprintTable.minute(entry);
-        }
-        return plays(listener, head, key);
+    boolean hasId(int listener, long head, long id) {
+        return Head.listed(head) == Head.UNPACKED
+                ? ids.find(listener, id) != NOWHERE
+                : lists.search(head, id, 0, firstLiveMinute) < 0;
     }
 
     /** A filter holds only a key's first plays. The few keys with more are in the table too. */
@@ -126,12 +120,16 @@ final class Slot {
         if (entry == NOWHERE) {
             keys.add(listener, word, Plays.latestMinute(plays));
         } else {
-            keys.change(entry, listener, word, Plays.latestMinute(plays));
+            keys.change(entry, word, Plays.latestMinute(plays));
         }
     }
 
     private int exactPlays(int listener, int key) {
-        long entry = keys.find(listener, keyWord(key, 0));
+        return playsIn(keys.find(listener, keyWord(key, 0)));
+    }
+
+    /** What an entry of the keys' table says, or the lack of one. */
+    static int playsIn(long entry) {
         return entry == NOWHERE ? 0 : Plays.of((int) FingerprintTable.word(entry), FingerprintTable.minute(entry));
     }
 

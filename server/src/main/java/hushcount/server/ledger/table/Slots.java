@@ -40,6 +40,7 @@ final class Slots implements AutoCloseable {
     private int guideShift;
     private long firstHash;
     private int firstLiveMinute;
+    private boolean hasPlays = true;
 
     /** @param salt unknown to producers, so that they cannot crowd one line; the same for all who share dumps */
     Slots(Layout layout, long salt) {
@@ -109,7 +110,12 @@ final class Slots implements AutoCloseable {
         }
     }
 
+    boolean hasPlays() {
+        return hasPlays;
+    }
+
     void forgetPlays() {
+        hasPlays = false;
         slots.forEach(Slot::forgetPlays);
     }
 
