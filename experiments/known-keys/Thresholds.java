@@ -21,13 +21,16 @@ public class Thresholds {
     static final int MINUTES = 1440;
     static final int READ_AT = 1375;
 
+    static final double NEVER = 99;
+
     /**
-     * @param least a key needs yesterday's published count to be this high; 0 for listed tracks in listed regions, -1 for all keys
+     * Thresholds in standard deviations: for yesterday's large keys, its other listed ones, listed tracks in listed regions, and all keys.
+     *
      * @param spread of the prior, relative to it; 0 for none
      */
-    record Variant(long least, double z, double spread, boolean everyMinute) {}
+    record Variant(double large, double listed, double crossed, double any, double spread) {}
 
-    record Yesterday(Map<Long, Long> counts, Set<Long> listed, long[] byRegion, Parameters next) {}
+    record Yesterday(Map<Long, Long> counts, Set<Long> listed, long large, long[] byRegion, Parameters next) {}
 
     public static void main(String[] args) {
         Shape shape = (args[0].equals("albums") ? Shape.ALBUMS : Shape.PLAYLISTS).withListeners(10_000_000);
@@ -37,16 +40,15 @@ public class Thresholds {
         Set<Long> regions = yesterday.listed.stream().map(key -> key & 255).collect(Collectors.toSet());
         System.out.printf("%d keys, %d tracks, %d regions%n", yesterday.listed.size(), tracks.size(), regions.size());
         List<Variant> variants = new ArrayList<>();
-        for (double spread : new double[] {0, 0.1, 0.2}) {
-            variants.add(new Variant(Long.MAX_VALUE, 0, spread, false));
-            for (long least : new long[] {-1, 0, 600, 1500, 4000}) {
-                for (double z : least <= 0 ? new double[] {6.5, 8.5} : new double[] {3, 5, 6.5, 8.5}) {
-                    variants.add(new Variant(least, z, spread, false));
-                }
+        for (double spread : new double[] {0, 0.1}) {
+            for (double[] z : new double[][] {
+                {NEVER, NEVER, NEVER, NEVER}, {5.5, NEVER, NEVER, NEVER}, {5.5, 7.5, NEVER, NEVER}, {5.5, 6.5, NEVER, NEVER},
+                {5.5, 8.5, 9.5, NEVER}, {5.5, 7.5, 8.5, NEVER}, {5.5, 7.5, 8.5, 8.5}, {5.5, 7, 9.5, NEVER}, {6.5, 7.5, 9.5, NEVER},
+                {5.5, 6.5, 7.5, NEVER}, {4.5, 5.5, 6.5, NEVER}, {8.5, 8.5, 8.5, 8.5}, {6.5, 6.5, 6.5, 6.5}
+            }) {
+                variants.add(new Variant(z[0], z[1], z[2], z[3], spread));
             }
         }
-        variants.add(new Variant(1500, 5, 0, true));
-        variants.add(new Variant(4000, 5, 0, true));
         var population = new GeneratedPopulation(model.onDay(1));
         Trial trial = new Trial(yesterday.next, population, 2);
         Simulation today = new Simulation(population, 1, List.of(trial));
@@ -87,8 +89,8 @@ public class Thresholds {
                     long[] estimates = null;
                     for (int i = 0; i < variants.size(); i++) {
                         Variant variant = variants.get(i);
-                        boolean known = variant.least < 0 || (variant.least == 0 ? crossed : wasListed && before >= variant.least);
-                        int listed = known ? Math.min(usual, first(counts, stddev, variant.z, variant.everyMinute, 0)) : usual;
+                        double z = wasListed ? (before >= yesterday.large ? variant.large : variant.listed) : crossed ? variant.crossed : variant.any;
+                        int listed = Math.min(usual, first(counts, stddev, z, false, 0));
                         if (listed == MINUTES) {
                             continue;
                         }
@@ -146,6 +148,6 @@ public class Thresholds {
         });
         long[] byRegion = new long[day.groups()];
         Arrays.setAll(byRegion, region -> day.counted(0, region)[READ_AT]);
-        return new Yesterday(counts, listed, byRegion, trial.dayAfter(1));
+        return new Yesterday(counts, listed, 45 * trial.plan().calibration().floor(0), byRegion, trial.dayAfter(1));
     }
 }

@@ -37,6 +37,15 @@ public final class AuditBenchmark implements Callable<Integer> {
             figures.put(name(scenario), byBug);
         }
         boolean holds = caught.equals(EnumSet.complementOf(EnumSet.of(Bug.NONE)));
+        for (KnownKeyGame.Tested tested : KnownKeyGame.Tested.values()) {
+            KnownKeyGame.Outcome outcome = KnownKeyGame.play(tested, keys / 4, seed);
+            holds &= outcome.refutes() == (tested != KnownKeyGame.Tested.ALL);
+            figures.put(
+                    "known_keys_" + name(tested),
+                    new Figures()
+                            .put("epsilon_at_least", outcome.measured().epsilon())
+                            .put("unexplained", outcome.unexplained()));
+        }
         figures.put("passed", holds).print();
         return holds ? 0 : 1;
     }

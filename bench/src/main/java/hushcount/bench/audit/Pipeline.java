@@ -5,6 +5,7 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
+import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
@@ -54,6 +55,7 @@ final class Pipeline implements AutoCloseable {
     private final Pages pages;
     private final Calibration calibration;
     private final Bug bug;
+    private final List<KnownKey> knownKeys;
     private final SplittableRandom secrets;
     private final DayRules rules;
     private Ledger ledger = Ledger.empty(GENESIS, ORIGIN, ORIGIN.shards().getFirst());
@@ -67,6 +69,16 @@ final class Pipeline implements AutoCloseable {
     }
 
     Pipeline(Calibration calibration, Bug bug, long seed, long machineBytes) throws IOException {
+        this(calibration, bug, List.of(), seed, machineBytes);
+    }
+
+    Pipeline(Calibration calibration, List<KnownKey> knownKeys, long seed) throws IOException {
+        this(calibration, Bug.NONE, knownKeys, seed, Environment.SYSTEM.memoryBytes());
+    }
+
+    private Pipeline(Calibration calibration, Bug bug, List<KnownKey> knownKeys, long seed, long machineBytes)
+            throws IOException {
+        this.knownKeys = knownKeys;
         pages = new Pages(scratch, machineBytes);
         this.calibration = calibration;
         this.bug = bug;
@@ -79,6 +91,7 @@ final class Pipeline implements AutoCloseable {
         plan = newPlan();
         counter = new DayTally(
                 new Identity(0, DAY, MIDNIGHT, plan.fingerprint()), plan, hasher, pages, MIDNIGHT, Position.of(ORIGIN));
+        counter.addKnownKeys(knownKeys);
     }
 
     static long millis(int minute) {
@@ -118,6 +131,7 @@ final class Pipeline implements AutoCloseable {
         log.recover();
         plan = bug == Bug.FRESH_NOISE ? newPlan() : plan;
         counter = DayTally.restore(Objects.requireNonNull(log.contents()), plan, hasher, pages);
+        counter.addKnownKeys(knownKeys);
 
         try (Ledger old = ledger;
                 Image image = old.image()) {

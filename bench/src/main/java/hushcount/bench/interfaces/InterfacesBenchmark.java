@@ -56,6 +56,8 @@ public final class InterfacesBenchmark implements Callable<Void> {
             for (String path : List.of("/v1/status", "/v1/verdicts", "/v1/privacy", "/metrics")) {
                 watch.time(path.substring(path.lastIndexOf('/') + 1), FEW, () -> discard(operator, path));
             }
+            new CatalogueReads(watch, cluster, 1000).time();
+            new CatalogueReads(watch, cluster, 5_000_000).time();
             watch.print();
         }
         return null;
@@ -86,17 +88,17 @@ public final class InterfacesBenchmark implements Callable<Void> {
             watch.time(path + "_1_key", MANY, () -> discard(analyst, Api.withQuery("/v1/" + path, keys.next())));
         }
         for (int count : new int[] {100, 100_000}) {
-            timeCatalogue(watch, analyst, "counts_" + count + "_keys", Map.of("keys", Plays.keys(count)));
+            timeKeyList(watch, analyst, "counts_" + count + "_keys", Map.of("keys", Plays.keys(count)));
         }
-        timeCatalogue(
+        timeKeyList(
                 watch,
                 analyst,
                 "groups_200000_keys",
                 Map.of("keys", Plays.keys(200_000), "group_by", List.of("region")));
-        timeCatalogue(watch, analyst, "changes_100000_keys", Map.of("keys", Plays.keys(100_000), "since", MIDNIGHT));
+        timeKeyList(watch, analyst, "changes_100000_keys", Map.of("keys", Plays.keys(100_000), "since", MIDNIGHT));
     }
 
-    private static void timeCatalogue(Stopwatch watch, Api analyst, String name, Map<String, ?> request)
+    private static void timeKeyList(Stopwatch watch, Api analyst, String name, Map<String, ?> request)
             throws IOException, InterruptedException {
         byte[] body = Json.write(request);
         watch.time(name, FEW, () -> requireOk(analyst.post("/v1/counts", "application/json", body)));

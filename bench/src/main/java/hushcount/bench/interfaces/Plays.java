@@ -20,12 +20,11 @@ final class Plays {
     private Plays() {}
 
     static Map<String, String> key(int number) {
-        int track = number / REGIONS.size();
-        return Map.of(
-                "track",
-                "%016x%06x".formatted(track * 0x9E3779B97F4A7C15L, track),
-                "region",
-                REGIONS.get(number % REGIONS.size()));
+        return Map.of("track", track(number / REGIONS.size()), "region", REGIONS.get(number % REGIONS.size()));
+    }
+
+    static String track(int number) {
+        return "%016x%06x".formatted(number * 0x9E3779B97F4A7C15L, number);
     }
 
     static List<Map<String, String>> keys(int count) {

@@ -13,7 +13,7 @@ final class Stopwatch {
     private final Figures figures = new Figures();
 
     Stopwatch() {
-        System.out.printf("%-32s %6s %10s %10s %10s%n", "case", "runs", "first ms", "median ms", "p99 ms");
+        System.out.printf("%-46s %6s %10s %10s %10s%n", "case", "runs", "first ms", "median ms", "p99 ms");
     }
 
     /** The first run, which meets cold code, is shown apart and left out of the percentiles. */
@@ -27,7 +27,7 @@ final class Stopwatch {
         Arrays.sort(millis, 1, runs + 1);
         double median = millis[Math.ceilDiv(runs, 2)];
         System.out.printf(
-                "%-32s %6d %10.1f %10.1f %10.1f%n",
+                "%-46s %6d %10.1f %10.1f %10.1f%n",
                 name, runs, millis[0], median, millis[Math.ceilDiv(runs * 99, 100)]);
         figures.put(name + "_ms", median);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The short form of {@code bench/run audit}. */
 class AuditTest {
@@ -57,5 +58,14 @@ class AuditTest {
     })
     void theConfidenceBoundIsClopperPearsons(int hits, int trials, double risk, double rate) {
         assertThat(Bounds.leastRate(hits, trials, risk)).isCloseTo(rate, within(1e-8));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aKnownKeysListingGivesTheTargetAwayUnlessEveryOneIsTested(KnownKeyGame.Tested tested) {
+        KnownKeyGame.Outcome outcome = KnownKeyGame.play(tested, 2000, 1);
+        boolean planted = tested != KnownKeyGame.Tested.ALL;
+        assertThat(outcome.measured().epsilon() > KnownKeyGame.CLAIM.epsilon()).isEqualTo(planted);
+        assertThat(outcome.unexplained() > 0).isEqualTo(planted);
     }
 }

@@ -1,15 +1,12 @@
 package hushcount.cli.admin;
 
 import hushcount.cli.api.Api;
-import hushcount.cli.api.Failure;
+import hushcount.cli.api.CatalogueUpload;
 import hushcount.cli.send.FieldNames;
 import hushcount.cli.send.Totals;
 import hushcount.server.identity.Role;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +20,6 @@ import tools.jackson.databind.JsonNode;
 
 @Command(name = "catalogue", header = "Store the tracks' titles, artists, albums, labels and release dates.")
 final class CatalogueCommand {
-    private static final String PATH = "/v1/catalogue";
-    private static final byte[] GZIP = {0x1f, (byte) 0x8b};
-
     @ParentCommand
     AdminCommand admin = new AdminCommand();
 
@@ -55,27 +49,21 @@ final class CatalogueCommand {
                     @Nullable
                     List<String> names)
             throws IOException {
-        if (!Files.isRegularFile(file)) {
-            throw new Failure(file + " is not a file");
-        }
         Map<String, String> query = new LinkedHashMap<>(FieldNames.parse(names == null ? List.of() : names));
         if (field != null) {
             query.put("_field", field);
         }
-        try (InputStream in = Files.newInputStream(file)) {
-            String encoding = Arrays.equals(in.readNBytes(GZIP.length), GZIP) ? "gzip" : "identity";
-            print(api().upload(Api.withQuery(PATH, query), file, Map.of("Content-Encoding", encoding)));
-        }
+        print(CatalogueUpload.send(api(), file, query));
     }
 
     @Command(name = "show", header = "Say what the catalogue holds.")
     void show() throws IOException {
-        print(api().read(PATH).require());
+        print(api().read(CatalogueUpload.PATH).require());
     }
 
     @Command(name = "remove", header = "Remove the catalogue.")
     void remove() throws IOException {
-        print(api().query(PATH + "/remove", Map.of()).require());
+        print(api().query(CatalogueUpload.PATH + "/remove", Map.of()).require());
     }
 
     private Api api() throws IOException {

@@ -1,6 +1,7 @@
 package hushcount.cli.demo;
 
 import hushcount.cli.api.Api;
+import hushcount.cli.api.CatalogueUpload;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.FreePorts;
@@ -10,10 +11,12 @@ import hushcount.client.HushcountClient;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -84,6 +87,10 @@ public final class DemoCommand implements Callable<Integer> {
                 .javaOptions(LocalCluster.QUICK_START)
                 .start();
         cluster.reportExits(System.out::println);
+        CatalogueUpload.send(
+                cluster.api(Role.OPERATOR),
+                Files.writeString(cluster.directory().resolve("catalogue.csv"), Titles.catalogue()),
+                Map.of());
         introduce(cluster);
 
         HushcountClient client = cluster.client().connect();
@@ -118,6 +125,7 @@ public final class DemoCommand implements Callable<Integer> {
 
                 In another terminal, try:
                   bin/hushcount top --dir %4$s
+                  bin/hushcount top --key track --group-by artist --dir %4$s
                   bin/hushcount status --dir %4$s
                   kill -9 %5$d    # a node dies, and the counts go on
 

@@ -26,13 +26,15 @@ final class Titles {
 
     private static final int ALBUMS = 50;
     private static final int ALBUM_TRACKS = 6;
+    private static final int ARTISTS = 83;
+    private static final int LABELS = 7;
     private static final int HITS = 12;
     private static final int CHART_PLACES = 100;
     private static final double MOST_LOST = 0.4;
     /** The rest of a region's own hits go to the world's, so that the top tracks are heard everywhere. */
     private static final double LOCAL_KEPT = 0.4;
 
-    /** The catalogue that leaves titles for the generator's hits and for the albums. */
+    /** As many as leave titles for the generator's hits and for the albums. */
     static final int TRACKS = TITLES - ALBUMS * ALBUM_TRACKS - HITS;
 
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
@@ -52,6 +54,25 @@ final class Titles {
         // Each day, each track loses some of its listeners to the rest of the charts.
         double lost = MOST_LOST * new SplittableRandom(day * TITLES + track).nextDouble();
         return title(dice.nextDouble() < lost ? dice.nextInt(CHART_PLACES) : track);
+    }
+
+    /** CSV that gives every title an artist, an album and a label. One track in 20 is a duet. */
+    static String catalogue() {
+        StringBuilder text = new StringBuilder("track,artist,album,label\n");
+        for (int track = 0; track < TITLES; track++) {
+            // The charts' neighbours get different albums, and each day's new album is one.
+            int album = track < TRACKS + HITS ? track % ARTISTS : ARTISTS + (track - TRACKS - HITS) / ALBUM_TRACKS;
+            for (int artist : track % 20 == 7 ? List.of(album, album + 1) : List.of(album)) {
+                text.append(String.join(
+                                ",",
+                                title(track),
+                                "The " + title(TITLES - 1 - 3 * (artist % ARTISTS)),
+                                title(5 * album + 1),
+                                FIRST.get(album % LABELS) + " Records"))
+                        .append('\n');
+            }
+        }
+        return text.toString();
     }
 
     /** A rush that peaks after two hours, over a steady share. */

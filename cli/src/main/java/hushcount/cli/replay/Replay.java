@@ -1,6 +1,7 @@
 package hushcount.cli.replay;
 
 import hushcount.cli.api.Api;
+import hushcount.cli.api.CatalogueUpload;
 import hushcount.cli.read.Download;
 import hushcount.cli.replay.DayChoice.Stretch;
 import hushcount.cli.replay.ReplayCluster.Task;
@@ -13,14 +14,17 @@ import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
+import hushcount.server.identity.Role;
 import hushcount.server.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Runs sorted events through throw-away clusters, and writes the releases of the days that {@link DayChoice} picks. */
@@ -30,6 +34,7 @@ final class Replay {
     private final Spool spool;
     private final DayChoice choice;
     private final Settings settings;
+    private final @Nullable Path catalogue;
     private final Output output;
     private final AtomicLong releasesWritten = new AtomicLong();
     private final List<Stretch> stretches = new ArrayList<>();
@@ -42,7 +47,8 @@ final class Replay {
     /** @param privacyByDay for each day that was written, its budget, caps and noise */
     record Result(List<Stretch> stretches, List<JsonNode> privacyByDay, boolean lastListsAKey) {}
 
-    Replay(Spool spool, DayChoice choice, Settings settings, Output output) {
+    Replay(Spool spool, DayChoice choice, Settings settings, @Nullable Path catalogue, Output output) {
+        this.catalogue = catalogue;
         this.spool = spool;
         this.choice = choice;
         this.settings = settings;
@@ -60,6 +66,9 @@ final class Replay {
                     first != null;
                     first = choice.firstAfter(stretches.getLast().run().last())) {
                 try (ReplayCluster cluster = new ReplayCluster(settings, first, spool.events())) {
+                    if (catalogue != null) {
+                        CatalogueUpload.send(cluster.local().api(Role.OPERATOR), catalogue, Map.of());
+                    }
                     HushcountClient client = cluster.local().client().connect();
                     try {
                         Uploader uploader =

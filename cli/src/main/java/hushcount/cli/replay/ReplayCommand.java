@@ -58,6 +58,13 @@ public final class ReplayCommand implements Callable<Integer> {
     @Nullable
     Path config;
 
+    @Option(
+            names = "--catalogue",
+            paramLabel = "FILE",
+            description = "Titles, artists and release dates, as 'admin catalogue store' takes them.")
+    @Nullable
+    Path catalogue;
+
     @Option(names = "--format", paramLabel = "FORMAT", description = "ndjson (the default), json, csv or parquet.")
     RowFormat format = RowFormat.NDJSON;
 
@@ -111,7 +118,7 @@ public final class ReplayCommand implements Callable<Integer> {
             requireCreatable(out.normalize());
             DayChoice choice = new DayChoice(spool.finish(), number(from), number(to));
             Replay.Output output = new Replay.Output(out, format, (int) every.toMinutes());
-            Replay.Result result = new Replay(spool, choice, settings, output).run(totals, refusals);
+            Replay.Result result = new Replay(spool, choice, settings, catalogue, output).run(totals, refusals);
             printTotals(intake.onOtherDays());
             writeManifest(result, settings.privacy());
             explain(result, spool.events(), settings.privacy());

@@ -82,13 +82,19 @@ class OfflineIT {
         Files.writeString(work.resolve("plays"), Play.ndjson(plays));
         Files.writeString(work.resolve("rollup.toml"), "rollups = [{key = ['track'], share = 0.5}]");
 
-        Cli.Run run = replayDays("out", "--config", "rollup.toml");
+        Files.writeString(work.resolve("titles.csv"), "track,title\nb,Everywhere\n");
+
+        Cli.Run run = replayDays("out", "--config", "rollup.toml", "--catalogue", "titles.csv");
 
         assertThat(run.err()).contains("2025-01-29 to 2999-06-01", "--from");
         assertWritten("out", "2026-03-05", "2026-03-06", "2026-03-07");
         assertThat(work.resolve("out/by-track").toFile().list()).hasSize(3);
         assertThat(counts("2026-03-07T2359Z")).isEmpty();
         assertThat(counts("by-track/2026-03-07T2359Z")).hasSize(1);
+        assertThat(work.resolve("out/by-track/2026-03-07T2359Z.ndjson"))
+                .content()
+                .contains("Everywhere");
+        assertThat(work.resolve("out/replay.json")).content().contains("\"known_keys\":false", "\"known_keys\":true");
     }
 
     @Test

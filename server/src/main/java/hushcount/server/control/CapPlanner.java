@@ -14,7 +14,6 @@ import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Roster;
 import hushcount.server.view.View;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,24 +29,18 @@ import org.slf4j.LoggerFactory;
 final class CapPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(CapPlanner.class);
 
-    /** A day cannot take events without its plan, so stalled releases or counters hold it up only this long. */
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
-
     /** A day that the cluster joined later than this says only how heavy its listeners are at least. */
     private static final int LATEST_START_OF_WHOLE_DAY = 6 * 60;
 
     private final Environment env;
     private final CounterReader counters;
     private final NodeReports nodeReports;
-    private int awaitedDay = -1;
-    private int nextMinute;
-    private long giveUpAtNanos;
+    private final PlanPatience patience;
     private @Nullable CompletableFuture<Activity> asked;
-    /** The last day that was over before it had a plan, as when a test clock jumps, and so had no events. */
-    private int skippedDay = -1;
 
     CapPlanner(Environment env, CounterReader counters, NodeReports nodeReports) {
         this.env = env;
+        patience = new PlanPatience(env);
         this.counters = counters;
         this.nodeReports = nodeReports;
     }
@@ -62,13 +55,15 @@ final class CapPlanner {
                 && capsOf(days.getLast()).selfSet()) {
             Day day = days.getLast();
             Activity activity = null;
-            if (day.number() != skippedDay) {
-                View.Standing standing = state.view().standing(Minutes.firstOf(day.number()) + Activity.MINUTE);
-                notePublished(day, state.progress().nextMinute());
+            if (!patience.wasSkipped(day.number())) {
+                View.Standing standing = state.view().standing(PlanPatience.releaseOf(day.number()));
+                if (patience.await(state, day.number())) {
+                    asked = null;
+                }
                 activity = standing instanceof View.Published published ? lookUp(state, published) : null;
                 boolean coming = standing instanceof View.Published || standing == View.Unreadable.NOT_YET;
                 if (activity == null && coming) {
-                    if (env.nanoTime() - giveUpAtNanos < 0) {
+                    if (patience.timesSpent() == 0) {
                         return Optional.empty();
                     }
                     LOG.warn("The activity of {} cannot be read, so its caps stay", Minutes.formatDay(day.number()));
@@ -77,28 +72,14 @@ final class CapPlanner {
             boolean whole = state.schedule().firstMinute() <= Minutes.firstOf(day.number()) + LATEST_START_OF_WHOLE_DAY;
             yesterday = new Yesterday(capsOf(day), activity, whole);
         }
-        int number = Calendar.firstUnfrozenDay(state);
-        if (number < Minutes.day(Minutes.of(nowMillis))) {
-            skippedDay = number;
-        }
+        patience.noteUnplanned(Calendar.firstUnfrozenDay(state), nowMillis);
         return Optional.of(CapChooser.choose(settings, yesterday, memory(state)));
-    }
-
-    /** Patience starts again with each release on the way to the one that is awaited. */
-    private void notePublished(Day day, int firstUnpublished) {
-        int reached = Math.min(firstUnpublished, Minutes.firstOf(day.number()) + Activity.MINUTE + 1);
-        if (day.number() != awaitedDay || reached != nextMinute) {
-            awaitedDay = day.number();
-            nextMinute = reached;
-            giveUpAtNanos = env.nanoTime() + PATIENCE.toNanos();
-            asked = null;
-        }
     }
 
     /** Null until the counters have answered. */
     private @Nullable Activity lookUp(ControllerState state, View.Published published) {
         if (asked == null || asked.isCompletedExceptionally()) {
-            int[] minute = {Minutes.firstOf(published.day().number()) + Activity.MINUTE};
+            int[] minute = {PlanPatience.releaseOf(published.day().number())};
             asked = counters.lookUp(state.topology(), published, Activity.keys(), minute)
                     .thenApply(levels -> Activity.published(
                             published.day().plan().calibration(),

@@ -2,7 +2,6 @@ package hushcount.server.control;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
-import hushcount.privacy.Activity;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Parameters;
@@ -40,9 +39,6 @@ import org.slf4j.LoggerFactory;
 final class KnownKeysPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(KnownKeysPlanner.class);
 
-    /** A day cannot take events without its plan, so it goes without known keys if they stall for this long. */
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
-
     /** Until the day before's last minutes, a draft that is under way may take longer. */
     private static final int HURRIED_MINUTES = 10;
 
@@ -67,16 +63,14 @@ final class KnownKeysPlanner {
     private final KeyHasher hasher;
     private final CounterReader counters;
     private final SharedFiles files;
+    private final PlanPatience patience;
     private @Nullable Order order;
     private @Nullable CompletableFuture<Choice> draft;
-    private int nextMinute;
-    private long giveUpAtNanos;
     private long retryAtNanos;
-    /** The last day that was over before it had a plan, as when a test clock jumps, and so had no events. */
-    private int skippedDay = -1;
 
     KnownKeysPlanner(Environment env, KeyHasher hasher, CounterReader counters, SharedFiles files) {
         this.env = env;
+        patience = new PlanPatience(env);
         this.hasher = hasher;
         this.counters = counters;
         this.files = files;
@@ -86,16 +80,14 @@ final class KnownKeysPlanner {
     Optional<Choice> next(ControllerState state, long nowMillis) {
         Parameters parameters = state.policy().settings().privacy();
         int day = Calendar.firstUnfrozenDay(state);
-        Optional<Choice> choice =
-                KnownKeys.canList(parameters) ? choose(state, parameters, day, nowMillis) : Optional.of(Choice.NONE);
-        if (choice.isPresent() && day < Minutes.day(Minutes.of(nowMillis))) {
-            skippedDay = day;
-        }
-        return choice;
+        patience.noteUnplanned(day, nowMillis);
+        return KnownKeys.canList(parameters)
+                ? choose(state, parameters, day, nowMillis)
+                : Optional.of(Choice.NONE);
     }
 
     private Optional<Choice> choose(ControllerState state, Parameters parameters, int day, long nowMillis) {
-        int minute = Minutes.firstOf(day - 1) + Activity.MINUTE;
+        int minute = PlanPatience.releaseOf(day - 1);
         View.Standing standing = mayHaveListed(state, day - 1) ? state.view().standing(minute) : View.Unreadable.NEVER;
         StoredCatalogue catalogue = state.schedule().catalogue();
         boolean coming = standing == View.Unreadable.NOT_YET;
@@ -103,12 +95,8 @@ final class KnownKeysPlanner {
             return Optional.of(Choice.NONE);
         }
         Order wanted = new Order(day, parameters.keys(), parameters.caps().prefersKnownKeys(), catalogue);
-        int reached = Math.min(state.progress().nextMinute(), minute + 1);
-        // Patience starts again with each release on the way to the one that is awaited.
-        if (!wanted.equals(order) || reached != nextMinute) {
+        if (patience.await(state, day - 1) || !wanted.equals(order)) {
             order = wanted;
-            nextMinute = reached;
-            giveUpAtNanos = env.nanoTime() + PATIENCE.toNanos();
             draft = null;
         }
         if (draft != null && draft.state() == Future.State.SUCCESS) {
@@ -116,7 +104,9 @@ final class KnownKeysPlanner {
         }
         boolean underWay = draft != null && !draft.isDone();
         boolean hurried = Minutes.of(nowMillis) >= Minutes.firstOf(day) - HURRIED_MINUTES;
-        if (env.nanoTime() - giveUpAtNanos >= (underWay ? PATIENCE.toNanos() : 0) && (hurried || !underWay)) {
+        if (underWay
+                ? hurried && patience.timesSpent() >= 2
+                : patience.timesSpent() >= 1 && (coming || draft != null)) {
             LOG.warn(
                     "{} has no known keys, so keys will be listed later than usual: {}",
                     Minutes.formatDay(day),
@@ -138,7 +128,7 @@ final class KnownKeysPlanner {
         return state.schedule()
                 .day(day)
                 .map(Day::plan)
-                .filter(plan -> day != skippedDay || plan.knownKeys() != null)
+                .filter(plan -> !patience.wasSkipped(day) || plan.knownKeys() != null)
                 .isPresent();
     }
 

@@ -1,0 +1,28 @@
+package hushcount.cli.api;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** Replaces a cluster's catalogue. The node reads the file, so there is one parser for commands and for HTTP. */
+public final class CatalogueUpload {
+    public static final String PATH = "/v1/catalogue";
+    private static final byte[] GZIP = {0x1f, (byte) 0x8b};
+
+    private CatalogueUpload() {}
+
+    /** Returns what the catalogue now holds. */
+    public static JsonNode send(Api operator, Path file, Map<String, String> query) throws IOException {
+        if (!Files.isRegularFile(file)) {
+            throw new Failure(file + " is not a file");
+        }
+        try (InputStream in = Files.newInputStream(file)) {
+            String encoding = Arrays.equals(in.readNBytes(GZIP.length), GZIP) ? "gzip" : "identity";
+            return operator.upload(Api.withQuery(PATH, query), file, Map.of("Content-Encoding", encoding));
+        }
+    }
+}

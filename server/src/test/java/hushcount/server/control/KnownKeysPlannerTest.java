@@ -1,0 +1,85 @@
+package hushcount.server.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.env.Environment;
+import hushcount.formats.Minutes;
+import hushcount.privacy.Activity;
+import hushcount.server.control.KnownKeysPlanner.Choice;
+import hushcount.server.counter.query.CounterReader;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** However the known keys stall, the next day gets its plan. KnownKeysIT has the way that works. */
+class KnownKeysPlannerTest {
+    private static final int MIDNIGHT = PaperCluster.FIRST_MINUTE + 60;
+    private static final int DUE = MIDNIGHT + 23 * 60;
+    private static final Optional<Choice> NONE = Optional.of(Choice.NONE);
+
+    private final PaperCluster cluster = new PaperCluster(3, 0);
+    private final List<Runnable> drafts = new ArrayList<>();
+    private long nanos;
+
+    private final KnownKeysPlanner planner = new KnownKeysPlanner(
+            (Environment) Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {Environment.class},
+                    (_, method, arguments) ->
+                            method.getName().equals("spawn") ? drafts.add((Runnable) arguments[0]) : (Object) nanos),
+            null,
+            (CounterReader) Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {CounterReader.class},
+                    (_, _, _) -> CompletableFuture.failedFuture(new IOException("down"))),
+            null);
+
+    private void publishThrough(int minute) {
+        while (cluster.state.progress().nextMinute() <= minute) {
+            int left = minute + 1 - cluster.state.progress().nextMinute();
+            cluster.report((_, _) -> Collections.nCopies(left, new Agreement.Claim(1, 0, 0)));
+            cluster.commit(Calendar.publish(cluster.state, cluster.nodeReports).orElseThrow());
+        }
+    }
+
+    private Optional<Choice> afterSeconds(int seconds, int minute) {
+        nanos += Duration.ofSeconds(seconds).toNanos();
+        return planner.next(cluster.state, Minutes.startMillis(minute));
+    }
+
+    @Test
+    void withheldReleasesHoldUpThePlanForSecondsOnly() {
+        assertThat(afterSeconds(0, DUE)).isEmpty();
+        publishThrough(MIDNIGHT + 700);
+        assertThat(afterSeconds(9, DUE)).isEmpty();
+        assertThat(afterSeconds(9, DUE)).isEmpty();
+        assertThat(afterSeconds(2, DUE)).isEqualTo(NONE);
+        assertThat(drafts).isEmpty();
+    }
+
+    @Test
+    void aFailedDraftIsTriedAgainUntilPatienceEnds() {
+        publishThrough(MIDNIGHT + Activity.MINUTE);
+        assertThat(afterSeconds(0, DUE)).isEmpty();
+        drafts.getLast().run();
+        assertThat(afterSeconds(1, DUE)).isEmpty();
+        assertThat(drafts).hasSize(2);
+        drafts.getLast().run();
+        assertThat(afterSeconds(10, DUE)).isEqualTo(NONE);
+    }
+
+    @Test
+    void aSlowDraftMayTakeUntilShortlyBeforeMidnight() {
+        publishThrough(MIDNIGHT + Activity.MINUTE);
+        assertThat(afterSeconds(0, DUE)).isEmpty();
+        assertThat(afterSeconds(600, DUE + 10)).isEmpty();
+        assertThat(afterSeconds(2400, DUE + 50)).isEqualTo(NONE);
+        assertThat(drafts).hasSize(1);
+    }
+}
