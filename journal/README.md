@@ -6,6 +6,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | Part | File | Records |
 |---|---|---|
 | Privacy | [noise-shape.md](noise-shape.md) | Why the noise is a Haar tree and not a square-root factorization, and how it is derived |
+| | [known-keys.md](known-keys.md) | Listing what is public already, why yesterday is no prior for estimates, and where the catalogue lives |
 | | [repeats-and-threshold.md](repeats-and-threshold.md) | What a repeat costs, and where the listing threshold and floor lie |
 | | [estimate-intervals.md](estimate-intervals.md) | Tallies that follow a listener all day, intervals, saturation and movers |
 | | [estimates.md](estimates.md) | Estimating raw counts, and how the default caps were chosen |

@@ -21,13 +21,14 @@ public final class KnownKeys {
     /** In each of the four sets, for each of the parameters' keys. */
     public static final int MOST_IN_SET = 1 << 18;
 
-    // Thresholds, in standard deviations of the noise. The surer a key is to grow, the sooner its rows are right.
-    private static final double LARGE_YESTERDAY = 5.5;
-    private static final double LISTED_YESTERDAY = 7.5;
-    private static final double UNLISTED_YESTERDAY = 8.5;
+    /** In standard deviations of the noise, for keys that may stay small. Any lower, and too many of their rows are wrong. */
+    private static final double HIGHEST_THRESHOLD = 10;
 
-    /** A key was large if it reached so many of its day's noise scales. */
-    private static final double LARGE_SCALES = 45;
+    /** A key that was larger than so many noise scales soon outgrows the noise, so its threshold falls by 1 for each doubling. */
+    private static final double SMALL_SCALES = 30;
+
+    /** Noise alone passes this on one day in a million. */
+    private static final double LOWEST_THRESHOLD = 5.5;
 
     /** How many new releases that nobody plays are listed in a day, on average. */
     private static final double FALSE_RELEASES = 0.1;
@@ -42,7 +43,7 @@ public final class KnownKeys {
         void key(byte[] key, double deviations);
     }
 
-    private record Row(List<String> values, long count, boolean large) {}
+    private record Row(List<String> values, long count, double threshold) {}
 
     private record Ranked<T>(T value, double size) {}
 
@@ -82,7 +83,7 @@ public final class KnownKeys {
         for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
             if (fieldsOf(keyIndex).equals(fields)) {
                 PriorityQueue<Row> kept = rows.get(keyIndex);
-                kept.add(new Row(KeyCodec.decode(key), count, count >= LARGE_SCALES * before.scale(index)));
+                kept.add(new Row(KeyCodec.decode(key), count, thresholdAfter(count / before.scale(index))));
                 if (kept.size() > MOST_IN_SET) {
                     kept.remove();
                 }
@@ -100,7 +101,7 @@ public final class KnownKeys {
         List<Ranked<String>> items = listedItems();
         for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
             for (Row row : rows.get(keyIndex)) {
-                sink.key(KeyCodec.encode(keyIndex, row.values), row.large ? LARGE_YESTERDAY : LISTED_YESTERDAY);
+                sink.key(KeyCodec.encode(keyIndex, row.values), row.threshold);
             }
             if (fieldsOf(keyIndex).contains(itemField)) {
                 List<Ranked<List<String>>> markets = listedMarkets(keyIndex);
@@ -109,7 +110,7 @@ public final class KnownKeys {
                 List<Ranked<List<String>>> first = largestThatFit(markets, newest);
                 double tests = Math.max(1.0, (double) TESTS * newest.size() * first.size());
                 inEach(keyIndex, newest, first, Normal.inverseTail(FALSE_RELEASES / tests), sink);
-                inEach(keyIndex, catalogue, largestThatFit(markets, catalogue), UNLISTED_YESTERDAY, sink);
+                inEach(keyIndex, catalogue, largestThatFit(markets, catalogue), HIGHEST_THRESHOLD, sink);
             }
         }
     }
@@ -133,6 +134,11 @@ public final class KnownKeys {
         return keys.isEmpty() ? null : PreferredKeys.of(keys);
     }
 
+    private static double thresholdAfter(double scales) {
+        double doublings = Math.log(Math.max(1, scales / SMALL_SCALES)) / Math.log(2);
+        return Math.max(LOWEST_THRESHOLD, HIGHEST_THRESHOLD - doublings);
+    }
+
     private static <T> List<T> largestThatFit(List<T> markets, List<String> items) {
         return markets.subList(0, Math.min(markets.size(), MOST_IN_SET / Math.max(1, items.size())));
     }
@@ -153,7 +159,7 @@ public final class KnownKeys {
         for (long left = Math.min(MOST_IN_SET, CROSSINGS_PER_ROW * listed); left > 0 && !next.isEmpty(); left--) {
             Crossing largest = next.remove();
             Ranked<List<String>> market = markets.get(largest.market);
-            sink.key(encode(keyIndex, items.get(largest.item).value, market.value), UNLISTED_YESTERDAY);
+            sink.key(encode(keyIndex, items.get(largest.item).value, market.value), HIGHEST_THRESHOLD);
             int item = largest.item + 1;
             if (item < items.size()) {
                 next.add(new Crossing(item, largest.market, items.get(item).size * market.size));

@@ -23,7 +23,7 @@ class KnownKeysTest {
     void theLargerAKeyWasTheLowerItsThreshold() {
         KnownKeys known = new KnownKeys(Parameters.DEFAULT, "track");
         known.addListed(USUAL, key(0, "hit", "US"), 50_000);
-        known.addListed(USUAL, key(0, "local", "DE"), 700);
+        known.addListed(USUAL, key(0, "local", "DE"), 1500);
         Map<String, Double> chosen = choose(known, List.of("new"), List.of("old"));
 
         assertThat(chosen)

@@ -40,8 +40,8 @@ class KnownKeysIT {
     private static final Instant EVE = MIDNIGHT.minus(ofMinutes(66));
     private static final Instant FIRST_TEST = MIDNIGHT.plus(ofMinutes(31));
 
-    /** Of each kind. Each passes a known key's threshold and not the usual one with a chance of at least a half. */
-    private static final int TRACKS = 40;
+    /** Of each kind. Each passes a known key's threshold and not the usual one with a chance of at least a third. */
+    private static final int TRACKS = 60;
 
     private final Tally tally = new Tally();
     private LocalCluster cluster;
@@ -77,7 +77,7 @@ class KnownKeysIT {
         cluster.awaitSettled();
         cluster.setClock(MIDNIGHT);
         usualThreshold = privacy.required("min_threshold").asLong();
-        int small = (int) (9.7 * privacy.required("min_stddev").asDouble());
+        int small = (int) (10.6 * privacy.required("min_stddev").asDouble());
         try (HushcountClient client = cluster.client().connect()) {
             tally.send(client, crowds("old", "US", small, MIDNIGHT));
             tally.send(client, crowds("old", "DE", small, MIDNIGHT));
@@ -105,7 +105,7 @@ class KnownKeysIT {
                         "track=isrc",
                         "--field",
                         "released=release_date"))
-                .contains("81 records of track, with title, artist, released");
+                .contains((2 * TRACKS + 1) + " records of track, with title, artist, released");
     }
 
     @AfterAll

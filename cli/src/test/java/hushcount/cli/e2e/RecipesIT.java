@@ -41,7 +41,7 @@ class RecipesIT {
 
     @BeforeAll
     void listen(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work) throws IOException {
-        recipes = Files.readString(Cli.ROOT.resolve("docs/keys.md")).split("## Recipes")[1];
+        recipes = Files.readString(Cli.ROOT.resolve("docs/keys.md")).split("## Recipes", 2)[1];
         String rollups = matches("(?s)```toml\n(.*?)```", recipes).stream()
                 .map(block -> block.group(1))
                 .collect(Collectors.joining());

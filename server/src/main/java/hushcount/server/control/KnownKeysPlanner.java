@@ -81,9 +81,7 @@ final class KnownKeysPlanner {
         Parameters parameters = state.policy().settings().privacy();
         int day = Calendar.firstUnfrozenDay(state);
         patience.noteUnplanned(day, nowMillis);
-        return KnownKeys.canList(parameters)
-                ? choose(state, parameters, day, nowMillis)
-                : Optional.of(Choice.NONE);
+        return KnownKeys.canList(parameters) ? choose(state, parameters, day, nowMillis) : Optional.of(Choice.NONE);
     }
 
     private Optional<Choice> choose(ControllerState state, Parameters parameters, int day, long nowMillis) {
