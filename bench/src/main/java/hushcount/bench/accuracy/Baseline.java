@@ -1,5 +1,8 @@
 package hushcount.bench.accuracy;
 
+import org.jspecify.annotations.Nullable;
+import hushcount.privacy.KnownKeys;
+
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.cli.plan.KeyDay;
@@ -33,7 +36,7 @@ public final class Baseline {
         this.countScale = countScale;
         this.selectionScale = selectionScale;
         z = Normal.inverseTail(delta / ((double) cap.events() * MINUTES));
-        double scale = selectionScale > 0 ? selectionScale : countScale;
+        double scale = listingScale();
         int contribution = selectionScale > 0 ? 1 : cap.perKey();
         thresholds = IntStream.range(0, MINUTES)
                 .mapToDouble(minute -> contribution + z * scale * noise.stddev(minute))
@@ -84,24 +87,35 @@ public final class Baseline {
     }
 
     /** False if listing the key would take noise of more than this many standard deviations. */
-    public boolean mayList(KeyDay key, double peak) {
-        return key.total() >= (z - peak) * leastStddev;
+    public boolean mayList(KeyDay key, @Nullable Double known, double peak) {
+        return key.total() >= (z - peak) * leastStddev
+                || (known != null && key.total() >= (known - peak) * leastStddev * countScale / listingScale());
+    }
+
+    private double listingScale() {
+        return selectionScale > 0 ? selectionScale : countScale;
     }
 
     /**
      * Returns the minute from which the key is listed, or 1440, and fills {@code reported} from there on.
      *
+     * @param known the threshold of its noisy count as a known key, in standard deviations; null if it is none
      * @param bounding the index of {@link #cap} in the simulation
      */
-    public int report(KeyDay key, int bounding, double[] countNoise, double[] selectionNoise, long[] reported) {
+    public int report(KeyDay key, int bounding, @Nullable Double known, double[] countNoise, double[] selectionNoise, long[] reported) {
         boolean twoTrees = selectionScale > 0;
         long[] selected = twoTrees ? key.listeners(bounding) : key.counted(bounding);
         double[] noiseOnSelected = twoTrees ? selectionNoise : countNoise;
-        double scale = twoTrees ? selectionScale : countScale;
+        double scale = listingScale();
         int first = 0;
         while (first < MINUTES
                 && (selected[first] == 0 || selected[first] + scale * noiseOnSelected[first] < thresholds[first])) {
             first++;
+        }
+        for (int test = KnownKeys.nextTest(0); known != null && test < first; test = KnownKeys.nextTest(test + 1)) {
+            if (key.counted(bounding)[test] + countScale * countNoise[test] >= known * countScale * noise.stddev(test)) {
+                first = test;
+            }
         }
         if (first < MINUTES) {
             long[] counts = key.counted(bounding);

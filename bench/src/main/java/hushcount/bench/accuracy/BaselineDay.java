@@ -1,5 +1,7 @@
 package hushcount.bench.accuracy;
 
+import org.jspecify.annotations.Nullable;
+
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.cli.plan.KeyDay;
@@ -25,14 +27,14 @@ final class BaselineDay {
     }
 
     /** Returns the minute from which the key is listed, or 1440. From there on, {@link #reported} holds its values. */
-    int report(Baseline baseline, KeyDay key) {
-        if (!baseline.mayList(key, RAREST_PEAK)) {
+    int report(Baseline baseline, KeyDay key, @Nullable Double known) {
+        if (!baseline.mayList(key, known, RAREST_PEAK)) {
             return MINUTES;
         }
         Draw draw = draws.computeIfAbsent(baseline.noise(), Draw::new);
         draw.moveTo(key.key(), seed);
-        return baseline.mayList(key, draw.peak)
-                ? baseline.report(key, simulation.indexOf(baseline.cap()), draw.counts, draw.selection, reported)
+        return baseline.mayList(key, known, draw.peak)
+                ? baseline.report(key, simulation.indexOf(baseline.cap()), known, draw.counts, draw.selection, reported)
                 : MINUTES;
     }
 

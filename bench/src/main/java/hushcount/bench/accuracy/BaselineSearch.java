@@ -1,5 +1,7 @@
 package hushcount.bench.accuracy;
 
+import hushcount.privacy.Estimator;
+
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.bench.Figures;
@@ -19,6 +21,7 @@ final class BaselineSearch {
     private static final double EPSILON = Parameters.DEFAULT.epsilon();
     private static final double DELTA = Parameters.DEFAULT.delta();
     private static final List<Double> SELECTION_SHARES = List.of(0.3, 0.4, 0.5, 0.6);
+    private static final List<Double> SHARES_BESIDE_KNOWN_KEYS = List.of(0.03, 0.1, 0.3);
     private static final List<EventCap> WITH_PER_KEY = Stream.of(
                     caps(1, 12, 24, 40),
                     caps(2, 64),
@@ -61,7 +64,7 @@ final class BaselineSearch {
                 WITH_PER_KEY.stream()
                         .map(cap -> Baseline.single(noise, cap, EPSILON, DELTA))
                         .toList(),
-                false);
+                false, Map.of());
     }
 
     Best sqlpAsPublished() {
@@ -69,36 +72,45 @@ final class BaselineSearch {
                 AS_PUBLISHED.stream()
                         .map(cap -> Baseline.sqlpAsPublished(cap.events(), EPSILON, DELTA))
                         .toList(),
-                false);
+                false, Map.of());
     }
 
-    /** With {@code rescaled}, it is also told each region's exact ratio of raw to counted events, at no cost. */
-    Best sqlpTuned(boolean rescaled) {
-        return best(
-                WITH_PER_KEY.stream()
-                        .flatMap(cap ->
-                                SELECTION_SHARES.stream().map(share -> Baseline.sqlpTuned(cap, share, EPSILON, DELTA)))
-                        .toList(),
-                rescaled);
+    Best sqlpTuned() {
+        return best(tunings(SELECTION_SHARES), false, Map.of());
     }
 
-    private Best best(List<Baseline> settings, boolean rescaled) {
-        Map<EventCap, double[][]> ratios =
-                WITH_PER_KEY.stream().filter(_ -> rescaled).collect(Collectors.toMap(cap -> cap, this::ratios));
+    /**
+     * Tuned anew with hushcount's post-processing: its values are carried from the anchor minutes and scaled up, by each
+     * region's exact figures and at no cost, and these keys are listed at their lower thresholds.
+     */
+    Best sqlpWithEstimates(Map<Long, Double> knownKeys) {
+        return best(tunings(knownKeys.isEmpty() ? SELECTION_SHARES : SHARES_BESIDE_KNOWN_KEYS), true, knownKeys);
+    }
+
+    private static List<Baseline> tunings(List<Double> selectionShares) {
+        return WITH_PER_KEY.stream()
+                .flatMap(cap -> selectionShares.stream().map(share -> Baseline.sqlpTuned(cap, share, EPSILON, DELTA)))
+                .toList();
+    }
+
+    private Best best(List<Baseline> settings, boolean estimates, Map<Long, Double> knownKeys) {
+        long[][] raw = IntStream.range(0, simulation.groups()).mapToObj(simulation::raw).toArray(long[][]::new);
+        Map<EventCap, long[][]> counted =
+                WITH_PER_KEY.stream().filter(_ -> estimates).collect(Collectors.toMap(cap -> cap, this::counted));
         record Scores(BaselineDay day, List<UsefulShare> shares) {}
         List<Scores> parts = simulation.forEachKey(
                 () -> new Scores(
                         new BaselineDay(simulation, seed),
                         settings.stream().map(_ -> new UsefulShare()).toList()),
                 (scores, key) -> {
+                    Double known = knownKeys.get(key.key());
                     for (int index = 0; index < settings.size(); index++) {
-                        int first = scores.day.report(settings.get(index), key);
+                        int first = scores.day.report(settings.get(index), key, known);
                         if (first < MINUTES) {
                             long[] reported = scores.day.reported();
-                            double[][] ratio = ratios.get(settings.get(index).cap());
-                            if (ratio != null) {
-                                Arrays.setAll(
-                                        reported, minute -> Math.round(reported[minute] * ratio[key.group()][minute]));
+                            long[][] ofCap = counted.get(settings.get(index).cap());
+                            if (ofCap != null) {
+                                estimate(reported, first, raw[key.group()], ofCap[key.group()]);
                             }
                             scores.shares.get(index).add(key, first, reported);
                         }
@@ -116,16 +128,18 @@ final class BaselineSearch {
                 .orElseThrow();
     }
 
+    /** Goes backwards, so that each anchor is read before it is replaced. */
+    private static void estimate(long[] reported, int first, long[] groupRaw, long[] groupCounted) {
+        for (int minute = MINUTES - 1; minute >= first; minute--) {
+            int from = Estimator.anchor(minute) < first ? minute : Estimator.anchor(minute);
+            reported[minute] = Math.round((double) reported[from] * groupRaw[minute] / Math.max(1, groupCounted[from]));
+        }
+    }
+
     /** By group and minute. */
-    private double[][] ratios(EventCap cap) {
+    private long[][] counted(EventCap cap) {
         return IntStream.range(0, simulation.groups())
-                .mapToObj(group -> {
-                    long[] raw = simulation.raw(group);
-                    long[] counted = simulation.counted(simulation.indexOf(cap), group);
-                    return IntStream.range(0, MINUTES)
-                            .mapToDouble(minute -> (double) raw[minute] / Math.max(1, counted[minute]))
-                            .toArray();
-                })
-                .toArray(double[][]::new);
+                .mapToObj(group -> simulation.counted(simulation.indexOf(cap), group))
+                .toArray(long[][]::new);
     }
 }

@@ -21,7 +21,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
  *
  * @param listed the published counts of the keys that were listed when the next plan was made
  */
-record DayBefore(Calibration calibration, Map<Long, Long> listed, Parameters next) {
+record DayBefore(Trial trial, Map<Long, Long> listed, Parameters next) {
     static DayBefore simulate(Model model, Parameters parameters, long seed) {
         GeneratedPopulation population = new GeneratedPopulation(model);
         Trial trial = new Trial(parameters, population, seed);
@@ -32,20 +32,12 @@ record DayBefore(Calibration calibration, Map<Long, Long> listed, Parameters nex
                 listed.put(key.key(), releases.counts()[Activity.MINUTE]);
             }
         });
-        return new DayBefore(trial.plan().calibration(), listed, trial.dayAfter(1));
+        return new DayBefore(trial, listed, trial.dayAfter(1));
     }
 
     /** The next day's known keys with their thresholds, if a catalogue says that these tracks come out. */
     Map<Long, Double> knownKeys(List<Integer> releases) {
-        KnownKeys known = new KnownKeys(next, "track");
-        listed.forEach((key, count) -> known.addListed(
-                calibration,
-                KeyCodec.encode(
-                        0,
-                        List.of(
-                                Integer.toString(GeneratedPopulation.trackOf(key)),
-                                Integer.toString(GeneratedPopulation.regionOf(key)))),
-                count));
+        KnownKeys known = readFor(next);
         Map<Long, Double> thresholds = new HashMap<>();
         known.choose(releases.stream().map(String::valueOf).toList(), List.of(), (key, deviations) -> {
             List<String> values = KeyCodec.decode(key);
@@ -55,5 +47,16 @@ record DayBefore(Calibration calibration, Map<Long, Long> listed, Parameters nex
                     Math::min);
         });
         return thresholds;
+    }
+
+    /** The next day if it has these parameters, which prefer known keys. */
+    Calibration preferring(Parameters day, List<Integer> releases) {
+        return Calibration.of(day).preferring(readFor(day).preferred(releases.stream().map(String::valueOf).toList()));
+    }
+
+    private KnownKeys readFor(Parameters day) {
+        KnownKeys known = new KnownKeys(day, "track");
+        listed.forEach((key, count) -> known.addListed(trial.plan().calibration(), trial.nameOf(key), count));
+        return known;
     }
 }

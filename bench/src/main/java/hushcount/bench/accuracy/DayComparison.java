@@ -1,5 +1,7 @@
 package hushcount.bench.accuracy;
 
+import hushcount.generator.Hit;
+
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.bench.Figures;
@@ -33,52 +35,51 @@ final class DayComparison {
     /** A catalogue's new releases, of which the day's twelve hits are a few. The rest are never played. */
     private static final int RELEASES = 10_000;
 
-    private static final Parameters FIRST_DAY = Parameters.DEFAULT;
+    private static final int EVENTS_FOR_CAPS = 30_000_000;
 
     private final Model model;
     private final long seed;
     private final DayBefore dayBefore;
-    private final Parameters secondDay;
-    private final Parameters listed;
-    private final Parameters forCounts;
-    private final Map<Parameters, Trial> trials;
+    private final List<Integer> newTracks;
+    private final Trial firstDay;
+    private final Trial secondDay;
+    private final Trial listed;
+    private final Trial preferring;
     private final Simulation simulation;
 
     DayComparison(Shape shape, long seed) {
-        dayBefore = DayBefore.simulate(new Model(shape, seed), FIRST_DAY, ~seed);
-        model = new Model(shape, seed).onDay(1);
+        Parameters defaults = Parameters.DEFAULT;
         this.seed = seed;
-        secondDay = dayBefore.next();
-        listed = new Parameters(
-                secondDay.epsilon(),
-                secondDay.delta(),
-                Lookups.LISTED,
-                secondDay.caps(),
-                secondDay.keys(),
-                secondDay.estimation());
-        forCounts = FIRST_DAY.withCaps(new Caps((int) (7 * shape.eventsPerListener()), 6, 0, Repeats.SPACED));
+        model = new Model(shape, seed).onDay(1);
+        dayBefore = DayBefore.simulate(model.onDay(0), defaults, ~seed);
+        newTracks = Stream.concat(model.hits().stream().map(Hit::track), Stream.iterate(Integer.MAX_VALUE, other -> other - 1))
+                .limit(RELEASES)
+                .toList();
         Population population = new GeneratedPopulation(model);
-        trials = Stream.of(FIRST_DAY, secondDay, listed, forCounts)
-                .distinct()
-                .collect(Collectors.toMap(each -> each, each -> new Trial(each, population, seed)));
+        Parameters next = dayBefore.next();
+        firstDay = new Trial(defaults, population, seed);
+        secondDay = new Trial(next, population, seed);
+        listed = new Trial(
+                new Parameters(next.epsilon(), next.delta(), Lookups.LISTED, next.caps(), next.keys(), next.estimation()),
+                population,
+                seed);
+        Parameters withSwitch = Forecast.dayAfter(model.onDay(0), EVENTS_FOR_CAPS, defaults.withCaps(defaults.caps().preferringKnownKeys()));
+        preferring = new Trial(dayBefore.preferring(withSwitch, newTracks), population, seed);
         simulation = new Simulation(
                 population,
                 1,
-                Stream.<Bounding>concat(trials.values().stream(), BaselineSearch.CAPS.stream())
+                Stream.<Bounding>concat(Stream.of(firstDay, secondDay, listed, preferring), BaselineSearch.CAPS.stream())
                         .toList());
     }
 
     /** The figures that name no day are the second day's. */
     Figures addTo(Figures figures) {
         Map<Long, Double> known = dayBefore.knownKeys(List.of());
-        List<Integer> hits = model.hits().stream().map(hit -> hit.track()).toList();
-        Map<Long, Double> withCatalogue = dayBefore.knownKeys(Stream.concat(
-                        hits.stream(),
-                        IntStream.range(hits.size(), RELEASES).mapToObj(other -> Integer.MAX_VALUE - other))
-                .toList());
-        Forecast second = Forecast.of(simulation, trial(secondDay), known);
+        Map<Long, Double> withCatalogue = dayBefore.knownKeys(newTracks);
+        Map<Long, Double> onlyHitsAreNew = dayBefore.knownKeys(newTracks.subList(0, model.hits().size()));
+        Forecast second = Forecast.of(simulation, secondDay, known);
         BaselineSearch search = new BaselineSearch(simulation, seed);
-        BaselineSearch.Best tuned = search.sqlpTuned(false);
+        BaselineSearch.Best tuned = search.sqlpTuned();
         return describe(second, figures)
                 .put("tuned_baseline_useful_share", tuned.usefulShare())
                 .put("times_tuned_baseline", second.usefulShare() / tuned.usefulShare())
@@ -86,39 +87,27 @@ final class DayComparison {
                 .put("events", simulation.raw()[MINUTES - 1])
                 .put("minutes_to_list_hits", minutesToListHits(secondDay, known))
                 .put("known_keys", known.size())
-                .put("without_known_keys", describe(forecast(secondDay), new Figures()))
-                .put(
-                        "with_catalogue",
-                        describe(Forecast.of(simulation, trial(secondDay), withCatalogue), new Figures())
-                                .put("minutes_to_list_hits", minutesToListHits(secondDay, withCatalogue))
-                                .put(
-                                        "minutes_if_only_hits_are_new",
-                                        minutesToListHits(secondDay, dayBefore.knownKeys(hits))))
-                .put(
-                        "first_day",
-                        describe(forecast(FIRST_DAY), new Figures())
-                                .put("minutes_to_list_hits", minutesToListHits(FIRST_DAY, Map.of())))
-                .put("lookups_listed", describe(forecast(listed), new Figures()))
-                .put("caps_for_counts", describe(forecast(forCounts), new Figures()))
+                .put("first_day", describe(firstDay, Map.of()))
+                .put("without_known_keys", describe(secondDay, Map.of()))
+                .put("with_catalogue", describe(secondDay, withCatalogue)
+                        .put("minutes_if_only_hits_are_new", minutesToListHits(secondDay, onlyHitsAreNew)))
+                .put("preferred_keys", describe(preferring, withCatalogue))
+                .put("lookups_listed", describe(listed, Map.of()))
                 .put(
                         "baselines",
                         new Figures()
-                                .put(
-                                        "fresh_noise",
-                                        search.single(BaselineNoise.FRESH).figures())
-                                .put(
-                                        "plain_tree",
-                                        search.single(BaselineNoise.PLAIN_TREE).figures())
-                                .put(
-                                        "sqlp_as_published",
-                                        search.sqlpAsPublished().figures())
+                                .put("fresh_noise", search.single(BaselineNoise.FRESH).figures())
+                                .put("plain_tree", search.single(BaselineNoise.PLAIN_TREE).figures())
+                                .put("sqlp_as_published", search.sqlpAsPublished().figures())
                                 .put("sqlp_tuned", tuned.figures())
-                                .put(
-                                        "one_honaker_tree",
-                                        search.single(BaselineNoise.HONAKER).figures())
-                                .put(
-                                        "sqlp_tuned_and_rescaled",
-                                        search.sqlpTuned(true).figures()));
+                                .put("one_honaker_tree", search.single(BaselineNoise.HONAKER).figures())
+                                .put("sqlp_with_estimates", search.sqlpWithEstimates(Map.of()).figures())
+                                .put("sqlp_with_estimates_and_known_keys", search.sqlpWithEstimates(known).figures()));
+    }
+
+    private Figures describe(Trial trial, Map<Long, Double> known) {
+        return describe(Forecast.of(simulation, trial, known), new Figures())
+                .put("minutes_to_list_hits", minutesToListHits(trial, known));
     }
 
     static Figures describe(Forecast forecast, Figures figures) {
@@ -136,20 +125,12 @@ final class DayComparison {
                                 .toList());
     }
 
-    private Trial trial(Parameters parameters) {
-        return Objects.requireNonNull(trials.get(parameters));
-    }
-
-    private Forecast forecast(Parameters parameters) {
-        return Forecast.of(simulation, trial(parameters));
-    }
-
     /** The useful share if every key counts as readable, listed or not. */
     private double withLookups() {
         record Score(Releases releases, UsefulShare share) {}
         return simulation
                 .forEachKey(
-                        () -> new Score(new Releases(simulation, trial(secondDay)), new UsefulShare()),
+                        () -> new Score(new Releases(simulation, secondDay), new UsefulShare()),
                         (score, key) -> {
                             if (key.total() >= LEAST_LOOKED_UP) {
                                 score.releases.publish(key);
@@ -164,13 +145,13 @@ final class DayComparison {
     }
 
     /** For each hit, largest first: from its first play in the largest region to its listing there, or -1 for never. */
-    private List<Integer> minutesToListHits(Parameters parameters, Map<Long, Double> knownKeys) {
+    private List<Integer> minutesToListHits(Trial trial, Map<Long, Double> knownKeys) {
         List<Long> keys = model.hits().stream()
                 .map(hit -> GeneratedPopulation.key(hit.track(), 0))
                 .toList();
         int[] waits = new int[keys.size()];
         Arrays.fill(waits, -1);
-        simulation.forEachKey(() -> new Releases(simulation, trial(parameters)).knowing(knownKeys), (releases, key) -> {
+        simulation.forEachKey(() -> new Releases(simulation, trial).knowing(knownKeys), (releases, key) -> {
             int hit = keys.indexOf(key.key());
             int listed = hit < 0 ? MINUTES : releases.publish(key);
             if (listed < MINUTES) {

@@ -65,7 +65,7 @@ public final class SqlpComparison {
     public static Figures errors(Simulation simulation, Baseline baseline, long seed) {
         return errors(simulation, new Figures(), () -> {
             BaselineDay day = new BaselineDay(simulation, seed);
-            return key -> day.report(baseline, key) < MINUTES ? day.reported()[LAST] : Double.NaN;
+            return key -> day.report(baseline, key, null) < MINUTES ? day.reported()[LAST] : Double.NaN;
         });
     }
 

@@ -41,6 +41,11 @@ public record GeneratedPopulation(Model model) implements Population {
     }
 
     @Override
+    public List<String> valuesOf(long key) {
+        return List.of(Integer.toString(trackOf(key)), Integer.toString(regionOf(key)));
+    }
+
+    @Override
     public Optional<Population> byRollup(Parameters parameters, int keyIndex) {
         KeySpec rollup = parameters.keys().get(keyIndex);
         return Set.of("track", "region", "type").containsAll(rollup.fields())

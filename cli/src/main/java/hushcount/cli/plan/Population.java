@@ -16,6 +16,11 @@ public interface Population {
     /** The group, from 0, of a key. */
     int groupOf(long key);
 
+    /** A key's field values, or any that tell it from the others. */
+    default List<String> valuesOf(long key) {
+        return List.of(Long.toString(key));
+    }
+
     /** Which keys its diaries follow: 0 for the main key, or a rollup's index. */
     default int keyIndex() {
         return 0;

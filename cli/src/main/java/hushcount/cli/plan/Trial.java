@@ -68,7 +68,7 @@ public final class Trial implements Bounding {
 
     /** What the product calls a key that is followed. */
     public byte[] nameOf(long key) {
-        return KeyCodec.encode(keyIndex(), List.of(Long.toString(key)));
+        return KeyCodec.encode(keyIndex(), population.valuesOf(key));
     }
 
     boolean prefers(long key) {
