@@ -1,14 +1,13 @@
 package hushcount.bench.accuracy;
 
-import org.jspecify.annotations.Nullable;
-import hushcount.privacy.KnownKeys;
-
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.cli.plan.KeyDay;
 import hushcount.privacy.Accountant;
+import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Normal;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One setting of a baseline. Each gets the benefit of the doubt: the exact privacy curve, a threshold that covers only
@@ -102,7 +101,13 @@ public final class Baseline {
      * @param known the threshold of its noisy count as a known key, in standard deviations; null if it is none
      * @param bounding the index of {@link #cap} in the simulation
      */
-    public int report(KeyDay key, int bounding, @Nullable Double known, double[] countNoise, double[] selectionNoise, long[] reported) {
+    public int report(
+            KeyDay key,
+            int bounding,
+            @Nullable Double known,
+            double[] countNoise,
+            double[] selectionNoise,
+            long[] reported) {
         boolean twoTrees = selectionScale > 0;
         long[] selected = twoTrees ? key.listeners(bounding) : key.counted(bounding);
         double[] noiseOnSelected = twoTrees ? selectionNoise : countNoise;
@@ -113,7 +118,8 @@ public final class Baseline {
             first++;
         }
         for (int test = KnownKeys.nextTest(0); known != null && test < first; test = KnownKeys.nextTest(test + 1)) {
-            if (key.counted(bounding)[test] + countScale * countNoise[test] >= known * countScale * noise.stddev(test)) {
+            if (key.counted(bounding)[test] + countScale * countNoise[test]
+                    >= known * countScale * noise.stddev(test)) {
                 first = test;
             }
         }

@@ -1,7 +1,5 @@
 package hushcount.bench.accuracy;
 
-import org.jspecify.annotations.Nullable;
-
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.cli.plan.KeyDay;
@@ -10,6 +8,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What baselines report of one key after another. All share one draw of each kind of noise. One per thread. */
 final class BaselineDay {

@@ -1,12 +1,11 @@
 package hushcount.bench.accuracy;
 
-import hushcount.privacy.Estimator;
-
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.bench.Figures;
 import hushcount.cli.plan.Simulation;
 import hushcount.cli.plan.UsefulShare;
+import hushcount.privacy.Estimator;
 import hushcount.privacy.Parameters;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -64,7 +63,8 @@ final class BaselineSearch {
                 WITH_PER_KEY.stream()
                         .map(cap -> Baseline.single(noise, cap, EPSILON, DELTA))
                         .toList(),
-                false, Map.of());
+                false,
+                Map.of());
     }
 
     Best sqlpAsPublished() {
@@ -72,7 +72,8 @@ final class BaselineSearch {
                 AS_PUBLISHED.stream()
                         .map(cap -> Baseline.sqlpAsPublished(cap.events(), EPSILON, DELTA))
                         .toList(),
-                false, Map.of());
+                false,
+                Map.of());
     }
 
     Best sqlpTuned() {
@@ -94,7 +95,9 @@ final class BaselineSearch {
     }
 
     private Best best(List<Baseline> settings, boolean estimates, Map<Long, Double> knownKeys) {
-        long[][] raw = IntStream.range(0, simulation.groups()).mapToObj(simulation::raw).toArray(long[][]::new);
+        long[][] raw = IntStream.range(0, simulation.groups())
+                .mapToObj(simulation::raw)
+                .toArray(long[][]::new);
         Map<EventCap, long[][]> counted =
                 WITH_PER_KEY.stream().filter(_ -> estimates).collect(Collectors.toMap(cap -> cap, this::counted));
         record Scores(BaselineDay day, List<UsefulShare> shares) {}

@@ -51,7 +51,9 @@ record DayBefore(Trial trial, Map<Long, Long> listed, Parameters next) {
 
     /** The next day if it has these parameters, which prefer known keys. */
     Calibration preferring(Parameters day, List<Integer> releases) {
-        return Calibration.of(day).preferring(readFor(day).preferred(releases.stream().map(String::valueOf).toList()));
+        return Calibration.of(day)
+                .preferring(readFor(day)
+                        .preferred(releases.stream().map(String::valueOf).toList()));
     }
 
     private KnownKeys readFor(Parameters day) {

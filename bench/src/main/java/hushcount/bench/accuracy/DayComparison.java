@@ -1,7 +1,5 @@
 package hushcount.bench.accuracy;
 
-import hushcount.generator.Hit;
-
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.bench.Figures;
@@ -13,18 +11,14 @@ import hushcount.cli.plan.Releases;
 import hushcount.cli.plan.Simulation;
 import hushcount.cli.plan.Trial;
 import hushcount.cli.plan.UsefulShare;
+import hushcount.generator.Hit;
 import hushcount.generator.Model;
 import hushcount.generator.Shape;
-import hushcount.privacy.Caps;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.Repeats;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The product and the baselines on one generated day, which for the product is a cluster's first day, and its second. */
@@ -52,7 +46,8 @@ final class DayComparison {
         this.seed = seed;
         model = new Model(shape, seed).onDay(1);
         dayBefore = DayBefore.simulate(model.onDay(0), defaults, ~seed);
-        newTracks = Stream.concat(model.hits().stream().map(Hit::track), Stream.iterate(Integer.MAX_VALUE, other -> other - 1))
+        newTracks = Stream.concat(
+                        model.hits().stream().map(Hit::track), Stream.iterate(Integer.MAX_VALUE, other -> other - 1))
                 .limit(RELEASES)
                 .toList();
         Population population = new GeneratedPopulation(model);
@@ -60,15 +55,20 @@ final class DayComparison {
         firstDay = new Trial(defaults, population, seed);
         secondDay = new Trial(next, population, seed);
         listed = new Trial(
-                new Parameters(next.epsilon(), next.delta(), Lookups.LISTED, next.caps(), next.keys(), next.estimation()),
+                new Parameters(
+                        next.epsilon(), next.delta(), Lookups.LISTED, next.caps(), next.keys(), next.estimation()),
                 population,
                 seed);
-        Parameters withSwitch = Forecast.dayAfter(model.onDay(0), EVENTS_FOR_CAPS, defaults.withCaps(defaults.caps().preferringKnownKeys()));
+        Parameters withSwitch = Forecast.dayAfter(
+                model.onDay(0),
+                EVENTS_FOR_CAPS,
+                defaults.withCaps(defaults.caps().preferringKnownKeys()));
         preferring = new Trial(dayBefore.preferring(withSwitch, newTracks), population, seed);
         simulation = new Simulation(
                 population,
                 1,
-                Stream.<Bounding>concat(Stream.of(firstDay, secondDay, listed, preferring), BaselineSearch.CAPS.stream())
+                Stream.<Bounding>concat(
+                                Stream.of(firstDay, secondDay, listed, preferring), BaselineSearch.CAPS.stream())
                         .toList());
     }
 
@@ -76,7 +76,8 @@ final class DayComparison {
     Figures addTo(Figures figures) {
         Map<Long, Double> known = dayBefore.knownKeys(List.of());
         Map<Long, Double> withCatalogue = dayBefore.knownKeys(newTracks);
-        Map<Long, Double> onlyHitsAreNew = dayBefore.knownKeys(newTracks.subList(0, model.hits().size()));
+        Map<Long, Double> onlyHitsAreNew =
+                dayBefore.knownKeys(newTracks.subList(0, model.hits().size()));
         Forecast second = Forecast.of(simulation, secondDay, known);
         BaselineSearch search = new BaselineSearch(simulation, seed);
         BaselineSearch.Best tuned = search.sqlpTuned();
@@ -89,20 +90,34 @@ final class DayComparison {
                 .put("known_keys", known.size())
                 .put("first_day", describe(firstDay, Map.of()))
                 .put("without_known_keys", describe(secondDay, Map.of()))
-                .put("with_catalogue", describe(secondDay, withCatalogue)
-                        .put("minutes_if_only_hits_are_new", minutesToListHits(secondDay, onlyHitsAreNew)))
+                .put(
+                        "with_catalogue",
+                        describe(secondDay, withCatalogue)
+                                .put("minutes_if_only_hits_are_new", minutesToListHits(secondDay, onlyHitsAreNew)))
                 .put("preferred_keys", describe(preferring, withCatalogue))
                 .put("lookups_listed", describe(listed, Map.of()))
                 .put(
                         "baselines",
                         new Figures()
-                                .put("fresh_noise", search.single(BaselineNoise.FRESH).figures())
-                                .put("plain_tree", search.single(BaselineNoise.PLAIN_TREE).figures())
-                                .put("sqlp_as_published", search.sqlpAsPublished().figures())
+                                .put(
+                                        "fresh_noise",
+                                        search.single(BaselineNoise.FRESH).figures())
+                                .put(
+                                        "plain_tree",
+                                        search.single(BaselineNoise.PLAIN_TREE).figures())
+                                .put(
+                                        "sqlp_as_published",
+                                        search.sqlpAsPublished().figures())
                                 .put("sqlp_tuned", tuned.figures())
-                                .put("one_honaker_tree", search.single(BaselineNoise.HONAKER).figures())
-                                .put("sqlp_with_estimates", search.sqlpWithEstimates(Map.of()).figures())
-                                .put("sqlp_with_estimates_and_known_keys", search.sqlpWithEstimates(known).figures()));
+                                .put(
+                                        "one_honaker_tree",
+                                        search.single(BaselineNoise.HONAKER).figures())
+                                .put(
+                                        "sqlp_with_estimates",
+                                        search.sqlpWithEstimates(Map.of()).figures())
+                                .put(
+                                        "sqlp_with_estimates_and_known_keys",
+                                        search.sqlpWithEstimates(known).figures()));
     }
 
     private Figures describe(Trial trial, Map<Long, Double> known) {
@@ -129,14 +144,12 @@ final class DayComparison {
     private double withLookups() {
         record Score(Releases releases, UsefulShare share) {}
         return simulation
-                .forEachKey(
-                        () -> new Score(new Releases(simulation, secondDay), new UsefulShare()),
-                        (score, key) -> {
-                            if (key.total() >= LEAST_LOOKED_UP) {
-                                score.releases.publish(key);
-                                score.share.add(key, 0, score.releases.estimates(key, 0));
-                            }
-                        })
+                .forEachKey(() -> new Score(new Releases(simulation, secondDay), new UsefulShare()), (score, key) -> {
+                    if (key.total() >= LEAST_LOOKED_UP) {
+                        score.releases.publish(key);
+                        score.share.add(key, 0, score.releases.estimates(key, 0));
+                    }
+                })
                 .stream()
                 .map(Score::share)
                 .reduce(UsefulShare::merge)
