@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
     private static final int COPIES = 3;
     private static final int KEYS_PER_LISTENER = 8;
-    private static final int MEMORY_PER_KEY = 33;
+    private static final int MEMORY_PER_KEY = 27;
     private static final int DISK_PER_KEY_AND_DAY = 32;
     /** The open day's history of counts, and rows on their way. */
     private static final int DISK_PER_COUNTED_EVENT = 6;

@@ -161,6 +161,10 @@ final class NodeReports {
 
     /** Whether the shard's copies that are up all lack the same closed days. */
     boolean lacksDaysEverywhere(Topology topology, int shard) {
+        // After a rollback, nodes report for a moment the shards that were added since.
+        if (shard >= topology.counters().size()) {
+            return false;
+        }
         List<Long> lacks = topology.counters().get(shard).holders().stream()
                 .flatMap(node -> counter(node, shard).stream())
                 .map(CounterCopy::lackedDays)

@@ -17,6 +17,7 @@ import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Schedule;
+import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.time.Duration;
@@ -247,6 +248,16 @@ class CalendarTest {
                 .hasSizeGreaterThanOrEqualTo(995);
         cluster.report((_, shard) -> claims(shard < 48 && shard != 9 ? 1 : 0, shard, 0));
         assertThat(withheld().shards()).containsExactly("counter 9");
+    }
+
+    @Test
+    void reportsOfShardsThatARollbackHasForgottenAreIgnored() {
+        Topology before = cluster.state.topology();
+        grow(15);
+        cluster.lacking.add(59);
+        cluster.report((_, _) -> List.of());
+        String holder = cluster.state.topology().counters().get(59).members().getFirst();
+        assertThat(cluster.nodeReports.caughtUp(before, 59, holder)).isFalse();
     }
 
     @Test

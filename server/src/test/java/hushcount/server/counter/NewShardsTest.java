@@ -100,6 +100,18 @@ class NewShardsTest {
         expectBothDays();
     }
 
+    @Test
+    void shardsThatARolledBackControllerHasForgottenAreDeleted() throws IOException {
+        cluster.awaitWhole();
+        Path forgotten = Files.createDirectories(cluster.directory("n1").resolve(Integer.toString(SHARDS)));
+        cluster.divide(DAY + 1, SHARDS);
+        cluster.playThrough(LAST);
+        cluster.playThrough(MORNING);
+        cluster.awaitWhole();
+        await("the folder to go", () -> !Files.exists(forgotten));
+        expectBothDays();
+    }
+
     private void expectBothDays() {
         new Expect(cluster, DAY).everySeries();
         new Expect(cluster, DAY + 1).everySeries();
