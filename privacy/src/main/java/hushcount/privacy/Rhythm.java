@@ -22,11 +22,8 @@ record Rhythm(Belief earlyShare, double halfwayNoise, double laterExcess) {
     /** Plays come about this many at a time, so by chance alone a key's halves differ more than single events would. */
     private static final double RUN = 2;
 
-    /** With less than this in the earlier half, as on a day that began late, a key's lean cannot be told from the group's. */
+    /** With less than this in either half, a key's lean cannot be told. If that is the later half, counts have frozen and are flagged. */
     private static final double LEAST_SHARE = 0.05;
-
-    /** Keeps the later half's share, by which an early key is measured, above 0. */
-    private static final double MOST_SHARE = 0.999;
 
     /**
      * What a key's values say about when it was played.
@@ -45,8 +42,8 @@ record Rhythm(Belief earlyShare, double halfwayNoise, double laterExcess) {
         if (halfway == null) {
             return Timing.MAYBE_LATE;
         }
-        double share = Math.min(earlyShare.mean(), MOST_SHARE);
-        if (counted <= 0 || share < LEAST_SHARE) {
+        double share = Math.clamp(earlyShare.mean(), LEAST_SHARE, 1 - LEAST_SHARE);
+        if (counted <= 0 || share != earlyShare.mean()) {
             return Timing.USUAL;
         }
         double expected = share * counted;

@@ -171,12 +171,6 @@ class EstimatorTest {
         }
     }
 
-    @Test
-    void aLateKeyIsNoticedWhereNearlyAllEventsWereCountedEarly() {
-        assertThat(new Rhythm(new Belief(0.97, 1e-6), 100, 20).of(0L, 1000).excess())
-                .isCloseTo(20, within(0.1));
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {92, 200, 3240})
     void aKeyOfTheLaterHalfIsScaledUpByThatHalfsRatio(int events) {
