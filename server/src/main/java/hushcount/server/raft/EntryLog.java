@@ -91,6 +91,12 @@ final class EntryLog extends RaftLogBase {
         return positionOf(index.last());
     }
 
+    @Nullable
+    TermIndex lastEvenIfClosed() {
+        Slot last = index.last();
+        return last == null ? null : last.header.getTermIndex();
+    }
+
     @Override
     public LogEntryHeader[] getEntries(long from, long to) {
         return index.between(from, to).stream().map(slot -> slot.header).toArray(LogEntryHeader[]::new);

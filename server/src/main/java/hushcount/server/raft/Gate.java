@@ -105,15 +105,15 @@ final class Gate {
         return known != null && (preVote || term > known.term()) && (open || last.compareTo(known.last()) >= 0);
     }
 
-    /** Closes for a restart within this process, which remembers how far it was if it can, and so needs no peer. */
-    void close(Optional<ReplicaStanding> reached) {
+    /** Closes for a restart within this process, which remembers how far it was, and so needs no peer. */
+    void close(ReplicaStanding reached) {
         open = false;
         Floor known = floor;
-        floor = known == null || reached.isEmpty()
+        floor = known == null
                 ? null
                 : new Floor(
-                        reached.get().term(),
-                        Collections.max(List.of(known.last(), reached.get().last())));
+                        reached.term(),
+                        Collections.max(List.of(known.last(), reached.last())));
     }
 
     /** The operator has decided that this replica's log is the group's. */

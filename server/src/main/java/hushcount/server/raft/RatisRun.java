@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import java.util.function.Supplier;
 import hushcount.env.Environment;
 import hushcount.env.Signal;
 import java.io.Closeable;
@@ -170,12 +171,16 @@ final class RatisRun implements MachineDriver.Run {
 
     /** Throws {@link IllegalStateException} if Ratis has closed the log. */
     ReplicaStanding standing() {
+        return standing(log::getLastEntryTermIndex);
+    }
+
+    private ReplicaStanding standing(Supplier<@Nullable TermIndex> lastEntry) {
         // The term comes first: entries that arrive from an earlier term after it is read are not acknowledged.
         long term = term();
         boolean leader = division.getInfo().isLeader() && term() == term;
         return new ReplicaStanding(
                 Math.max(term, parts.gate().floorTerm()),
-                orSnapshot(division.getRaftLog().getLastEntryTermIndex()),
+                orSnapshot(lastEntry.get()),
                 members(),
                 leader,
                 parts.gate().state(),
@@ -277,12 +282,12 @@ final class RatisRun implements MachineDriver.Run {
         }
     }
 
-    /** Returns how far the replica had come, if that can still be read. */
-    Optional<ReplicaStanding> stop() throws InterruptedException {
+    /** Returns how far the replica had come, even if Ratis has closed it. Forgetting that would make it wait for a dead peer. */
+    ReplicaStanding stop() throws InterruptedException {
         driver.halt();
         loader.pause();
         proposals.failAll();
-        Optional<ReplicaStanding> reached = readableStanding();
+        ReplicaStanding reached = standing(log::lastEvenIfClosed);
         // The next run mends these files, so this one's writer must end even if Ratis does not.
         try (Closeable _ = log::releaseFiles) {
             // Ratis's close waits for all committed entries to be applied, and for good if the log fails meanwhile.

@@ -52,6 +52,20 @@ class ShrinkTest extends RaftContract {
         }
     }
 
+    /** Ratis closes a replica that hears no leader while its log leaves it out, as can happen on its way back in. */
+    @Test
+    void aReplicaThatIsClosedAsRemovedRemembersHowFarItWas() throws InterruptedException {
+        try (var group = new TestGroup(rig, "a", "b").startAll()) {
+            group.assertNothingLost();
+            String leader = group.leader();
+            String removed = group.others(leader).getFirst();
+            group.changeMembers(leader);
+            group.stop(leader);
+            group.assertNoLeader();
+            group.awaitOpen(removed);
+        }
+    }
+
     @Test
     void threeOfFiveOutliveARestart() {
         try (var group = new TestGroup(rig, "a", "b", "c", "d", "e").startAll()) {

@@ -379,7 +379,7 @@ final class ModelReplica implements Replica {
             run = null;
             stopping.stop();
             loader().pause();
-            gate.close(Optional.of(standing(stopping)));
+            gate.close(standing(stopping));
             stopping.log.sync().exceptionally(_ -> null).join();
             snapshots.awaitIdle();
         }
