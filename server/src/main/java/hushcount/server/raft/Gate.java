@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import java.util.concurrent.atomic.AtomicLong;
 import hushcount.env.Clock;
 import hushcount.server.raft.FloorRule.Floor;
 import java.io.IOException;
@@ -53,6 +54,7 @@ final class Gate {
     private final Survey others;
     private final ReplicaFiles files;
     private volatile @Nullable Floor floor;
+    private final AtomicLong fence = new AtomicLong();
     private volatile boolean open;
     private volatile String reason = "";
     private volatile Deaths declared = new Deaths(Set.of(), 0);
@@ -85,7 +87,15 @@ final class Gate {
 
     long floorTerm() {
         Floor known = floor;
-        return known == null ? 0 : known.term();
+        return Math.max(fence.get(), known == null ? 0 : known.term());
+    }
+
+    /**
+     * Shuts out earlier terms, for a replica whose own term cannot be raised. It need not be saved: after a restart, the
+     * gate hears from one that was fenced with it, or from the one that asked.
+     */
+    void fence(long term) {
+        fence.accumulateAndGet(term, Math::max);
     }
 
     /**
@@ -97,12 +107,12 @@ final class Gate {
         if (known == null) {
             throw new IOException("the restart gate admits no leader yet");
         }
-        return term < known.term() ? OptionalLong.of(known.term()) : OptionalLong.empty();
+        return term < floorTerm() ? OptionalLong.of(floorTerm()) : OptionalLong.empty();
     }
 
     boolean admitsCandidate(boolean preVote, long term, TermIndex last) {
         Floor known = floor;
-        return known != null && (preVote || term > known.term()) && (open || last.compareTo(known.last()) >= 0);
+        return known != null && (preVote || term > floorTerm()) && (open || last.compareTo(known.last()) >= 0);
     }
 
     /** Closes for a restart within this process, which remembers how far it was, and so needs no peer. */

@@ -154,6 +154,7 @@ final class Inbox {
         long last = (request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1) + request.getEntriesCount();
         boolean holds = health.isUp()
                 && division.getInfo().getCurrentTerm() == request.getLeaderTerm()
+                && parts.gate().floorTerm() <= request.getLeaderTerm()
                 && division.getRaftLog().getFlushIndex() >= last;
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && !holds) {
             throw new IllegalStateException("the entries cannot be acknowledged now");

@@ -202,6 +202,10 @@ final class RatisRun implements MachineDriver.Run {
             Terms.raise(division, link, leastTerm);
             parts.files().log().syncNames();
         }
+        // Ratis moves no replica that its own log leaves out, although the others' logs may have taken it back.
+        if (leastTerm > term()) {
+            parts.gate().fence(leastTerm);
+        }
         return standing();
     }
 

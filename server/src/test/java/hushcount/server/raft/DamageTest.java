@@ -139,6 +139,21 @@ class DamageTest {
         }
     }
 
+    /** The others' logs may have taken it back, and then their gates need its answer from a later term. */
+    @Test
+    void aReplicaThatItsOwnLogLeavesOutCanStillBeFenced() {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b").startAll()) {
+            group.assertNothingLost();
+            String leader = group.leader();
+            String removed = group.others(leader).getFirst();
+            group.changeMembers(leader);
+            group.stopAll();
+            group.start(removed);
+            var link = new GroupLink(group.network.join("asker"), group.id, TestGroup.TUNING);
+            group.await("an answer from that term", () -> link.standing(removed, 100).join().filter(answer -> answer.term() == 100).isPresent());
+        }
+    }
+
     @Test
     void candidatesThatCouldNotWriteTheirVotesStandAgain() throws Exception {
         try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
