@@ -168,6 +168,8 @@ public enum Fault {
         @Override
         void strike(Stage stage) throws InterruptedException {
             World world = stage.world();
+            // The status may still show a node as it was before a restart, and one that is gated needs both its peers.
+            world.sleep(Duration.ofSeconds(4));
             stage.cluster().settle();
             List<SimulatedNode> nodes = stage.shuffled();
             world.note("  on " + Cluster.ids(nodes.subList(0, 2)));
