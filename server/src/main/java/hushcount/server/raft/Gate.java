@@ -1,6 +1,5 @@
 package hushcount.server.raft;
 
-import java.util.concurrent.atomic.AtomicLong;
 import hushcount.env.Clock;
 import hushcount.server.raft.FloorRule.Floor;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -121,9 +121,7 @@ final class Gate {
         Floor known = floor;
         floor = known == null
                 ? null
-                : new Floor(
-                        reached.term(),
-                        Collections.max(List.of(known.last(), reached.last())));
+                : new Floor(reached.term(), Collections.max(List.of(known.last(), reached.last())));
     }
 
     /** The operator has decided that this replica's log is the group's. */

@@ -32,18 +32,30 @@ final class Loader {
     private final EntryLog log;
     private final Health health;
     private final Signal progress;
+    private final boolean preferredLeader;
 
     private @Nullable Thread thread;
     private volatile Goal goal = Goal.NONE;
     private volatile boolean filesChecked;
 
-    /** @param progress is raised when an entry is passed, or the gate opens */
-    Loader(ReplicaParts parts, MachineDriver driver, EntryLog log, Health health, Signal progress) {
+    /**
+     * @param progress is raised when an entry is passed, or the gate opens
+     * @param preferredLeader it loads before the node's other replicas. When all nodes start at once, each shard so gets
+     *     one deciding copy first.
+     */
+    Loader(
+            ReplicaParts parts,
+            MachineDriver driver,
+            EntryLog log,
+            Health health,
+            Signal progress,
+            boolean preferredLeader) {
         this.parts = parts;
         this.driver = driver;
         this.log = log;
         this.health = health;
         this.progress = progress;
+        this.preferredLeader = preferredLeader;
     }
 
     /** Whether it holds no state, and has found its files sound. */
@@ -96,6 +108,7 @@ final class Loader {
     }
 
     private void restoreAndReplay() throws IOException, InterruptedException {
+        (preferredLeader ? Urgency.VERDICT : Urgency.BULK).adopt();
         restoreInTurn();
         while (goesOn()) {
             if (!driver.replayNext()) {
@@ -113,7 +126,9 @@ final class Loader {
         Semaphore turns = parts.restoreTurns();
         int needed = parts.snapshotter().describe().bytes() > LARGE_SNAPSHOT_BYTES ? 1 : 0;
         while (goesOn()) {
-            if (turns.tryAcquire(needed, heartbeat().toNanos(), TimeUnit.NANOSECONDS)) {
+            if (preferredLeader || needed == 0
+                    ? turns.tryAcquire(needed, heartbeat().toNanos(), TimeUnit.NANOSECONDS)
+                    : takeTurnIfNobodyWaits(turns)) {
                 try {
                     driver.restore();
                     return;
@@ -122,6 +137,11 @@ final class Loader {
                 }
             }
         }
+    }
+
+    private boolean takeTurnIfNobodyWaits(Semaphore turns) throws InterruptedException {
+        Thread.sleep(heartbeat());
+        return !turns.hasQueuedThreads() && turns.tryAcquire();
     }
 
     /** A leader that decides cannot hand over before it has applied its whole log, so little of that may be left. */

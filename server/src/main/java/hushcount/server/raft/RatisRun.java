@@ -1,6 +1,5 @@
 package hushcount.server.raft;
 
-import java.util.function.Supplier;
 import hushcount.env.Environment;
 import hushcount.env.Signal;
 import java.io.Closeable;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftGroup;
@@ -72,7 +72,7 @@ final class RatisRun implements MachineDriver.Run {
             throw e;
         }
         this.inbox = new Inbox(division, parts, health, () -> standing().last());
-        this.loader = new Loader(parts, driver, log, health, loaderMayGoOn);
+        this.loader = new Loader(parts, driver, log, health, loaderMayGoOn, firstMembers.indexOf(link.self()) == 0);
         this.barriers = new ReadBarriers(this, link, parts.pool());
     }
 

@@ -150,7 +150,12 @@ class DamageTest {
             group.stopAll();
             group.start(removed);
             var link = new GroupLink(group.network.join("asker"), group.id, TestGroup.TUNING);
-            group.await("an answer from that term", () -> link.standing(removed, 100).join().filter(answer -> answer.term() == 100).isPresent());
+            group.await(
+                    "an answer from that term",
+                    () -> link.standing(removed, 100)
+                            .join()
+                            .filter(answer -> answer.term() == 100)
+                            .isPresent());
         }
     }
 
