@@ -126,7 +126,7 @@ final class Loader {
         Semaphore turns = parts.restoreTurns();
         int needed = parts.snapshotter().describe().bytes() > LARGE_SNAPSHOT_BYTES ? 1 : 0;
         while (goesOn()) {
-            if (preferredLeader || needed == 0
+            if ((preferredLeader || needed == 0)
                     ? turns.tryAcquire(needed, heartbeat().toNanos(), TimeUnit.NANOSECONDS)
                     : takeTurnIfNobodyWaits(turns)) {
                 try {
