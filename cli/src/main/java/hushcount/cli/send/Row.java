@@ -5,14 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hushcount.formats.input.ParsedEvent;
 import hushcount.wire.EventRules;
 import hushcount.wire.Verdict;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One record of an input, valid or not. A source fills the same row again and again. */
+/** One record of an input, valid or not. A source may fill the same row again and again. */
 public final class Row {
     public static final int EVENT_ID = 0;
     public static final int USER = 1;
     public static final int FIRST_FIELD = 2;
+
+    private static final byte[] NOTHING = {};
 
     private final byte[][] arrays;
     private final int[] offsets;
@@ -21,10 +24,11 @@ public final class Row {
     private long line;
     private long timeMillis;
     private @Nullable String problem;
-    private Supplier<byte[]> raw = () -> new byte[0];
+    private Supplier<byte[]> raw = () -> NOTHING;
 
     public Row(int fields) {
-        arrays = new byte[FIRST_FIELD + fields][0];
+        arrays = new byte[FIRST_FIELD + fields][];
+        Arrays.fill(arrays, NOTHING);
         offsets = new int[arrays.length];
         lengths = new int[arrays.length];
     }
@@ -58,6 +62,14 @@ public final class Row {
         arrays[column] = bytes;
         offsets[column] = offset;
         lengths[column] = length;
+    }
+
+    /** Lets go of the arrays that the columns were set from. */
+    void copyColumns() {
+        for (int column = 0; problem == null && column < arrays.length; column++) {
+            arrays[column] = Arrays.copyOfRange(arrays[column], offsets[column], offsets[column] + lengths[column]);
+            offsets[column] = 0;
+        }
     }
 
     public void refuse(String reason) {

@@ -120,8 +120,13 @@ public final class SendCommand implements Callable<Integer> {
             List<String> fields = client.fields();
             String group = options.group != null ? options.group : kafka.property("group.id", defaultGroup());
             System.err.println("Reading " + options.topic() + " in the consumer group " + group + ".");
-            TopicRecords records = new TopicRecords(
-                    registry(options, kafka), options.idsFromOffsets, layoutOptions, fields, refusals.needsRecords());
+            TopicRecords records = new TopicRecords(new RecordReader.Rules(
+                    layoutOptions.layout(fields, !options.idsFromOffsets),
+                    fields.size(),
+                    registry(options, kafka),
+                    options.idsFromOffsets,
+                    layoutOptions.idsFromContent,
+                    refusals.needsRecords()));
             TopicSource source = new TopicSource(kafka, group, options, records, refusals, dryRun);
             try (Closeable _ = options.metrics == null ? null : TopicMetrics.serve(options.metrics, totals, source)) {
                 return send(source, client, fields, refusals);
