@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 /** Each local run crosses midnight, and ends with every disk rolled back. Violations are printed to standard error. */
+@Lengthy
 class FaultsIT {
     static final Path ROOT = Path.of(System.getProperty("hushcount.root"));
 
@@ -22,14 +23,12 @@ class FaultsIT {
     }
 
     @Test
-    @Lengthy
     void theyHoldWithRealNoiseThroughASpikeAndACrashDuringAMove() {
         assertThat(check("--mode=NOISY", "--faults=SPIKE,CRASH_DURING_MOVE,KILL_CONTROLLER"))
                 .isZero();
     }
 
     @Test
-    @Lengthy
     void theyHoldThroughPowerLossAndAHungDisk() {
         Prerequisite.require(Volume.isAvailable(), "the right to mount a file");
 
@@ -38,7 +37,6 @@ class FaultsIT {
     }
 
     @Test
-    @Lengthy
     void theyHoldAcrossCutSlowAndLossyLinks(@TempDir Path work) throws IOException, InterruptedException {
         Prerequisite.require(
                 new ProcessBuilder("sh", "-c", "unshare --net sh -c 'nft list tables && tc qdisc' >/dev/null 2>&1")

@@ -2,6 +2,7 @@ package hushcount.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.Lengthy;
 import hushcount.server.identity.Role;
 import hushcount.server.peer.PeerMethod;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Six real nodes in two cells, so that events, rows, reports, views and reads all take two hops. */
+@Lengthy
 class CellsIT {
     private static final Instant START = Instant.parse("2026-03-05T12:00:00Z");
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One of three nodes is dead, and others restart. */
+@Lengthy
 class DeadPeerIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path work;
@@ -47,7 +48,6 @@ class DeadPeerIT {
     }
 
     @Test
-    @Lengthy
     void aLongSilenceLetsBothOthersCrashAndTheReturnLetsAnotherDie() throws IOException {
         drill.node("n3").kill();
         drill.awaitStatus("every group to shrink", DeadPeerIT::hasShrunkEveryGroup);
@@ -66,7 +66,6 @@ class DeadPeerIT {
     }
 
     @Test
-    @Lengthy
     void afterAPowerCutThatOneDoesNotSurviveTheOperatorDeclaresItDead() {
         List<Play> counted = drill.send(200);
         drill.running().forEach(LocalNode::kill);

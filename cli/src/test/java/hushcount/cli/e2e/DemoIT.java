@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.cli.api.Api;
 import hushcount.cli.local.FreePorts;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.Lengthy;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Lengthy
 class DemoIT {
     @Test
     void showsMovingCountsAndLeavesNothingBehind(@TempDir Path work) throws IOException {

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalNode;
+import hushcount.fixtures.Lengthy;
 import hushcount.server.admin.Status;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two nodes of three miscount, each in its own way. */
+@Lengthy
 class DisagreementIT {
     private static final Instant START = Instant.parse("2026-03-06T05:00:00Z");
 

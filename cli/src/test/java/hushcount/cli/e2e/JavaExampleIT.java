@@ -3,6 +3,7 @@ package hushcount.cli.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalCluster;
+import hushcount.fixtures.Lengthy;
 import hushcount.fixtures.Prerequisite;
 import hushcount.server.identity.Role;
 import hushcount.server.store.Directories;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The example of docs/java-client.md, with nothing but the client's jar on its class path. */
+@Lengthy
 class JavaExampleIT {
     @Test
     @Timeout(180)

@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
@@ -58,6 +59,7 @@ import tools.jackson.databind.JsonNode;
 /** Both connectors against a real broker, each killed midway. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Lengthy
 class KafkaIT {
     private static final Instant START = Instant.parse("2026-03-06T05:00:00Z");
     private static final int PARTITIONS = 3;

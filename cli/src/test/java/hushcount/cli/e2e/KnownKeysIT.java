@@ -9,6 +9,7 @@ import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.client.HushcountClient;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.Lengthy;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
@@ -35,6 +36,7 @@ import tools.jackson.databind.JsonNode;
 /** Three nodes with real noise across a midnight. The second day lists what was public before it sooner than the rest. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Lengthy
 class KnownKeysIT {
     private static final Instant MIDNIGHT = Instant.parse("2026-03-07T00:00:00Z");
     private static final Instant EVE = MIDNIGHT.minus(ofMinutes(66));

@@ -31,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five nodes lose two, so the controller goes on and some ledger shards keep one copy. */
+@Lengthy
 class LostLedgerIT {
     private static final Pattern ONE_LEFT = Pattern.compile("ledger (\\d+) has no leader.*\\[(n\\d)]");
 
@@ -88,7 +89,6 @@ class LostLedgerIT {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    @Lengthy
     void anEmptiedCopyIsRefusedAndARestartedOneProvesItself(boolean countersSaved) throws Exception {
         List<Play> counted = drill.playMinute();
         drill.awaitCheckpoints();
@@ -112,7 +112,6 @@ class LostLedgerIT {
     }
 
     @Test
-    @Lengthy
     void aSurvivorThatMissesAReleaseTakesNoEvents() throws IOException {
         drill.restartAll(drill::saveDisk);
         drill.awaitSettled();

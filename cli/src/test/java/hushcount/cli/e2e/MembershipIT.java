@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes come and go under load, and every count stays equal to the acknowledgements. */
+@Lengthy
 class MembershipIT {
     private static final Instant START = Instant.parse("2026-03-05T23:58:00Z");
 
@@ -52,7 +53,6 @@ class MembershipIT {
     }
 
     @Test
-    @Lengthy
     void oneNodeGrowsToFiveAndShrinksToThreeOthers() throws Exception {
         try (Drill drill = new Drill(work, 1, Drill.EXACT, START);
                 AutoCloseable _ = drill.load()) {
@@ -80,7 +80,6 @@ class MembershipIT {
     }
 
     @Test
-    @Lengthy
     void aGoneNodesCopiesAreRebuiltUnaskedAndItsReturnChangesNothing() throws Exception {
         try (Drill drill = new Drill(work, 4, Drill.EXACT, START);
                 AutoCloseable _ = drill.load()) {
@@ -110,7 +109,6 @@ class MembershipIT {
     }
 
     @Test
-    @Lengthy
     void aRollingRestartWithNewCertificatesGoesByReadinessAlone() throws Exception {
         try (Drill drill = new Drill(work, 3, Drill.EXACT, START);
                 AutoCloseable _ = drill.load()) {

@@ -12,6 +12,7 @@ import hushcount.cli.local.LocalNode;
 import hushcount.cli.setup.ClusterDirectory;
 import hushcount.client.HushcountClient;
 import hushcount.env.Environment;
+import hushcount.fixtures.Lengthy;
 import hushcount.rpc.TrustedCertificates;
 import hushcount.server.admin.Status;
 import hushcount.server.identity.Role;
@@ -46,6 +47,7 @@ import tools.jackson.databind.JsonNode;
 /** Three nodes over HTTPS with real noise: whoever computes a release again gets the same bytes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Lengthy
 class NoisyClusterIT {
     private static final Instant START = Instant.parse("2026-03-06T05:00:00Z");
     private static final int MINUTES = 3;

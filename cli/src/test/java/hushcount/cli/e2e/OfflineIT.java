@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.setup.DirectoryLock;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** The commands that need no running cluster: replay and plan. */
+@Lengthy
 class OfflineIT {
     private static final Instant EVENING = Instant.parse("2026-03-05T22:59:59Z");
 

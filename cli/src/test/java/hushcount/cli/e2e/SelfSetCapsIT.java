@@ -5,6 +5,7 @@ import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalCluster;
+import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Listeners with 600 events a day, at the default caps and without noise. */
+@Lengthy
 class SelfSetCapsIT {
     private static final Instant FIRST_DAY = Instant.parse("2026-03-05T00:00:00Z");
     private static final String EXACT = "privacy.epsilon = 1e7";

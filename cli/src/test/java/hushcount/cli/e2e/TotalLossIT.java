@@ -26,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Every machine is gone, and the cluster starts again from the folders that {@code init} wrote. */
+@Lengthy
 class TotalLossIT {
     private static final Instant START = Instant.parse("2026-03-05T23:59:00Z");
     private static final Instant RESTART = Instant.parse("2026-03-08T00:05:00Z");
@@ -100,7 +101,6 @@ class TotalLossIT {
     }
 
     @Test
-    @Lengthy
     void aDayWithMoreCounterShardsThanTheClusterBeganWithIsRestored() throws IOException {
         Path backups = work.resolve("backups");
         Instant midnight = Instant.parse("2026-03-07T00:00:00Z");

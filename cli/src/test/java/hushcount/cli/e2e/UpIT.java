@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.cli.api.Api;
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
+import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** What programs that drive {@code up} rely on. */
+@Lengthy
 class UpIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path work;

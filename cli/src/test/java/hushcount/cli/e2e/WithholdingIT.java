@@ -40,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes with real noise lose what no replication can bring back, and the operator follows the remedy. */
 @Execution(ExecutionMode.CONCURRENT)
+@Lengthy
 class WithholdingIT {
     private static final Instant START = Instant.parse("2026-03-05T23:58:00Z");
     private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
@@ -129,7 +130,6 @@ class WithholdingIT {
     }
 
     @Test
-    @Lengthy
     void aDamagedWitnessStopsOnlyItsNodeAndIsMendedByAnothersCopy() throws IOException {
         LocalNode stricken = drill.node("n1");
         Path witness = stricken.directory().witness();
@@ -154,7 +154,6 @@ class WithholdingIT {
     }
 
     @Test
-    @Lengthy
     void aBackupHoldsTheEndOfTheDayThatTheDisksWereRolledBackInto() throws IOException {
         drill.restartAll(drill::saveDisk);
         drill.awaitSettled();
@@ -173,7 +172,6 @@ class WithholdingIT {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @Lengthy
     void oneSurvivorOfThreeBecomesTheControllerAndTheClusterGrowsBack(boolean oneReturns) throws IOException {
         LocalNode survivor = drill.node("n1");
         Path folder = survivor.directory().root();
@@ -203,7 +201,6 @@ class WithholdingIT {
     }
 
     @Test
-    @Lengthy
     void emptiedDisksForgetAReplacementAndRepairFindsItAgain() throws IOException {
         drill.node("n3").kill();
         drill.join("replace", "n3");
@@ -217,7 +214,6 @@ class WithholdingIT {
     }
 
     @Test
-    @Lengthy
     void withTwoDisksOfThreeEmptiedTheThirdNodeRefillsThem() throws IOException {
         LocalNode survivor = drill.node("n1");
         drill.restart(List.of(drill.node("n2"), drill.node("n3")), LocalNode::wipe);
@@ -242,7 +238,6 @@ class WithholdingIT {
     }
 
     @Test
-    @Lengthy
     void countsLostOnEveryNodeAreNamedAndComeBackFromABackup() throws IOException {
         Path backups = work.resolve("backups");
         drill.run("admin", "backup", backups).ok();
@@ -274,7 +269,6 @@ class WithholdingIT {
     }
 
     @Test
-    @Lengthy
     void countsFromUnderAnotherSecretAreNeverServed() throws IOException {
         drill.awaitCheckpoints();
         // With the witnesses gone too, the same cluster is made again, and draws other secrets.
