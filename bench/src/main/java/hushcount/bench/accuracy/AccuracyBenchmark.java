@@ -19,7 +19,7 @@ public final class AccuracyBenchmark implements Runnable {
     private long seed = 2;
 
     @Option(names = "--region-events", description = "The most events that are simulated of one region of a heavy day.")
-    private double regionEvents = 2e9;
+    private double regionEvents = 1e9;
 
     @Override
     public void run() {

@@ -1,5 +1,7 @@
 package hushcount.bench.accuracy;
 
+import hushcount.cli.plan.Forecast;
+
 import hushcount.bench.Figures;
 import hushcount.cli.plan.GeneratedPopulation;
 import hushcount.cli.plan.Population;
@@ -22,8 +24,7 @@ import picocli.CommandLine.Option;
 /** Holds estimates and their intervals against the raw counts of whole simulated days, without a cluster. */
 @Command(name = "estimates", description = "Measures how often the intervals of estimates hold the raw count.")
 public final class EstimatesBenchmark implements Runnable {
-    /** Caps that refuse about a fifth of a day's events are near this many points for each of a listener's events. */
-    private static final double FITTING_POINTS = 2.5;
+    private static final int EVENTS_FOR_CAPS = 10_000_000;
 
     @Option(names = "--shapes", split = ",", description = "The generator's days.")
     private List<String> shapes = List.of("albums", "playlists", "realistic", "casual", "full-rate", "tidewell");
@@ -67,15 +68,11 @@ public final class EstimatesBenchmark implements Runnable {
         return figures;
     }
 
-    private static Map<String, Parameters> settings(Shape shape) {
+    private Map<String, Parameters> settings(Shape shape) {
         Parameters fixed = Parameters.DEFAULT.withCaps(new Caps(120, 4, 0, Repeats.SPACED));
-        int points = (int) (FITTING_POINTS * shape.eventsPerListener());
         Map<String, Parameters> settings = new LinkedHashMap<>();
-        settings.put("defaults", Parameters.DEFAULT);
-        settings.put(
-                "fitting_caps",
-                fixed.withCaps(
-                        new Caps(points, points > 1000 ? 20 : 4, 0, Repeats.SPACED, Caps.DEFAULT.selfSetting())));
+        settings.put("first_day", Parameters.DEFAULT);
+        settings.put("second_day", Forecast.dayAfter(new Model(shape, seed), EVENTS_FOR_CAPS, Parameters.DEFAULT));
         settings.put("first_estimator", fixed.withVersions(RuleVersions.FIRST));
         return settings;
     }
