@@ -1,8 +1,7 @@
 package hushcount.bench.accuracy;
 
-import hushcount.cli.plan.Forecast;
-
 import hushcount.bench.Figures;
+import hushcount.cli.plan.Forecast;
 import hushcount.cli.plan.GeneratedPopulation;
 import hushcount.cli.plan.Population;
 import hushcount.cli.plan.Releases;

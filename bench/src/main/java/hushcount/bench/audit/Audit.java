@@ -21,7 +21,7 @@ final class Audit {
 
     Audit(Scenario scenario) {
         this.scenario = scenario;
-        calibration = Calibration.of(scenario.parameters());
+        calibration = scenario.calibration();
         covariance = new Covariance(calibration);
     }
 

@@ -67,7 +67,8 @@ final class Game {
             }
         }
         if (scenario.parameters().estimation().enabled()) {
-            keys.addAll(Tallies.keys(scenario.parameters(), 0, List.of("R" + trial)));
+            keys.addAll(
+                    Tallies.keys(scenario.parameters(), 0, List.of("R" + trial), calibration.preferredKeys() != null));
         }
         return keys;
     }

@@ -1,11 +1,14 @@
 package hushcount.bench.audit;
 
+import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Repeats;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 
 /** A cluster's settings, and what the target tries to play: always more than the caps allow. */
@@ -16,6 +19,8 @@ enum Scenario {
     /** The first day's caps without pacing, so that the target can spend all its points before the crash. */
     DEFAULTS(Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed()), 0),
     SELF_SET(Parameters.DEFAULT, 0),
+    /** All keys are preferred, so the target can reach the points that are kept back. */
+    PREFERRED(Parameters.DEFAULT.withCaps(Caps.DEFAULT.preferringKnownKeys()), 0),
     /** Repeats that get the spaced discount, and one that arrives after a later one. */
     SPACED_WITH_ROLLUP(
             Parameters.of(
@@ -50,6 +55,11 @@ enum Scenario {
 
     Parameters parameters() {
         return parameters;
+    }
+
+    Calibration calibration() {
+        return Calibration.of(parameters)
+                .preferring(new PreferredKeys(Base64.getEncoder().encodeToString(new byte[] {-1})));
     }
 
     /** Enough that the last points can be spent one at a time. */

@@ -41,9 +41,10 @@ class AuditTest {
     }
 
     /** Pacing puts some of its points off, so it gets less close. */
-    @Test
-    void underSelfSetCapsThatListenerFitsTheBudgetToo() {
-        Audit selfSet = new Audit(Scenario.SELF_SET);
+    @ParameterizedTest
+    @EnumSource(names = {"SELF_SET", "PREFERRED"})
+    void underSelfSetCapsThatListenerFitsTheBudgetToo(Scenario scenario) {
+        Audit selfSet = new Audit(scenario);
         assertThat(selfSet.attack(Bug.NONE).shift()).isBetween(0.85 * selfSet.allowedShift(), selfSet.allowedShift());
     }
 
