@@ -29,7 +29,7 @@ public final class FeedServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FeedServer.class);
 
     /** Nothing announces that a replica has loaded, or has lost its leader. */
-    private static final int REVIEW_MILLIS = 250;
+    private static final int REVIEW_MILLIS = 1_000;
 
     /** One of this node's replicas. */
     public interface Source {

@@ -26,8 +26,8 @@ final class Link {
     private static final int LONGEST_RETRY_MILLIS = 2_000;
     /** Streams come in bursts, which should share a credit. */
     private static final int GATHERING_MILLIS = 2;
-    /** Streams that got rows come back once those are counted. The others wait so long for them. */
-    private static final int COUNTING_MILLIS = 250;
+    /** Streams that got rows come back once those have gathered and are counted. The others wait so long for them. */
+    private static final int COUNTING_MILLIS = 500;
 
     /** One ask on one link. It gets one reply at most. */
     static final class Stream {
