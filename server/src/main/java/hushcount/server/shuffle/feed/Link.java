@@ -56,7 +56,7 @@ final class Link {
     private int retryMillis = SHORTEST_RETRY_MILLIS;
     private long creditAt = FeedThread.NEVER;
     private long downAt = FeedThread.NEVER;
-    private long deliveredAt = Long.MIN_VALUE;
+    private long progressAt = Long.MIN_VALUE;
 
     Link(String node, Owner owner, Sender sender) {
         this.node = node;
@@ -72,9 +72,9 @@ final class Link {
         return streams.isEmpty();
     }
 
-    /** When it last brought rows. */
-    long deliveredAt() {
-        return deliveredAt;
+    /** When it last brought a seal, or all the rows that a stream may bring at once. */
+    long progressAt() {
+        return progressAt;
     }
 
     void add(Stream stream) {
@@ -166,8 +166,9 @@ final class Link {
             Stream stream = granted.streams().get(item.ask());
             if (streams.remove(stream)) {
                 if (item.reply() instanceof Rows rows) {
-                    deliveredAt = now;
-                    comeBack |= !rows.seals(stream.ask.from());
+                    boolean seals = rows.seals(stream.ask.from());
+                    progressAt = seals || rows.bytes() >= Delivery.STREAM_BYTES ? now : progressAt;
+                    comeBack |= !seals;
                 }
                 stream.receiver.accept(item.reply());
             }

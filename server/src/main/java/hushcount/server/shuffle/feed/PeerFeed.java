@@ -27,7 +27,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
 
     /** From this long before a minute's end, leaders are asked. */
     private static final int CLOSING_MILLIS = 5_000;
-    /** A seal is late once its link has brought nothing for so long after the minute's end. */
+    /** A seal is late once its link has made no progress for so long after the minute's end. */
     private static final int LATE_MILLIS = 400;
 
     private static final Duration LOCATE_TIMEOUT = Duration.ofSeconds(3);
@@ -155,11 +155,11 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         if (pull.outcome.isDone()) {
             return;
         }
-        long deliveredAt = pull.ways.isEmpty()
+        long progressAt = pull.ways.isEmpty()
                 ? Long.MIN_VALUE
-                : pull.ways.getFirst().link().deliveredAt();
-        if (!pull.isPatient() && deliveredAt > now - LATE_MILLIS) {
-            alarms.add(new Alarm(deliveredAt + LATE_MILLIS, pull));
+                : pull.ways.getFirst().link().progressAt();
+        if (!pull.isPatient() && progressAt > now - LATE_MILLIS) {
+            alarms.add(new Alarm(progressAt + LATE_MILLIS, pull));
         } else {
             pull.ways.forEach(way -> way.link().probe());
             pull.fallLate();

@@ -1,14 +1,14 @@
 package hushcount.server.shuffle.feed;
 
-import java.util.Set;
-import java.util.HashSet;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The nodes that have each ledger's rows, and which of them is best to ask. */
 final class Sources {
