@@ -151,15 +151,21 @@ public final class EventBatch {
             if (timeFault != null) {
                 throw new MalformedException(timeFault);
             }
-            for (int field = 0; field < fields.size(); field++) {
-                TextFault fault = EventRules.checkText(bytes, event.valueOffset(field), event.valueLength(field));
-                if (fault != null) {
-                    throw new MalformedException(fault.reason("the value of field " + field));
-                }
+            if (!event.hasShortAsciiValues()) {
+                checkValues(event);
             }
         }
         event.in.expectEnd();
         return inRange;
+    }
+
+    private void checkValues(Cursor event) {
+        for (int field = 0; field < fields.size(); field++) {
+            TextFault fault = EventRules.checkText(bytes, event.valueOffset(field), event.valueLength(field));
+            if (fault != null) {
+                throw new MalformedException(fault.reason("the value of field " + field));
+            }
+        }
     }
 
     /** Walks the events without allocating. It starts before the first. */
@@ -169,6 +175,8 @@ public final class EventBatch {
         private int index = -1;
         private int start;
         private long timeMillis;
+        /** With its length. */
+        private int shortestValue;
 
         private Cursor() {}
 
@@ -180,8 +188,10 @@ public final class EventBatch {
             start = in.skip(HASH_BYTES);
             timeMillis += in.readSignedVarint();
             bounds[0] = in.position();
+            shortestValue = Integer.MAX_VALUE;
             for (int field = 1; field < bounds.length; field++) {
                 bounds[field] = in.skipBytes();
+                shortestValue = Math.min(shortestValue, bounds[field] - bounds[field - 1]);
             }
             return true;
         }
@@ -225,6 +235,11 @@ public final class EventBatch {
         /** The event's place in the batch. */
         public int index() {
             return index;
+        }
+
+        /** A length below 128 looks like ASCII too, so all values are checked at once. None may be empty. */
+        private boolean hasShortAsciiValues() {
+            return shortestValue > 1 && EventRules.isAscii(bytes, bounds[0], in.position() - bounds[0]);
         }
 
         /** The first 64 of the listener's 96 bits, which pick the shard. */
@@ -340,7 +355,7 @@ public final class EventBatch {
                 int from,
                 int to) {
             int at = begin(listenerHash, listenerTag, fingerprint, timeMillis, to - from);
-            System.arraycopy(values, from, out.array(), at, to - from);
+            ShortBytes.copy(values, from, out.array(), at, to - from);
             out.truncate(at + to - from);
         }
 

@@ -62,7 +62,7 @@ public final class EventRules {
         return millis < END_MILLIS ? null : "time is after 2999; was it given in microseconds or nanoseconds?";
     }
 
-    private static boolean isAscii(byte[] bytes, int offset, int length) {
+    static boolean isAscii(byte[] bytes, int offset, int length) {
         long seen = 0;
         if (length < Long.BYTES) {
             for (int i = 0; i < length; i++) {

@@ -28,6 +28,8 @@ final class FingerprintTable {
     /** A table that fills quickly grows in long strides, and is trimmed once it has settled. */
     private static final double STRIDING_LOAD = 0.55;
 
+    private static final double STAGGERED_LOAD = 0.08;
+
     private static final int SETTLING_MINUTES = 8;
     private static final int MOST_EVICTIONS = 500;
 
@@ -41,6 +43,8 @@ final class FingerprintTable {
     private final long identity;
 
     private final long salt;
+    private final double freshLoad;
+    private final double stridingLoad;
     private int[] addedByMinute = {};
     private int firstLiveMinute;
     private int latestMinute;
@@ -49,7 +53,9 @@ final class FingerprintTable {
     private int most;
     private int highestOwner;
 
-    FingerprintTable(PagePool pool, long identity, long salt) {
+    FingerprintTable(PagePool pool, long identity, long salt, double stagger) {
+        this.freshLoad = FRESH_LOAD + STAGGERED_LOAD * (stagger - 0.5);
+        this.stridingLoad = STRIDING_LOAD + STAGGERED_LOAD * (stagger - 0.5);
         this.lines = new Region(pool, LINE_BYTES);
         this.identity = identity;
         this.salt = salt;
@@ -138,7 +144,7 @@ final class FingerprintTable {
             latestMinute = Math.max(latestMinute, minute);
             highestOwner = Math.max(highestOwner, owner);
             if (live >= most || owner >>> LOW_OWNER_BITS >= lines.size()) {
-                resize(pagesFor(live + 1, hasSettled() ? FRESH_LOAD : STRIDING_LOAD));
+                resize(pagesFor(live + 1, hasSettled() ? freshLoad : stridingLoad));
             }
             put(owner, word, minute);
             addedByMinute[minute]++;
@@ -148,7 +154,7 @@ final class FingerprintTable {
 
     /** For an empty table that is about to get that many entries. */
     void reserve(int entries) {
-        resize(pagesFor(entries, FRESH_LOAD));
+        resize(pagesFor(entries, freshLoad));
     }
 
     /** From now on, entries of earlier minutes never match. */
@@ -161,8 +167,8 @@ final class FingerprintTable {
     /** Frees pages if few entries are left, and says whether it did. */
     boolean shrink() {
         double load = (double) live / (IN_PAGE * lines.pages());
-        if (load < (hasSettled() ? LEAST_LOAD : STRIDING_LOAD / 2) && pagesFor(live, FRESH_LOAD) < lines.pages()) {
-            resize(pagesFor(live, FRESH_LOAD));
+        if (load < (hasSettled() ? LEAST_LOAD : STRIDING_LOAD / 2) && pagesFor(live, freshLoad) < lines.pages()) {
+            resize(pagesFor(live, freshLoad));
             return true;
         }
         return false;

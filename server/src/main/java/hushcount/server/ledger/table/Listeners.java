@@ -19,8 +19,6 @@ final class Listeners {
     private static final int NUMBER_MASK = (1 << (Byte.SIZE * NUMBER_BYTES)) - 1;
     private static final int MARKS = 24;
     private static final int FEWEST_BUCKETS = PagePool.PAGE_BYTES / BUCKET_BYTES;
-    /** Of eight, on average. */
-    private static final int MOST_IN_BUCKET = 5;
 
     private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
     private static final long TOP_BITS = EACH_BYTE << 7;
@@ -29,8 +27,11 @@ final class Listeners {
     final int recordBytes;
     final Region buckets;
     private final long salt;
+    /** Of eight, on average. */
+    private final double mostInBucket;
 
-    Listeners(PagePool pool, int recordBytes, long salt) {
+    Listeners(PagePool pool, int recordBytes, long salt, double stagger) {
+        this.mostInBucket = 3.5 + 2 * stagger;
         this.records = new Region(pool, recordBytes);
         this.recordBytes = recordBytes;
         this.buckets = new Region(pool, BUCKET_BYTES);
@@ -116,7 +117,7 @@ final class Listeners {
         }
         int number = records.add(1);
         Head.begin(records.address(number), hash, tag, listed);
-        if (size() > MOST_IN_BUCKET * buckets.size()) {
+        if (size() > mostInBucket * buckets.size()) {
             reindex();
         } else {
             index(code(hash, tag, salt), number);
@@ -127,7 +128,7 @@ final class Listeners {
     /** Makes the index anew, with room for the records. */
     void reindex() {
         buckets.clear();
-        buckets.add(Math.max(FEWEST_BUCKETS, 2 * Integer.highestOneBit(size() / MOST_IN_BUCKET)));
+        buckets.add(Math.max(FEWEST_BUCKETS, 2 * Integer.highestOneBit((int) (size() / mostInBucket))));
         long[] codes = new long[size()];
         // A loop this short keeps many records' cache misses under way at once.
         for (int number = 0; number < codes.length; number++) {

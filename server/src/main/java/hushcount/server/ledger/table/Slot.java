@@ -17,6 +17,9 @@ final class Slot {
     private static final long KEY_BITS = -1L << Integer.SIZE;
 
     final HashRange range;
+    /** From 0 to 1. Slots grow alike, so this shifts their limits. Otherwise all would be rebuilt in the same second. */
+    final double stagger;
+
     final Listeners listeners;
     final FingerprintTable ids;
     final FingerprintTable keys;
@@ -33,10 +36,11 @@ final class Slot {
         this.layout = layout;
         this.salt = salt;
         this.range = range;
-        listeners = new Listeners(pool, layout.recordBytes(), salt);
+        stagger = (Scramble.spread(range.last(), 0) >>> 1) / (double) Integer.MAX_VALUE;
+        listeners = new Listeners(pool, layout.recordBytes(), salt, stagger);
         lists = new EventLists(pool);
-        ids = new FingerprintTable(pool, -1, salt);
-        keys = new FingerprintTable(pool, KEY_BITS, salt);
+        ids = new FingerprintTable(pool, -1, salt, stagger);
+        keys = new FingerprintTable(pool, KEY_BITS, salt, stagger);
         filter = new PlayFilter(pool, layout);
     }
 

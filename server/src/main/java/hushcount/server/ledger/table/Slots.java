@@ -15,7 +15,7 @@ final class Slots implements AutoCloseable {
     // A table is cut into 2, 8 and 32 slots while that is cheap, and later a slot is halved now and then.
     private static final int USUAL_SLOTS = 32;
     private static final long MOST_BYTES_AT_FIRST = 6 << 20;
-    private static final long LEAST_BYTES_TO_HALVE = 24 << 20;
+    private static final long LEAST_BYTES_TO_HALVE = 40 << 20;
     /** Halving would not make one very heavy listener smaller. */
     private static final int FEWEST_TO_HALVE = 16;
 
@@ -127,7 +127,8 @@ final class Slots implements AutoCloseable {
         for (int place = 0; place < slots.size(); place++) {
             Slot slot = slots.get(place);
             boolean early = slots.size() < USUAL_SLOTS;
-            if (slot.bytes() > (early ? MOST_BYTES_AT_FIRST : mostBytes(slot)) && canHalve(slot)) {
+            double mostBytes = early ? MOST_BYTES_AT_FIRST : LEAST_BYTES_TO_HALVE * (1 + slot.stagger);
+            if (slot.bytes() > mostBytes && canHalve(slot)) {
                 cut(place, early && slots.size() > 1 ? 2 : 1);
                 return true;
             }
@@ -173,11 +174,6 @@ final class Slots implements AutoCloseable {
         while (of(range.last()).range.last() != range.last()) {
             cut(placeOf(range.last()), 1);
         }
-    }
-
-    /** Slots grow alike, so each has a limit of its own, up to twice the least. Otherwise all would be halved at once. */
-    private static long mostBytes(Slot slot) {
-        return LEAST_BYTES_TO_HALVE + Math.floorMod(Scramble.spread(slot.range.last(), 0), LEAST_BYTES_TO_HALVE);
     }
 
     private static boolean canHalve(Slot slot) {

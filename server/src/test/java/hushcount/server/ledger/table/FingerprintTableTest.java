@@ -15,7 +15,7 @@ class FingerprintTableTest {
         List<Integer> owners =
                 IntStream.range(0, 20_000).mapToObj(n -> 768 * n + 7).toList();
         try (PagePool pool = new PagePool()) {
-            FingerprintTable table = new FingerprintTable(pool, -1, 1);
+            FingerprintTable table = new FingerprintTable(pool, -1, 1, 0);
             for (int owner : owners) {
                 assertThat(table.find(owner, 42)).isEqualTo(NOWHERE);
                 table.add(owner, 42, 100);
