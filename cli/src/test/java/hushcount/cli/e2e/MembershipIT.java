@@ -31,22 +31,22 @@ class MembershipIT {
             drill.awaitStatus(
                     "only splits to be left",
                     status -> status.nodes().size() == 5
-                            && status.movingShards() == 6
+                            && status.movingShards() == 3
                             && status.nodes().stream()
                                             .mapToInt(node -> node.ledgerCopies() + node.counterCopies())
                                             .sum()
-                                    == 3 * (6 + 48)
+                                    == 3 * (3 + 48)
                             && status.nodes().stream()
                                     .allMatch(node -> node.state().equals("up") && node.counterCopies() > 26));
             drill.node("n2").kill();
             drill.playMinute();
             drill.playMinute();
             drill.awaitStatus(
-                    "twelve leaders",
-                    status -> status.nodes().stream()
+                    "a leader for each half",
+                    status -> status.leaderlessShards() == 0 && status.nodes().stream()
                                     .mapToInt(Status.NodeStatus::ledgersLed)
                                     .sum()
-                            == 12);
+                            >= 6);
             assertThat(drill.tally.post(drill.api(Role.INGEST), counted)).containsOnly("duplicate");
             drill.assertUnchanged();
         }

@@ -23,8 +23,8 @@ final class Placements {
     static final Comparator<LedgerShard> BY_RANGE =
             (a, b) -> Long.compareUnsigned(a.range().first(), b.range().first());
 
-    /** Six copies a node. Raft's cost follows groups, and fewer would balance badly. */
-    private static final int LEDGERS_PER_NODE = 2;
+    /** A lone node has two, so that it can judge on two cores. */
+    private static final int FEWEST_LEDGERS = 2;
 
     private Placements() {}
 
@@ -38,8 +38,9 @@ final class Placements {
         return CellPlanner.arrange(new Roster(1, nodes, controller), List.of(), genesis.settings());
     }
 
+    /** One for each node to lead, since Raft's work follows the number of groups. */
     static List<LedgerShard> ledgers(Roster roster, List<NodeAddress> nodes, int firstId) {
-        List<Placement> placements = spread(roster, nodes, LEDGERS_PER_NODE * nodes.size());
+        List<Placement> placements = spread(roster, nodes, Math.max(FEWEST_LEDGERS, nodes.size()));
         List<HashRange> ranges = HashRange.ALL.split(placements.size());
         return StoringPlanner.assignFirst(IntStream.range(0, ranges.size())
                 .mapToObj(i -> new LedgerShard(firstId + i, ranges.get(i), placements.get(i), 0, 0, null))

@@ -25,7 +25,9 @@ import java.util.stream.Stream;
 final class Planner {
     private static final Throttle LEDGER_MOVES = new Throttle(2, 3, 1);
 
-    /** A shard splits when it owns more than this part of one node's even share of the listeners. */
+    /** A cluster's first shards split when they own more than this many times one node's even share of the listeners. */
+    private static final double WIDEST_FIRST_SHARE = 1.1;
+    /** After that they are cut finer, since moves do not even out coarse shards as well as the first placement does. */
     private static final double WIDEST_SHARE = 2.0 / 3;
     /** Splits happen as a minute ends, and its release waits for the slowest node. */
     private static final int MOST_SPLITS = 48;
@@ -244,7 +246,7 @@ final class Planner {
         }
         List<String> members = shard.placement().members();
         // Each child's half takes new memory, and for a moment so does the half that stays, of one shard at a time.
-        if (cargo.weight() * pool.forShards().size() <= WIDEST_SHARE + Loads.TOLERANCE
+        if (cargo.weight() * pool.forShards().size() <= widestShare() + Loads.TOLERANCE
                 || splitting >= MOST_SPLITS
                 || !members.stream().allMatch(node -> pool.forecast().fits(node, cargo.neededBytes()))) {
             return shard;
@@ -252,6 +254,11 @@ final class Planner {
         splitting++;
         pool.forecast().promise(members, cargo.neededBytes() / 2);
         return new LedgerShard(shard.id(), shard.range(), shard.placement(), shard.parent(), nextLedgerId++, null);
+    }
+
+    private double widestShare() {
+        Topology topology = state.topology();
+        return topology.ledgers().size() == topology.origin().shards().size() ? WIDEST_FIRST_SHARE : WIDEST_SHARE;
     }
 
     private void spreadLeaders(List<LedgerShard> shards) {

@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Every node begins with six ledger copies, of which four decide. */
+/** Every node begins with three ledger copies, of which two decide. */
 class FullMemoryTest {
-    private static final long FULL = 4 * SHARD_BYTES;
-    private static final long NEARLY_FULL = 7 * SHARD_BYTES;
+    private static final long FULL = 2 * SHARD_BYTES;
+    private static final long NEARLY_FULL = 7 * SHARD_BYTES / 2;
 
     @Test
     void aFullNodeUnloadsNoMoreCopiesThanItMustAndLoadsThemOnceItHasRoom() {
@@ -22,7 +22,7 @@ class FullMemoryTest {
 
         cluster.settle();
 
-        assertThat(storing(cluster)).containsExactlyInAnyOrder("n1", "n1", "n1", "n1", "n2", "n3");
+        assertThat(storing(cluster)).hasSize(3).filteredOn("n1"::equals).hasSize(2);
         assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems())
                 .containsExactly(
                         "n1: its memory is nearly full, with 200 MiB to spare; add nodes",
@@ -31,7 +31,7 @@ class FullMemoryTest {
         cluster.ledgerLimits.clear();
         cluster.settle();
 
-        assertThat(storing(cluster)).containsExactlyInAnyOrder("n1", "n1", "n2", "n2", "n3", "n3");
+        assertThat(storing(cluster)).containsExactlyInAnyOrder("n1", "n2", "n3");
     }
 
     @Test
@@ -46,7 +46,7 @@ class FullMemoryTest {
 
     @Test
     void nothingMovesToNodesThatAreOnlyALittleLessFull() {
-        PaperCluster cluster = allAt(6, 11 * SHARD_BYTES);
+        PaperCluster cluster = allAt(6, 11 * SHARD_BYTES / 2);
         cluster.settle();
         cluster.ledgerLimits.put("n1", NEARLY_FULL);
         cluster.report((_, _) -> List.of());
@@ -71,13 +71,13 @@ class FullMemoryTest {
         PaperCluster cluster = new PaperCluster(3, 0);
         cluster.ledgerLimits.put("n1", 0L);
         cluster.settle();
-        cluster.ledgerLimits.put("n1", 4 * SHARD_BYTES);
+        cluster.ledgerLimits.put("n1", 2 * SHARD_BYTES);
         cluster.settle();
-        assertThat(storing(cluster)).hasSize(6).containsOnly("n1");
+        assertThat(storing(cluster)).hasSize(3).containsOnly("n1");
 
-        cluster.ledgerLimits.put("n2", 6 * SHARD_BYTES);
+        cluster.ledgerLimits.put("n2", 3 * SHARD_BYTES);
         cluster.settle();
-        assertThat(storing(cluster)).containsExactlyInAnyOrder("n1", "n1", "n1", "n1", "n2", "n2");
+        assertThat(storing(cluster)).containsExactlyInAnyOrder("n1", "n1", "n2");
     }
 
     @Test
@@ -95,12 +95,12 @@ class FullMemoryTest {
         assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems()).isEmpty();
         assertThat(cluster.state.topology().ledgers())
                 .filteredOn(shard -> shard.placement().heldBy("n1") && !shard.isOnlyStoredBy("n1"))
-                .hasSize(2);
+                .hasSize(1);
     }
 
     @Test
     void addedNodesRelieveEveryFullNode() {
-        PaperCluster cluster = allAt(9, 6 * SHARD_BYTES);
+        PaperCluster cluster = allAt(9, 3 * SHARD_BYTES);
         cluster.settle();
         IntStream.range(9, 12).forEach(i -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(i, 3))));
         cluster.settle();
@@ -109,7 +109,7 @@ class FullMemoryTest {
 
     @Test
     void aRepairLeavesEachSurvivorRoomToGrow() {
-        PaperCluster cluster = allAt(4, 11 * SHARD_BYTES);
+        PaperCluster cluster = allAt(4, 11 * SHARD_BYTES / 2);
         cluster.down.add("n1");
         cluster.waitUntilGone();
         cluster.settle();
@@ -131,7 +131,7 @@ class FullMemoryTest {
 
         cluster.down.remove("n2");
         cluster.settle();
-        assertThat(storing(cluster)).hasSize(6);
+        assertThat(storing(cluster)).hasSize(3);
 
         // An operator's rescue needs the survivor's state.
         cluster.down.add("n2");

@@ -43,7 +43,7 @@ import java.util.stream.Stream;
 final class PaperCluster {
     static final Instant START = Instant.parse("2026-03-05T23:00:00Z");
     static final int FIRST_MINUTE = Minutes.of(START.toEpochMilli());
-    static final long SHARD_BYTES = 100 << 20;
+    static final long SHARD_BYTES = 200 << 20;
     static final long MEMORY_BYTES = 4L << 30;
 
     final NodeReports nodeReports = new NodeReports();

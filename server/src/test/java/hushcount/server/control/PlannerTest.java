@@ -65,7 +65,7 @@ class PlannerTest {
         cluster.order(new AdminRequest.AddNode(PaperCluster.node(4, 0)));
         cluster.settle();
         assertThat(cluster.state.topology().ledgers())
-                .hasSize(6)
+                .hasSize(3)
                 .anyMatch(shard -> shard.placement().heldBy("n5"));
         cluster.crowded.clear();
         cluster.settle();
@@ -95,7 +95,7 @@ class PlannerTest {
         cluster.down.addAll(List.of("n1", "n2"));
         cluster.waitUntilGone();
         assertThat(new Diagnosis(cluster.state, cluster.nodeReports).leaderlessShards())
-                .isEqualTo(6);
+                .isEqualTo(3);
     }
 
     @Test
@@ -107,7 +107,7 @@ class PlannerTest {
         cluster.settle();
         assertThat(cluster.state.topology().ledgers())
                 .filteredOn(shard -> shard.placement().heldBy("n1"))
-                .hasSize(6);
+                .hasSize(3);
         assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems())
                 .anyMatch(problem -> problem.contains("none has the memory"));
         cluster.crowded.clear();

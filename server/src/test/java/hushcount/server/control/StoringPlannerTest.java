@@ -21,8 +21,7 @@ class StoringPlannerTest {
         PaperCluster cluster = new PaperCluster(nodes, nodes % 3 == 0 ? 3 : 0);
 
         assertEachShardHasAStoringFollower(cluster);
-        DoubleSummaryStatistics shares = decidedShares(cluster);
-        assertThat((shares.getMax() - shares.getMin()) * 2 * nodes).isLessThan(nodes % 3 == 0 ? 0.1 : 2.1);
+        assertThat(decidedShares(cluster).getMax()).isCloseTo(2.0 / nodes, within(1e-9));
         assertThat(cluster.plan()).isFalse();
     }
 
@@ -78,7 +77,7 @@ class StoringPlannerTest {
     @Test
     void aLoadNeverFillsASurvivor() {
         PaperCluster cluster = new PaperCluster(3, 0);
-        cluster.ledgerLimits.put("n2", 10 * SHARD_BYTES);
+        cluster.ledgerLimits.put("n2", 5 * SHARD_BYTES);
         cluster.settle();
         assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems())
                 .anyMatch(problem -> problem.startsWith("n2: if a peer failed"));
