@@ -43,10 +43,11 @@ class MembershipIT {
             drill.playMinute();
             drill.awaitStatus(
                     "a leader for each half",
-                    status -> status.leaderlessShards() == 0 && status.nodes().stream()
-                                    .mapToInt(Status.NodeStatus::ledgersLed)
-                                    .sum()
-                            >= 6);
+                    status -> status.leaderlessShards() == 0
+                            && status.nodes().stream()
+                                            .mapToInt(Status.NodeStatus::ledgersLed)
+                                            .sum()
+                                    >= 6);
             assertThat(drill.tally.post(drill.api(Role.INGEST), counted)).containsOnly("duplicate");
             drill.assertUnchanged();
         }

@@ -78,10 +78,28 @@ final class StoringPlanner {
                 shard.placement().members().stream()
                         .filter(node -> mustUnload(node, shard))
                         .min(Comparator.comparingLong(node -> memoryOf(node).spareBytes()))
-                        .or(() -> isCalm(shard) ? busiestFollower(shard) : Optional.empty())
+                        .or(() -> isCalm(shard) ? busiestFollower(shard) : needlessLoader(shard))
                         .orElse(null));
         countUnloading(next);
         return next;
+    }
+
+    /** A node that was only slow to report is probably overloaded, and so are its peers. Their load is called off. */
+    private Optional<String> needlessLoader(LedgerShard shard) {
+        for (String node : shard.placement().members()) {
+            LedgerShard stored = shard.withStoring(node);
+            if (isCalm(stored)
+                    && nodeReports
+                            .ledger(node, shard.id())
+                            .filter(LedgerCopy::ready)
+                            .isPresent()) {
+                // The shares are tried out, and put back.
+                boolean uneven = isUneven(withStoring(shard, node));
+                withStoring(stored, null);
+                return uneven ? Optional.empty() : Optional.of(node);
+            }
+        }
+        return Optional.empty();
     }
 
     private boolean shouldLoad(LedgerShard shard, String node, long bytes) {

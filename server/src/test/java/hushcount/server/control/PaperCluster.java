@@ -51,6 +51,9 @@ final class PaperCluster {
     /** Nodes that are up, but whose ledger copies do not work. */
     final Set<String> gated = new HashSet<>();
 
+    /** The nodes and shards of copies that were told to load, and have yet to finish. */
+    final Set<Map.Entry<String, Integer>> loading = new HashSet<>();
+
     final Set<String> crowded = new HashSet<>();
 
     /** For each node named, the memory that its ledger copies may take in all. The others have plenty. */
@@ -193,7 +196,7 @@ final class PaperCluster {
                 shard.id(),
                 leads,
                 !gated.contains(node),
-                !gated.contains(node) && !shard.isOnlyStoredBy(node),
+                !gated.contains(node) && !shard.isOnlyStoredBy(node) && !loading.contains(Map.entry(node, shard.id())),
                 members,
                 state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1),
                 shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),

@@ -9,6 +9,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.LedgerShard;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,21 @@ class StoringPlannerTest {
         assertEachShardHasAStoringFollower(cluster);
         assertThat(decidedShares(cluster).getMax())
                 .isCloseTo(decidedShares(cluster).getMin(), within(1e-9));
+    }
+
+    @Test
+    void loadsAreCalledOffWhenTheSilentNodeTurnsOutToBeWell() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        List<LedgerShard> before = ledgers(cluster);
+        before.forEach(shard -> cluster.loading.add(Map.entry(shard.storing(), shard.id())));
+        cluster.down.add("n1");
+        passSeconds(cluster, 5);
+        assertThat(ledgers(cluster)).isNotEqualTo(before);
+
+        cluster.down.clear();
+        cluster.settle();
+
+        assertThat(ledgers(cluster)).isEqualTo(before);
     }
 
     @Test
