@@ -124,6 +124,9 @@ public final class Simulation {
         Duration until = Fleet.WARM_UP;
         meter.readUntil(until);
         Meter.Reading calm = readings.getLast();
+        if (publications.nextMinute() == 0) {
+            throw new Stuck("the cluster has not published its first minute: " + calm);
+        }
         for (Incident incident : fleet.incidents()) {
             world.note("INCIDENT " + incident);
             var _ = world.fork(() -> incident.strike(stage));
