@@ -42,9 +42,12 @@ final class Door {
     private static final class Sent {
         final Node door;
         final List<Post> posts;
-        long askedMillis;
+        final long sentMillis;
+        /** A door answers an envelope promptly, but may keep a ticket waiting. */
+        boolean answered;
 
-        Sent(Node door, List<Post> posts) {
+        Sent(Node door, List<Post> posts, long now) {
+            sentMillis = now;
             this.door = door;
             this.posts = posts;
         }
@@ -84,7 +87,7 @@ final class Door {
     /** Sends what was posted, if it is time, and gives up on a door that is silent. */
     void flush(long now) {
         for (Sent sent : open) {
-            if (now - Math.max(sent.askedMillis, heardMillis) > choice.patienceMillis()) {
+            if (!sent.answered && now - Math.max(sent.sentMillis, heardMillis) > choice.patienceMillis()) {
                 lose(sent.door, "it is silent");
                 break;
             }
@@ -99,7 +102,7 @@ final class Door {
             bytes += unsent.element().letter.request().size();
             posts.add(unsent.remove());
         }
-        Sent sent = new Sent(choice.current(), posts);
+        Sent sent = new Sent(choice.current(), posts, now);
         open.add(sent);
         ask(sent, new Envelope(0, posts.stream().map(Post::letter).toList()));
     }
@@ -111,7 +114,6 @@ final class Door {
     }
 
     private void ask(Sent sent, Envelope envelope) {
-        sent.askedMillis = clockMillis.getAsLong();
         var unused = transport
                 .relay(sent.door, envelope.encode(), TIMEOUT)
                 .thenApply(Envelope.Answer::decode)
@@ -131,7 +133,10 @@ final class Door {
             return;
         }
         heardMillis = clockMillis.getAsLong();
-        choice.noteAnswer(heardMillis - sent.askedMillis);
+        if (!sent.answered) {
+            sent.answered = true;
+            choice.noteAnswer(heardMillis - sent.sentMillis);
+        }
         for (Envelope.Reply reply : answer.replies()) {
             if (reply.letter() >= sent.posts.size()) {
                 throw new MalformedException("the answer does not match the envelope");

@@ -26,6 +26,9 @@ final class CellDoor {
     /** Beyond a round, about the longest that a leader takes if all is well. */
     private static final Duration FOR_VERDICTS = Duration.ofMillis(300);
 
+    /** With a ticket, the sender waits this long for any news, so that a stuck shard keeps nobody busy asking. */
+    private static final Duration FOR_NEWS = Duration.ofSeconds(5);
+
     /** A sender asks again at once, so a ticket that is this old was given up. */
     private static final Duration TICKET_LIFE = Duration.ofSeconds(10);
 
@@ -41,6 +44,10 @@ final class CellDoor {
         Delivery(List<CompletableFuture<Reply>> replies) {
             untold = new ArrayList<>(replies);
             whole = CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new));
+        }
+
+        CompletableFuture<Object> news() {
+            return CompletableFuture.anyOf(untold.toArray(CompletableFuture<?>[]::new));
         }
 
         List<Reply> takeReplies() {
@@ -73,7 +80,10 @@ final class CellDoor {
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
-        return env.within(round().plus(FOR_VERDICTS), delivery.whole.copy(), null)
+        CompletableFuture<?> news = envelope.ticket() == 0
+                ? CompletableFuture.completedFuture(true)
+                : env.within(FOR_NEWS, delivery.news(), true);
+        return news.thenCompose(_ -> env.within(round().plus(FOR_VERDICTS), delivery.whole.copy(), null))
                 .thenApply(_ -> {
                     List<Reply> replies = delivery.takeReplies();
                     told.accept(replies.stream()
