@@ -1,5 +1,6 @@
 package hushcount.server.view;
 
+import java.util.Optional;
 import hushcount.env.Clock;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcHandler;
@@ -87,13 +88,26 @@ public final class RelayedPeers implements Peers {
         if (!known.relayed() || own == Cells.NONE || other == Cells.NONE || node.equals(self())) {
             return node;
         }
-        List<String> candidates;
-        if (known.roster().spares(self())) {
-            candidates = known.relays(self(), other);
-        } else {
-            candidates = own == other && !known.roster().spares(node) ? List.of() : known.relays(node, own);
+        boolean spared = known.roster().spares(self());
+        if (own == other && !spared && !known.roster().spares(node)) {
+            return node;
         }
-        return candidates.stream().filter(relays::answers).findFirst().orElse(node);
+        // A node that is cut off from its own cell goes through the other, or it would dial every node.
+        return firstThatAnswers(spared ? List.of() : ownRelaysTo(node, known))
+                .or(() -> firstThatAnswers(known.relays(self(), other)))
+                .orElse(node);
+    }
+
+    /** This node is one only for its own counterparts. */
+    private List<String> ownRelaysTo(String node, Cells known) {
+        List<String> all = known.relays(node, known.cellOf(self()));
+        return all.getFirst().equals(self())
+                ? all
+                : all.stream().filter(relay -> !relay.equals(self())).toList();
+    }
+
+    private Optional<String> firstThatAnswers(List<String> candidates) {
+        return candidates.stream().filter(relays::answers).findFirst();
     }
 
     private CompletableFuture<byte[]> passOn(byte[] wrapped) {

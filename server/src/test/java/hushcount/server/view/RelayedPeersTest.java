@@ -56,6 +56,15 @@ class RelayedPeersTest {
         assertThat(List.of("b2", "c2")).map(this::ask).containsExactly("b2", "c2");
     }
 
+    @Test
+    void aNodeThatHasLostItsCellGoesThroughItsCounterparts() {
+        network.leave("a2");
+        network.leave("a3");
+        List<String> others = NODES.subList(3, 9);
+        assertThat(others).map(this::ask).isEqualTo(others);
+        assertThat(reachedByAsker).containsOnly("b1", "c1");
+    }
+
     private String ask(String node) {
         return new String(
                 peers.get("a1")
