@@ -47,6 +47,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | | [simulation.md](simulation.md) | Running whole nodes from a seed, and what that found |
 | | [whole-day.md](whole-day.md) | Checking runs on machines that share no files, and what a full day asks of one node |
 | | [scale.md](scale.md) | What grows with the cluster, and the prediction for 800 servers |
+| | [cells.md](cells.md) | Two hops for events, reports, views and reads, and where they beat direct traffic |
 | | [one-core-nodes.md](one-core-nodes.md) | What held back one-core nodes: the compiler, then look-ups behind ingest |
 | | [cold-start.md](cold-start.md) | What the compilers cost a starting node, and why it has no AOT cache |
 | | [real-machines.md](real-machines.md) | Every run on separate machines, up to 997: priorities, a retry storm, slow machines, running out of memory, and the cost of a message |

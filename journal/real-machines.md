@@ -121,7 +121,7 @@ acknowledgement by as much. `DispatcherTest`'s limit for that wait went from 400
 
 ## Rising loads
 
-*Held* means that the p99 of acknowledgements was at most 1 s. The second day's runs are in [the manual](../docs/scale.md#on-separate-machines).
+*Held* means that the p99 of acknowledgements was at most 1 s. The second day's runs are in [the runs of 1.0.0](runs-of-1.0.0.md#large-clusters).
 
 | Servers, producers | Build | Held, millions a second | The most taken | For each server | Lag |
 |---|---|---|---|---|---|

@@ -107,7 +107,7 @@ One server was destroyed at noon. Every check passed.
 | Lag, at 75 releases a minute | | Median 0.57 s. The worst was 4.9 s, in the first hour, and 3.1 s in the hour of the loss. |
 | The worst server at the day's end | | 3.2 GB of anonymous memory, 3.2 GB of disk and 93% CPU (median 56%) |
 
-The fleet's results are in [performance](#on-separate-machines) and [large clusters](../docs/scale.md#on-separate-machines).
+The fleet's results are in [performance](#on-separate-machines) and [large clusters](#large-clusters).
 
 ## Restarting with a day's state
 
@@ -136,3 +136,79 @@ started from copies of its folder:
 | 1.45 GB | The same, near the highest of four days | **36, 36** | **35** |
 | 1.6 GB | Snapshots held back for the test | **35, 39, 39** | **36, 39** |
 | 2.0 GB | The same, up to [the log's limit](../docs/replication.md) | **34, 43, 43** | **33, 40** |
+
+## Large clusters
+
+Every node then talked to every other, and to every producer.
+
+The servers were [one-core, 4 GiB machines](#on-separate-machines) at default settings, under a [fleet load](../docs/fleet-runs.md)
+that rose each minute. There was one producer for every three or four servers. A rate is *held* if the p99 of acknowledgements is at
+most 1 s. Each row is one run.
+
+| Servers | Commit | Held, millions a second | Lag then | The most taken | For each server | Counts |
+|---|---|---|---|---|---|---|
+| 12 | fb1e22d | 1.5 | 0.6 s | 1.79 | 149,000 | Right, until the nodes ran out of memory |
+| 12 | c4296f6 | 1.8 | 0.7 s | 1.80; then memory was full | 150,000 | Unchecked in the last minute, in which producers gave up |
+| 48 | d4194cd, on a slower day | 3.6 | 0.9 s | 5.83 | 122,000 | Right |
+| 192 | c4296f6 | **None** of 8 and more | | 18.2 | **95,000** | Right, over 4.8 billion events |
+
+**The aim that a server of 192 takes 80% of what one of 12 does is missed, at 63%.** Every batch and release waits for the slowest
+of 64 triples, and some machines were saturated while the median one was 68% busy. Messages also grow with the cluster: under
+the producers' light warm-up, a server of 192 was 37% busy and one of 12 was 26%.
+
+| 192 servers: offered, millions a second | Verdicts | Ack p50, p99 | Lag | Median CPU |
+|---|---|---|---|---|
+| 8 | 7.8 | 0.85, 4.2 s | 2.2 s | 68% |
+| 14.4 | 14.1 | 1.2, 2.6 s | 3.1 s | 76% |
+| 19.2 | 18.0 | 5.1, 22 s | 4.3 s | 89% |
+| 23 | 18.2 | 9.6, 26 s | 3.1 s | 90% |
+| 10.8, and the backlog. At the minute's end one server was killed, and one in the same zone frozen for good. | 17.0 | 14, 36 s | 2.9 s | 82% |
+| 10.8, for half a minute | 11.1 | 0.78, 2.6 s | 1.6 s | |
+
+So losing 1% of the servers cost the release nothing that showed, but lag was above the 2 s that is the aim for large clusters.
+
+**One run of 800 servers and 196 producers [failed](real-machines.md#997-machines), and measured no rate.** The servers
+started, but one triple was swamped with requests before it had a leader, and releases were withheld for minutes. The aim of 45 million events a second is not shown.
+
+### Whole clusters on one machine
+
+`bench/run scale` starts each cluster with TLS and default settings on the real clock, and offers 2,000 events a second for
+each node from one producer. It fails if a sampled count is wrong. Each node has the threads of a one-core machine, a 256 MiB
+heap and no optimizing compiler, so CPU figures are well above a real node's.
+
+| One run (b890a1c) | JSON key | 12 nodes | 48 nodes |
+|---|---|---|---|
+| Until three nodes served the release, at worst | `max_lag_s` | 0.15 s | 0.23 s |
+| Memory for a key in one copy | `ram_bytes_per_key` | 36.6 bytes | 32.8 bytes |
+| Polls for rows, for each node and minute | `calls_per_node_minute` | 563 | 1,251 |
+| Raft appends and heartbeats | | 1,789 | 1,932 |
+| Clocks and room | | 253 | 234 |
+| Reports and views | | 110 | 118 |
+| All calls to other nodes | | 2,754 | 3,680 |
+| Connections held to the median node | `connections_per_node` | 28 | 99 |
+| Threads | `threads_per_node` | 100 | 96 |
+| Idle CPU just after the start | `idle_cores_per_node` | 0.17 cores | 0.16 cores |
+| The controller's deciding, each minute | `controller_cpu_s_per_minute` | 2.0 s | 4.2 s |
+| Until all nodes were up | `start_s` | 6 s | 15 s |
+
+The 48 nodes used 9 cores. Starved of them they do badly: on an overloaded machine the lag was up to 6.9 s, and on 6 cores
+they kept holding elections and acknowledged nothing for 90 s.
+
+### One node among 800
+
+| `bench/run shuffle`, 170,000 rows a second | |
+|---|---|
+| From the minute's end until the node's three copies had closed | 0.27 and 0.20 s |
+| CPU for polling, serving and counting | 0.24 cores |
+| Polls a minute | 15,825 |
+
+| `bench/run controller` | |
+|---|---|
+| Writing the folders, as `init` does | 31 s |
+| From the start until every node had a view | 42 s |
+| `status` | 0.24 s |
+| From the minute's end until every node knew of its release, with shards that close at once | 0.44, 0.54 and 0.23 s |
+| The same, with the leader killed at the minute's end | 2.4 s |
+| The leader's whole process | 6.1 CPU-seconds a minute |
+
+The controller's nodes were not held to one core each. Neither benchmark has a real network's delays, or Raft's work for the ledgers.

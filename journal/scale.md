@@ -34,7 +34,7 @@ For each node and minute, at 4,000 events a second and node from 8 producers, be
 | Idle CPU, just after the start | 13% | 9% | |
 | The controller's deciding, CPU s | 1.8 | 2.6 | 6.1 for the leader's whole process |
 
-[The manual](../docs/scale.md) has the counts after them. Everything but the polls, the connections and the controller's
+[The runs of 1.0.0](runs-of-1.0.0.md#large-clusters) have the counts after them. Everything but the polls, the connections and the controller's
 own work is flat. The polls grow until 83 nodes and then slow down to stay near 100 a second. Since the outbox keeps only
 its last few chunks in memory, a poll is also answered once five are waiting. At 800 nodes that took the polls from 7,186 to
 15,825 a minute, and the shuffle from 0.17 to 0.24 of a core, with other changes between the two runs. Letting those reads go to the
@@ -91,7 +91,7 @@ the carrying, over real TLS, for a node that gets 170,000 rows a second. One run
 The compiler was still at work in the first row. Messages sent back to back on loopback cost 45 µs a pair here, and perhaps
 200 µs on the real machines. Even so, two hops would save about 0.15 s of lag at 800 nodes, and no CPU to speak of. In return
 a release would wait for the slowest ledger *and then* the slowest relay, and a relay's death would need a failover of its
-own. The direct shuffle stays.
+own. The direct shuffle stayed, until [cells](cells.md).
 
 ## The prediction for 800 servers at 45 million events a second
 

@@ -1,6 +1,5 @@
 package hushcount.server.view;
 
-import java.util.Optional;
 import hushcount.env.Clock;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcHandler;
@@ -12,6 +11,7 @@ import hushcount.wire.ByteWriter;
 import hushcount.wire.MalformedException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
