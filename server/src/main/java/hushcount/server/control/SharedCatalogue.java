@@ -3,6 +3,7 @@ package hushcount.server.control;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.catalogue.SharedFiles;
+import hushcount.server.store.DiskGuard;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -13,7 +14,10 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the catalogue as a shared file, which the controller names once most of its nodes have it. */
-public record SharedCatalogue(SharedFiles files, ControllerLink controller) implements CatalogueStore {
+public record SharedCatalogue(SharedFiles files, ControllerLink controller, DiskGuard disk) implements CatalogueStore {
+    /** A small one, such as the empty one that removes a large one, is taken even by a full disk. */
+    private static final long SMALL_BYTES = 1 << 20;
+
     @Override
     public Optional<MemorySegment> content(String id) {
         return files.content(id);
@@ -24,6 +28,10 @@ public record SharedCatalogue(SharedFiles files, ControllerLink controller) impl
         Path path = files.draft();
         try {
             draft.writeTo(path);
+            if (Files.size(path) > SMALL_BYTES && !disk.hasRoom()) {
+                throw new Refusal(
+                        413, "The catalogue was not stored: it would leave this node's disk no room for events.");
+            }
             String id = files.add(path);
             Quorum.of(
                             controller

@@ -128,7 +128,7 @@ public final class Services implements AutoCloseable {
             link.onChange(tokenSaver::wake);
             tokenSaver.start();
             ready = new Readiness(env, self, link, controller::ready, ledger::report);
-            catalogue = new SharedCatalogue(files, link);
+            catalogue = new SharedCatalogue(files, link, disk);
             backups = new SealedBackups(genesis, authority, link, counter.backups(), catalogue);
         } catch (IOException | RuntimeException e) {
             running.close();

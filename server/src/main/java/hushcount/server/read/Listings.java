@@ -53,7 +53,7 @@ public final class Listings {
      */
     public Table all(Release release, Selection selection, boolean minuteInRows) {
         KeyFilter filter = selection.in(release.keys(), catalogue);
-        Pages pages = new Pages(release, filter);
+        Pages pages = new Pages(release, null, filter);
         return table(
                 release, filter, minuteInRows ? Set.of(Extra.MINUTE) : Set.of(), StreamSupport.stream(pages, false));
     }
@@ -114,12 +114,12 @@ public final class Listings {
 
     /** The keys that are listed at the end of a stop, or of any of its days. */
     private Stream<Reading> everyListed(Stop stop, KeyFilter filter) {
-        if (stop.period() == null) {
-            return StreamSupport.stream(new Pages(stop.release(), filter), false);
+        if (stop.spans().size() == 1) {
+            return StreamSupport.stream(new Pages(stop.release(), stop.period(), filter), false);
         }
         SortedSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
         for (Span span : stop.spans()) {
-            StreamSupport.stream(new Pages(span.end(), filter), false).forEach(reading -> {
+            StreamSupport.stream(new Pages(span.end(), null, filter), false).forEach(reading -> {
                 keys.add(reading.key());
                 Readings.requireRoom(keys.size(), stop.values());
             });
@@ -202,21 +202,25 @@ public final class Listings {
     /** Fetches each page while the one before it is written. */
     private final class Pages extends Spliterators.AbstractSpliterator<Reading> {
         private final Release release;
+        private final @Nullable Period period;
         private final KeyFilter filter;
         private CompletableFuture<Page> ahead;
         private Iterator<Reading> readings;
         private boolean last;
 
-        Pages(Release release, KeyFilter filter) {
+        /** The period must lie within the release's day. */
+        Pages(Release release, @Nullable Period period, KeyFilter filter) {
             super(Long.MAX_VALUE, Spliterator.ORDERED);
             this.release = release;
+            this.period = period;
             this.filter = filter;
             ahead = fetch(new byte[0]);
-            readings = readings(release, null, this::turn).iterator();
+            readings = readings(release, period, this::turn).iterator();
         }
 
         private CompletableFuture<Page> fetch(byte[] after) {
-            return counters.listed(release.topology(), release.day(), release.minute(), filter, after);
+            Integer since = period == null ? null : period.spans().getFirst().since();
+            return counters.listed(release.topology(), release.day(), since, release.minute(), filter, after);
         }
 
         private List<Row> turn() {
@@ -231,7 +235,7 @@ public final class Listings {
         @Override
         public boolean tryAdvance(Consumer<? super Reading> action) {
             if (!readings.hasNext() && !last) {
-                readings = readings(release, null, this::turn).iterator();
+                readings = readings(release, period, this::turn).iterator();
             }
             boolean more = readings.hasNext();
             if (more) {

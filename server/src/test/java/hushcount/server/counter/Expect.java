@@ -82,6 +82,11 @@ final class Expect {
 
     void risers(int since, int minute, int n) {
         KeyFilter all = KeyFilter.all(0);
+        same(
+                reader.listed(topology, day, since, minute, all, new byte[0])
+                        .join()
+                        .rows(),
+                listed(since, minute, all, true));
         same(reader.risers(topology, day, since, minute, all, n).join(), largest(listed(since, minute, all, true), n));
     }
 

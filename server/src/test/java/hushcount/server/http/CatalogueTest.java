@@ -117,6 +117,14 @@ class CatalogueTest extends WithStagedNode {
         node.counters.surge(node.controller.published - 20, 9000, "b-side", "US");
         assertThat(cells(node.get("/v1/risers?since=1h&group_by=title&n=1"), "title"))
                 .containsExactly("=Velvet");
+        for (String since : List.of("1h", "7h")) {
+            String change = node.get("/v1/counts?track=b-side&region=US&since=" + since)
+                    .json()
+                    .get("change")
+                    .asString();
+            assertThat(cells(node.get("/v1/risers?group_by=title&search=velvet&since=" + since), "change"))
+                    .containsExactly(change);
+        }
         assertThat(node.get("/v1/top?group_by=album").refusal()).contains("track, region, title, artist, label");
     }
 

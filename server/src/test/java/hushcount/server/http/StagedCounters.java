@@ -100,8 +100,9 @@ final class StagedCounters implements CounterReader {
 
     @Override
     public CompletableFuture<Page> listed(
-            Topology topology, Published day, int minute, KeyFilter filter, byte[] after) {
-        List<Row> rows = rows(day, null, minute, filter, after).limit(PAGE_ROWS).toList();
+            Topology topology, Published day, Integer since, int minute, KeyFilter filter, byte[] after) {
+        List<Row> rows =
+                rows(day, since, minute, filter, after).limit(PAGE_ROWS).toList();
         return answer(() -> new Page(rows, rows.size() < PAGE_ROWS));
     }
 

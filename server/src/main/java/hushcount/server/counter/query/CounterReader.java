@@ -4,6 +4,7 @@ import hushcount.server.view.Topology;
 import hushcount.server.view.View.Published;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads published counts from whichever copies can prove that they hold them. Minutes count from the epoch, and must
@@ -30,7 +31,14 @@ public interface CounterReader {
      *
      * @param after empty for the first page, then the previous page's {@link Page#next}
      */
-    CompletableFuture<Page> listed(Topology topology, Published day, int minute, KeyFilter filter, byte[] after);
+    default CompletableFuture<Page> listed(
+            Topology topology, Published day, int minute, KeyFilter filter, byte[] after) {
+        return listed(topology, day, null, minute, filter, after);
+    }
+
+    /** The same. With {@code since}, the rows are those that {@link #risers} ranks. */
+    CompletableFuture<Page> listed(
+            Topology topology, Published day, @Nullable Integer since, int minute, KeyFilter filter, byte[] after);
 
     /** The listed keys with the largest counts, ties in the order of their keys. */
     CompletableFuture<List<Row>> top(Topology topology, Published day, int minute, KeyFilter filter, int n);

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The asking end of reads. Large answers are put together on virtual threads, off the network's own. */
 public final class ClusterReader implements CounterReader {
@@ -80,9 +81,10 @@ public final class ClusterReader implements CounterReader {
 
     @Override
     public CompletableFuture<Page> listed(
-            Topology topology, Published day, int minute, KeyFilter filter, byte[] after) {
+            Topology topology, Published day, @Nullable Integer since, int minute, KeyFilter filter, byte[] after) {
         int limit = Math.ceilDiv(PAGE_ROWS, day.proof().counterShards());
-        Scan scan = new Scan(minuteOfDay(day, minute), Scan.NO_MINUTE, filter, false, new Row(after, 0, 0), limit);
+        int earlier = since == null ? Scan.NO_MINUTE : minuteOfDay(day, since);
+        Scan scan = new Scan(minuteOfDay(day, minute), earlier, filter, false, new Row(after, 0, 0), limit);
         return page(topology, day.proof(), scan);
     }
 

@@ -1,0 +1,126 @@
+package hushcount.server.catalogue;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.env.Environment;
+import hushcount.fixtures.Eventually;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.peer.Peers;
+import hushcount.server.store.FileCopier;
+import hushcount.server.store.MemoryNetwork;
+import hushcount.server.view.Origin;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Progress;
+import hushcount.server.view.Roster;
+import hushcount.server.view.Schedule;
+import hushcount.server.view.StagedViews;
+import hushcount.server.view.StoredCatalogue;
+import hushcount.server.view.Topology;
+import hushcount.server.view.View;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SharedFilesTest extends StagedViews {
+    private static final String TEXT = "titles";
+    private static final List<String> NODES = List.of("n1", "n2", "n3");
+
+    private record Running(SharedFiles files, FileCopier copier) {}
+
+    private final MemoryNetwork network = new MemoryNetwork();
+    private final Map<String, Running> running = new HashMap<>();
+
+    @TempDir
+    Path root;
+
+    @AfterEach
+    void stopAll() {
+        List.copyOf(running.keySet()).forEach(this::stop);
+    }
+
+    @Test
+    void aNodeTakesAFileFromAnyOtherThatHasIt() throws IOException {
+        String id = add(start("n1"));
+        start("n2");
+        running.get("n1").files.copyTo("n2", id).join();
+        stop("n1");
+        name(id);
+
+        assertHolds(start("n3"), id);
+    }
+
+    @Test
+    void aDamagedCopyIsReplacedAtTheNextStart() throws IOException {
+        String id = add(start("n1"));
+        name(id);
+        assertHolds(start("n2"), id);
+        stop("n2");
+        damage("n2", id);
+
+        assertHolds(start("n2"), id);
+    }
+
+    @Test
+    void aDamagedCopyIsNeverTaken() throws IOException {
+        SharedFiles holder = start("n1");
+        String id = add(holder);
+        damage("n1", id);
+        SharedFiles taker = start("n2");
+
+        assertThatThrownBy(() -> holder.copyTo("n2", id).join()).hasMessageContaining("could not copy");
+        assertThat(taker.content(id)).isEmpty();
+    }
+
+    private SharedFiles start(String node) throws IOException {
+        Peers peers = network.join(node);
+        FileCopier copier = new FileCopier(Environment.SYSTEM, peers);
+        SharedFiles files = new SharedFiles(Environment.SYSTEM, root.resolve(node), this, peers, copier);
+        running.put(node, new Running(files, copier));
+        return files;
+    }
+
+    private void stop(String node) {
+        network.leave(node);
+        Running stopped = running.remove(node);
+        stopped.files.close();
+        stopped.copier.close();
+    }
+
+    private static String add(SharedFiles files) throws IOException {
+        return files.add(Files.writeString(files.draft(), TEXT));
+    }
+
+    private void damage(String node, String id) throws IOException {
+        Files.writeString(root.resolve(node).resolve("files").resolve(id), "X", StandardOpenOption.WRITE);
+    }
+
+    private void name(String id) {
+        long version = nextVersion();
+        List<NodeAddress> nodes = NODES.stream()
+                .map(node -> new NodeAddress(node, node, 7700, ""))
+                .toList();
+        Roster roster = new Roster(1, nodes, Placement.on(List.of("n1")));
+        show(new View(
+                version,
+                new Topology(version, roster, new Origin(0, 0, List.of()), List.of(), List.of(), List.of()),
+                new Schedule(version, 0, 0, List.of()).with(new StoredCatalogue(id, Instant.EPOCH)),
+                new Progress(null, 0, 0, 1, 0)));
+    }
+
+    private static void assertHolds(SharedFiles files, String id) {
+        Eventually.await("the file arrives", () -> files.content(id).isPresent());
+        assertThat(new String(files.content(id).orElseThrow().toArray(JAVA_BYTE), UTF_8))
+                .isEqualTo(TEXT);
+    }
+}
