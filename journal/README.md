@@ -28,6 +28,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | | [counter-rows.md](counter-rows.md) | What a row costs, the aim that it misses, and why rows still carry text |
 | | [ranking-time.md](ranking-time.md) | A ranking's time showed when a listed key was last played |
 | | [counter-shards.md](counter-shards.md) | Why each day has its own number of counter shards |
+| | [shuffle.md](shuffle.md) | Rows on credit, relays, and the sums that check them |
 | | [counter-recovery.md](counter-recovery.md) | How a copy with no log of its own comes back |
 | Control | [controller.md](controller.md) | Publishing a minute, witness files, and placement |
 | | [recovery.md](recovery.md) | Lost shards, abandoned days and backups, and what running them found |
