@@ -73,6 +73,17 @@ final class Loader {
         }
     }
 
+    /**
+     * For a follower whose machine lags far behind: it goes back to replaying, with the state that it has. Otherwise it
+     * would soon have to refuse entries, and then restart to copy a snapshot, just when its node is overloaded.
+     */
+    void fallBehind() throws InterruptedException {
+        pause();
+        goal = Goal.DECIDE;
+        driver.stopDeciding();
+        start(this::replay);
+    }
+
     void unload() throws IOException, InterruptedException {
         if (goal != Goal.STORE) {
             pause();
@@ -110,6 +121,10 @@ final class Loader {
     private void restoreAndReplay() throws IOException, InterruptedException {
         (preferredLeader ? Urgency.VERDICT : Urgency.BULK).adopt();
         restoreInTurn();
+        replay();
+    }
+
+    private void replay() throws IOException, InterruptedException {
         while (goesOn()) {
             if (!driver.replayNext()) {
                 if (isNearEnd() && driver.beginDeciding()) {

@@ -114,11 +114,16 @@ final class MachineDriver extends BaseStateMachine {
         return decides;
     }
 
-    synchronized void unload() throws IOException {
+    /** The machine keeps its state, and an entry that is being applied is finished. */
+    void stopDeciding() {
         decides = false;
+        releaseWaiters();
+    }
+
+    synchronized void unload() throws IOException {
+        stopDeciding();
         applied = SnapshotLabel.NONE;
         machine.unload();
-        releaseWaiters();
     }
 
     /** Completes with true once the index is applied, or with false if it stops deciding first. Indexes must not fall. */

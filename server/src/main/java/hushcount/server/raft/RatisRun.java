@@ -134,6 +134,14 @@ final class RatisRun implements MachineDriver.Run {
         return isElected() && driver.decides();
     }
 
+    /** Whether it decides, but has more left to apply than a whole log may hold. */
+    boolean lagsFarBehind() {
+        return driver.decides()
+                && !isLeader()
+                && log.weightBetween(driver.loadedIndex(), commitIndex())
+                        > parts.snapshotter().weightLimit();
+    }
+
     private boolean isElected() {
         return isUp() && division.getInfo().isLeader() && division.getInfo().isLeaderReady();
     }

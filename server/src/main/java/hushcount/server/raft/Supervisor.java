@@ -176,6 +176,9 @@ final class Supervisor {
     private void loadOrUnload(RatisRun current) throws IOException, InterruptedException {
         if (!machine.storesOnly()) {
             current.loader().load();
+            if (current.lagsFarBehind()) {
+                current.loader().fallBehind();
+            }
             return;
         }
         if (current.isLeader()) {
@@ -184,7 +187,20 @@ final class Supervisor {
         current.loader().unload();
     }
 
+    /** The group lacks a member meanwhile, so it is urgent. Ratis's threads get their urgency from this one, too. */
     private RatisRun startRun() throws IOException {
+        Urgency.VERDICT.adopt();
+        try {
+            recoverFiles();
+            var started = new RatisRun(parts, machine, view);
+            run = started;
+            return started;
+        } finally {
+            Urgency.BULK.adopt();
+        }
+    }
+
+    private void recoverFiles() throws IOException {
         // A sole member may time out before its elections are paused, and its raised term would look like a lost log.
         boolean beginsAlone = view.mayStartEmpty()
                 && view.members().equals(List.of(parts.link().self()))
@@ -201,21 +217,15 @@ final class Supervisor {
             files.markIntact();
         }
         parts.snapshotter().measureSnapshot();
-        // Ratis has no thread factory, so its threads get their urgency from this one.
-        Urgency.VERDICT.adopt();
-        try {
-            var started = new RatisRun(parts, machine, view);
-            run = started;
-            return started;
-        } finally {
-            Urgency.BULK.adopt();
-        }
     }
 
     private void stopRun() throws InterruptedException {
         intake.cancel();
         RatisRun stopping = run;
         if (stopping != null) {
+            // A restore cannot be cut short, and the replica can go on voting until it ends.
+            stopping.loader().pause();
+            Urgency.VERDICT.adopt();
             run = null;
             parts.gate().close(stopping.stop());
         }
