@@ -56,7 +56,8 @@ right share, which is worth 3 to 7% of useful share. It was left out:
 | **In the counters, at the minute's end** | Digests, archives and all reads stay as they are. A closed day needs no file. | A copy needs the file before 00:31 |
 | From each shard's own listings of yesterday | No file | No other region's tracks, no catalogue, and a lost day would stall the next |
 
-A key's bar is its threshold less its noise, and needs no count. So a thirty-first of the bars is derived in each minute, and the minute's end compares integers.
+A key's bar is its threshold less its noise, and needs no count. So a thirty-first of the bars is derived in each minute, and the minute's end compares integers. With a million known keys in one
+shard of the audit's pipeline, that took 36 to 53 ms of processor time in an ordinary minute and 5 to 8 ms in a minute of tests. A cluster's shards share that.
 
 ## Where the files live
 

@@ -114,20 +114,17 @@ export function showRanking(scene, entries, charted) {
 function describe(scene, { key, row, figure, before }, rising) {
   const { group } = scene;
   const [subject, ...others] = labelsOf(key, group ? (row[group] ? "" : `No ${group}`) : detailOf(scene, row, "title"));
-  const details = group
-    ? [el("span", {}, `${formatNumber(Number(row.keys))} listed`)]
-    : detailsOf(scene, row, ["artist"]);
   const clear = standsClear(figure);
   const comparison = compareDays(row, before);
   const raw = estimateOf(row, rising ? "change" : "count");
   const estimate = raw ? ` · est. ${raw.saturated ? "saturated" : formatNumber(raw.value)}` : "";
   return [
-    el("span", { className: "subject" }, subject),
+    el("span", { className: "subject" }, subject, ...(group ? [] : detailsOf(scene, row, ["artist"]))),
     el("span", { className: clear ? "amount" : "amount muted" }, (rising ? formatChange : formatNumber)(figure.value)),
     el(
       "span",
       { className: "about" },
-      ...details,
+      group && el("span", {}, `${formatNumber(Number(row.keys))} listed`),
       ...others,
       comparison && el("span", { className: comparison.trend }, comparison.text),
       rising && clear && el("span", {}, `${formatNumber(Number(row.count))} in the day`),

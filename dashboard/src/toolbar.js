@@ -1,5 +1,6 @@
 import { FILTER, linkTo, setting } from "./address.js";
 import { readRows, urlOf } from "./api.js";
+import { groupsAmong } from "./catalogue.js";
 import { byId, el, fill, inputById, keep, showLinks } from "./dom.js";
 import { idOfView, nameOfValue, nameOfView, subjectOf, valueOf, viewsOf } from "./keys.js";
 import { listing } from "./scene.js";
@@ -64,8 +65,8 @@ export function showToolbar({ minute, privacy, view, columns, filters, chosen },
       content: [nameOfView(each, privacy)],
     })),
   );
-  inputById("search").placeholder =
-    `Search by ${columns.filter((name) => name !== "released").join(", ") || subjectOf(view)}`;
+  const searched = [subjectOf(view), ...groupsAmong(columns)];
+  inputById("search").placeholder = `Search by ${searched.join(", ")}`;
   Object.assign(inputById("day"), { min: "1971-01-01", max: formatDay(latest) });
   if (inputById("day") !== document.activeElement) inputById("day").value = formatDay(minute);
   keep(

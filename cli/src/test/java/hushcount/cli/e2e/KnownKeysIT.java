@@ -66,6 +66,9 @@ class KnownKeysIT {
         try (HushcountClient client = cluster.client().connect()) {
             tally.send(client, crowds("old", "US", large, EVE));
             tally.send(client, Play.crowd(large, "local", "DE", EVE));
+            // The plan waits for this release for seconds only, so it comes first.
+            cluster.setClock(EVE.plus(ofMinutes(2)));
+            cluster.awaitPublished(EVE.plus(ofMinutes(1)));
             cluster.setClock(EVE.plus(ofMinutes(6)));
             Api analyst = analyst();
             Eventually.await(

@@ -56,6 +56,7 @@ public final class Catalogue {
     private final ByteBuffer file;
     private final Summary summary;
     private final int firstIndex;
+    private volatile List<Row> lastFound = List.of();
 
     private Catalogue(String id, ByteBuffer file, Summary summary, int firstIndex) {
         this.id = id;
@@ -121,7 +122,13 @@ public final class Catalogue {
 
     /** In the order in which they were stored; none if the item is not here. */
     public List<Row> rowsOf(String item) {
-        return find(0, item).filter(row -> row.item.equals(item)).toList();
+        // Listed rows come in the order of their keys, so an item's regions follow each other.
+        List<Row> rows = lastFound;
+        if (rows.isEmpty() || !rows.getFirst().item.equals(item)) {
+            rows = find(0, item).filter(row -> row.item.equals(item)).toList();
+            lastFound = rows;
+        }
+        return rows;
     }
 
     /** The items that have a row with all of these details, of which there must be one, in the order of those rows. */
@@ -147,8 +154,24 @@ public final class Catalogue {
     /** The rows whose cell in an index's column has this value's hash. */
     private Stream<Row> find(int index, String value) {
         int hash = hash(value.getBytes(UTF_8));
-        int low = 0;
-        for (int high = rows(); low < high; ) {
+        int low = firstAtLeast(index, hash);
+        return IntStream.iterate(low, place -> place < rows() && hashAt(index, place) == hash, place -> place + 1)
+                .mapToObj(place -> rowAt((int) entry(index, place)));
+    }
+
+    /** Hashes are spread evenly, so the search starts where this one should lie, and touches few pages. */
+    private int firstAtLeast(int index, int hash) {
+        int low = (int) ((((long) hash - Integer.MIN_VALUE) * rows()) >>> Integer.SIZE);
+        int high = low;
+        for (int step = 1; low > 0 && hashAt(index, low - 1) >= hash; step *= 2) {
+            high = low - 1;
+            low = Math.max(0, low - step);
+        }
+        for (int step = 1; high < rows() && hashAt(index, high) < hash; step *= 2) {
+            low = high + 1;
+            high = Math.min(rows(), high + step);
+        }
+        while (low < high) {
             int middle = (low + high) >>> 1;
             if (hashAt(index, middle) < hash) {
                 low = middle + 1;
@@ -156,8 +179,7 @@ public final class Catalogue {
                 high = middle;
             }
         }
-        return IntStream.iterate(low, place -> place < rows() && hashAt(index, place) == hash, place -> place + 1)
-                .mapToObj(place -> rowAt((int) entry(index, place)));
+        return low;
     }
 
     private int hashAt(int index, int place) {
