@@ -82,6 +82,7 @@ public final class FaultsBenchmark implements Callable<Integer> {
             while (!bulk.awaitEnd(options.patience, PROGRESS_GAP)) {
                 trial.say(bulk.progress());
             }
+            bulk.giveUp();
             trial.finish();
             return bulk.judge();
         }

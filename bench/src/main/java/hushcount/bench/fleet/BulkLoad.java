@@ -96,7 +96,6 @@ public final class BulkLoad implements AutoCloseable {
 
     /** Holds the releases against the verdicts. The load's last minute must have ended. */
     public Outcome judge() throws IOException {
-        close();
         Nodes nodes = new Nodes(connection, Role.ANALYST, 0);
         Analyst analyst = new Analyst(nodes, sample, span);
         try {
@@ -116,6 +115,11 @@ public final class BulkLoad implements AutoCloseable {
 
     @Override
     public void close() {
+        giveUp();
+    }
+
+    /** Sends no more. What has no verdict by now stays in doubt. */
+    public void giveUp() {
         driver.close();
         clients.forEach(HushcountClient::abort);
     }
