@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import hushcount.rpc.RpcException;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.wire.ByteReader;
@@ -19,6 +20,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /** One group's messages to other nodes. A request is a version byte, the group's id, and a body. */
 record GroupLink(Peers peers, long groupId, Tuning tuning) {
@@ -84,6 +86,14 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
     /** Tells a follower that the entries it needs are gone, and that it can copy this node's snapshot. */
     void offerSnapshot(String node, long index) {
         var _ = send(Method.OFFER_SNAPSHOT, node, withNumber(index));
+    }
+
+    CompletableFuture<Boolean> reaches(String node) {
+        return send(Method.STANDING, node, withNumber(0)).handle((_, failure) -> cameFromTheNode(failure));
+    }
+
+    static boolean cameFromTheNode(@Nullable Throwable failure) {
+        return failure == null || RpcException.is(RpcException.Kind.REMOTE, failure);
     }
 
     void askToShrink(String leader) {

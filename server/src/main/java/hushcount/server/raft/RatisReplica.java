@@ -252,6 +252,11 @@ final class RatisReplica implements Replica {
         }
 
         @Override
+        public CompletableFuture<Boolean> reaches(String node) {
+            return parts.link().reaches(node);
+        }
+
+        @Override
         public void askToShrink(String leader) {
             parts.link().askToShrink(leader);
         }

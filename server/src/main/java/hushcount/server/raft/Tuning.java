@@ -47,6 +47,11 @@ record Tuning(Duration electionTimeout, long leastLogBytes, Duration catchUpWind
         return electionTimeout.multipliedBy(20);
     }
 
+    /** The same for one whose node runs. */
+    Duration longMending() {
+        return longSilence().multipliedBy(3);
+    }
+
     /** Entries outlive their snapshot by this much, so that a follower a moment behind need not copy the snapshot. */
     Duration purgeDelay() {
         return electionTimeout.multipliedBy(3);

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -33,6 +34,9 @@ final class Voters {
 
         /** Changes its own log as if the group had agreed. */
         CompletableFuture<Void> impose(List<String> voters);
+
+        /** Whether that node answers at all, if only to say that its replica is not running. Never fails. */
+        CompletableFuture<Boolean> reaches(String node);
 
         /** Has the replica on that node run {@link #shrinkNow}. */
         void askToShrink(String leader);
@@ -73,11 +77,13 @@ final class Voters {
         surveyedNanos = env.nanoTime();
         Membership voters = own.get().members();
         var _ = survey(own.get(), target)
-                .thenAccept(answers -> {
-                    Set<String> working = working(answers);
-                    Set<String> longSilent = noteSilence(voters.all(), working);
-                    propose(voters, VoterRule.next(voters.current(), local.members(), target, working, longSilent));
-                })
+                .thenApply(Voters::working)
+                .thenCompose(working -> longSilent(noteSilence(voters.all(), working))
+                        .thenAcceptAsync(
+                                silent -> propose(
+                                        voters,
+                                        VoterRule.next(voters.current(), local.members(), target, working, silent)),
+                                env::spawn))
                 .whenComplete((_, _) -> steering.set(false));
     }
 
@@ -163,25 +169,37 @@ final class Voters {
         return FloorRule.nodesThat(answer -> answer.gate() != Gate.State.NO_FLOOR, answers);
     }
 
-    /** Returns the voters that are long silent. A silence counts only while it is watched, so a pause here accuses nobody. */
-    private synchronized Set<String> noteSilence(List<String> voters, Set<String> working) {
+    /** A node that answers is starting or mending its replica, and so gets longer. */
+    private CompletableFuture<Set<String>> longSilent(Map<String, Duration> silent) {
+        Set<String> found = new ConcurrentSkipListSet<>();
+        return CompletableFuture.allOf(silent.entrySet().stream()
+                        .filter(silence -> silence.getValue().compareTo(tuning.longSilence()) >= 0)
+                        .map(silence -> local.reaches(silence.getKey()).thenAccept(reached -> {
+                            if (!reached || silence.getValue().compareTo(tuning.longMending()) >= 0) {
+                                found.add(silence.getKey());
+                            }
+                        }))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> found);
+    }
+
+    /** Returns how long each voter that is not working has been so. That counts only while watched, so a pause here accuses nobody. */
+    private synchronized Map<String, Duration> noteSilence(List<String> voters, Set<String> working) {
         long now = env.nanoTime();
         silences.entrySet()
                 .removeIf(silence -> working.contains(silence.getKey())
                         || now - silence.getValue().confirmedNanos()
                                 > tuning.patience().toNanos());
-        Set<String> longSilent = new TreeSet<>();
+        Map<String, Duration> silent = new TreeMap<>();
         for (String node : voters) {
             if (!working.contains(node)) {
                 long since = silences.getOrDefault(node, new Silence(surveyedNanos, now))
                         .sinceNanos();
                 silences.put(node, new Silence(since, now));
-                if (now - since >= tuning.longSilence().toNanos()) {
-                    longSilent.add(node);
-                }
+                silent.put(node, Duration.ofNanos(now - since));
             }
         }
-        return longSilent;
+        return silent;
     }
 
     private synchronized void propose(Membership voters, List<String> next) {

@@ -4,6 +4,7 @@ import static hushcount.server.raft.TestGroup.LARGE;
 import static hushcount.server.raft.TestGroup.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.Lengthy;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,19 @@ class ShrinkTest extends RaftContract {
             group.stop(leader);
             group.assertNoLeader();
             group.awaitOpen(removed);
+        }
+    }
+
+    @Test
+    @Lengthy
+    void aMemberWhoseNodeAnswersIsLeftOutOnlyMuchLater() throws IOException {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            long since = rig.env().nanoTime();
+            group.node("c").host().remove(group.id);
+            group.awaitVoters(List.of("a", "b"));
+            assertThat(rig.env().nanoTime() - since)
+                    .isGreaterThanOrEqualTo(TestGroup.TUNING.longMending().toNanos());
         }
     }
 

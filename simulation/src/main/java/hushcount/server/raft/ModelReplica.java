@@ -448,6 +448,12 @@ final class ModelReplica implements Replica {
         }
 
         @Override
+        public CompletableFuture<Boolean> reaches(String node) {
+            return link.call(node, GroupLink.Method.STANDING, link.request(0))
+                    .handle((_, failure) -> GroupLink.cameFromTheNode(failure));
+        }
+
+        @Override
         public void askToShrink(String leader) {
             var _ = link.call(leader, GroupLink.Method.SHRINK, link.request(0));
         }

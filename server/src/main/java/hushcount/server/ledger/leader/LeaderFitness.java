@@ -19,13 +19,20 @@ public final class LeaderFitness {
     /** A replica that keeps up trails the leader's log by the entries in flight, and no more. */
     private static final int MOST_UNAPPLIED = 6;
     /** A node that was strained more recently relieves nobody, so nothing moves when all are overloaded. */
-    private static final Duration AT_EASE = Duration.ofSeconds(3);
+    private static final Duration AT_EASE = Duration.ofSeconds(10);
+
+    /** The rest after a relief grows fourfold with each further one, so that busy nodes do not pass shards to and fro. */
+    private static final Duration SHORTEST_REST = Duration.ofSeconds(5);
+
+    /** Also before a node that needed relief gets its own shards back. */
+    static final Duration FULL_REST = Duration.ofMinutes(5);
 
     private final Clock clock;
     private final Peers peers;
     private final IntFunction<Optional<Replica>> replicas;
     private volatile long strainedNanos;
     private volatile long relievedNanos;
+    private volatile long restNanos;
 
     /** The function gives this node's replica of a shard. */
     public LeaderFitness(Clock clock, Peers peers, IntFunction<Optional<Replica>> replicas) {
@@ -47,8 +54,14 @@ public final class LeaderFitness {
     }
 
     /** Notes that this node gives a shard away for that reason. */
-    void relieved() {
-        relievedNanos = clock.nanoTime();
+    synchronized void relieved() {
+        long since = clock.nanoTime() - relievedNanos;
+        if (since > 2 * FULL_REST.toNanos()) {
+            restNanos = SHORTEST_REST.toNanos();
+        } else if (since > SHORTEST_REST.toNanos()) {
+            restNanos = Math.min(4 * restNanos, FULL_REST.toNanos());
+        }
+        relievedNanos += since;
     }
 
     /** Whether that node is at ease, has applied nearly up to that entry, and has needed no relief for so long. Never fails. */
@@ -73,7 +86,8 @@ public final class LeaderFitness {
                 .filter(status -> lastIndex - status.appliedIndex() <= MOST_UNAPPLIED)
                 .isPresent();
         long now = clock.nanoTime();
-        boolean rested = now - relievedNanos >= in.readVarlong() && now - strainedNanos >= AT_EASE.toNanos();
+        boolean rested = now - relievedNanos >= Math.max(restNanos, in.readVarlong())
+                && now - strainedNanos >= AT_EASE.toNanos();
         return new ByteWriter().writeBoolean(keepsUp && rested).toByteArray();
     }
 }

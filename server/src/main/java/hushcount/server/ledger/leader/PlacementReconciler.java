@@ -27,11 +27,6 @@ public final class PlacementReconciler {
 
     private static final long ASKING_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** Before a node that needed relief gets its shards back. */
-    private static final Duration FULL_REST = Duration.ofMinutes(5);
-    /** Before it relieves another, so that two slow nodes do not pass a shard to and fro. */
-    private static final Duration SHORT_REST = Duration.ofSeconds(5);
-
     private final Clock clock;
     private final Replica replica;
     private final LeaderFitness fitness;
@@ -64,7 +59,7 @@ public final class PlacementReconciler {
                 && status.membersSettled()
                 && target.containsAll(status.members())
                 && !target.getFirst().equals(fitness.self())) {
-            offerLead(shard, target.getFirst(), FULL_REST, () -> {});
+            offerLead(shard, target.getFirst(), LeaderFitness.FULL_REST, () -> {});
         }
     }
 
@@ -75,7 +70,7 @@ public final class PlacementReconciler {
             askedNanos = clock.nanoTime();
             shard.placement().target().stream()
                     .filter(node -> !node.equals(fitness.self()) && !shard.isOnlyStoredBy(node))
-                    .forEach(node -> offerLead(shard, node, SHORT_REST, () -> {
+                    .forEach(node -> offerLead(shard, node, Duration.ZERO, () -> {
                         fitness.relieved();
                         LOG.info("This node is too slow for ledger {}, and offers its lead to {}", shard.id(), node);
                     }));

@@ -61,8 +61,20 @@ class PlacementReconcilerTest {
     void aNodeThatIsStrainedItselfRelievesNobodyUntilItIsAtEase() {
         a.strained();
         assertThat(c.isFit("a", 1, 100, Duration.ZERO).join()).isFalse();
-        clock.nanos = Duration.ofSeconds(4).toNanos();
+        clock.nanos = Duration.ofSeconds(11).toNanos();
         assertThat(c.isFit("a", 1, 100, Duration.ofMinutes(5)).join()).isTrue();
+    }
+
+    @Test
+    void aNodeThatKeepsNeedingReliefRestsEverLonger() {
+        a.relieved();
+        clock.nanos = Duration.ofSeconds(6).toNanos();
+        assertThat(c.isFit("a", 1, 100, Duration.ZERO).join()).isTrue();
+        a.relieved();
+        clock.nanos = Duration.ofSeconds(25).toNanos();
+        assertThat(c.isFit("a", 1, 100, Duration.ZERO).join()).isFalse();
+        clock.nanos = Duration.ofSeconds(27).toNanos();
+        assertThat(c.isFit("a", 1, 100, Duration.ZERO).join()).isTrue();
     }
 
     @Test
