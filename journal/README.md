@@ -10,6 +10,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | | [repeats-and-threshold.md](repeats-and-threshold.md) | What a repeat costs, and where the listing threshold and floor lie |
 | | [estimate-intervals.md](estimate-intervals.md) | Tallies that follow a listener all day, intervals, saturation and movers |
 | | [estimates.md](estimates.md) | Estimating raw counts, and how the default caps were chosen |
+| | [prices-by-key.md](prices-by-key.md) | Cheaper events on small keys, and keeping points back for large ones |
 | | [self-set-caps.md](self-set-caps.md) | Choosing each day's caps, pacing heavy listeners, and rollups' own caps |
 | | [plan.md](plan.md) | Forecasting a large day from a small sample |
 | Ingest | [client.md](client.md) | Hashing in the producer, batching without a fixed delay, and finding a silent leader |

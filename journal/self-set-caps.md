@@ -112,4 +112,6 @@ that. Its best setting was at the search's edge. It now goes up to 16.
 ## A projection flatters frozen counts
 
 `plan` draws each key towards its group, so it cannot see that keys are capped differently. It gave the full-rate day 53% under
-fixed default caps and 49% with pacing. I tuned on whole days for that reason.
+fixed default caps and 49% with pacing. I tuned on whole days for that reason. On 25,000 listeners at epsilon 20 it overstated the full-rate day by 7 to 12%, and
+Tidewell's by 27 to 86%. So the benchmark now simulates some regions' listeners, and keeps only the totals of a sample of keys. Multiplying their counts for the
+larger regions errs the other way.
