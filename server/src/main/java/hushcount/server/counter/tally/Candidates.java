@@ -1,5 +1,6 @@
 package hushcount.server.counter.tally;
 
+import java.util.Objects;
 import static hushcount.server.store.NativeMemory.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
@@ -65,7 +66,7 @@ final class Candidates {
             nextKeyAddress = pages.pageable();
             keyRoom = Pages.BYTES;
         }
-        MemorySegment.copy(key, offset, ALL.asSlice(nextKeyAddress, keyRoom), JAVA_BYTE, 0, length);
+        MemorySegment.copy(key, offset, ALL, JAVA_BYTE, nextKeyAddress, Objects.checkIndex(length, keyRoom + 1));
 
         long record = records.append();
         ALL.set(JAVA_INT_UNALIGNED, record, ordinal);
@@ -160,7 +161,8 @@ final class Candidates {
     /** The key's bytes, verified. */
     private byte[] key(long record) {
         long place = ALL.get(JAVA_LONG_UNALIGNED, record + KEY);
-        byte[] key = ALL.asSlice(place >>> Short.SIZE, place & (UNSAVED - 1)).toArray(JAVA_BYTE);
+        byte[] key = new byte[(int) place & (UNSAVED - 1)];
+        MemorySegment.copy(ALL, JAVA_BYTE, place >>> Short.SIZE, key, 0, key.length);
         KeyId id = hasher.id(key);
         if (!Entries.holds(entries.at(ordinal(record)), id.tag(), id.fingerprint())) {
             throw new DamageException("a saved key is damaged");

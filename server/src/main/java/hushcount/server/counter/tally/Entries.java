@@ -1,5 +1,6 @@
 package hushcount.server.counter.tally;
 
+import java.lang.foreign.MemorySegment;
 import static hushcount.server.store.NativeMemory.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -124,24 +125,22 @@ final class Entries {
     /** The {@link KeyId}s of a range of ordinals. */
     ByteWriter ids(int from, int to) {
         ByteWriter out = new ByteWriter(Math.multiplyExact(to - from, KeyId.BYTES));
-        KeyBatch batch = new KeyBatch();
-        long[] counts = new long[KeyBatch.MOST];
-        for (int first = from; first < to; first += KeyBatch.MOST) {
-            int start = first;
-            batch.size = Math.min(KeyBatch.MOST, to - first);
-            Arrays.setAll(batch.ordinals, i -> start + i);
-            read(batch, counts);
-            writeIds(batch, out);
+        long[] words = new long[Pages.BYTES / Long.BYTES];
+        for (int first = from; first < to; ) {
+            int count = Math.min(to - first, Records.leftInPage(first));
+            MemorySegment.copy(ALL, JAVA_LONG_UNALIGNED, at(first), words, 0, 2 * count);
+            writeIds(words, count, out);
+            first += count;
         }
         return out;
     }
 
-    private static void writeIds(KeyBatch batch, ByteWriter out) {
-        int at = out.reserve(batch.size * KeyId.BYTES);
+    private static void writeIds(long[] words, int count, ByteWriter out) {
+        int at = out.reserve(count * KeyId.BYTES);
         byte[] bytes = out.array();
-        for (int i = 0; i < batch.size; i++) {
-            LittleEndian.putInt(bytes, at + i * KeyId.BYTES, batch.tags[i]);
-            LittleEndian.putLong(bytes, at + i * KeyId.BYTES + Integer.BYTES, batch.fingerprints[i]);
+        for (int i = 0; i < count; i++) {
+            LittleEndian.putInt(bytes, at + i * KeyId.BYTES, tagOf(words[2 * i], words[2 * i + 1]));
+            LittleEndian.putLong(bytes, at + i * KeyId.BYTES + Integer.BYTES, words[2 * i]);
         }
     }
 

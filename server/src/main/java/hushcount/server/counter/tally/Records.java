@@ -47,6 +47,11 @@ final class Records {
         return address(pages, size++);
     }
 
+    /** How many records lie side by side from this one on. */
+    static int leftInPage(int index) {
+        return PER_PAGE - index % PER_PAGE;
+    }
+
     void removeLast() {
         size--;
     }
