@@ -65,7 +65,7 @@ final class Checkpointer implements AutoCloseable {
             followedVersion = view.version();
             onChange.run();
         }
-        ReleasePause releasePause = new ReleasePause(env.currentTimeMillis());
+        ReleasePause releasePause = ReleasePause.ofSaving(env.currentTimeMillis());
         if (releasePause.follows(view.progress().nextMinute() - 1)) {
             return releasePause.left();
         }

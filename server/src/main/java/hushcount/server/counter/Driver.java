@@ -2,6 +2,7 @@ package hushcount.server.counter;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
+import hushcount.formats.Minutes;
 import hushcount.server.counter.Pulls.Arrival;
 import hushcount.server.counter.copy.PeerFiles;
 import hushcount.server.counter.copy.ShardCopy;
@@ -99,8 +100,12 @@ final class Driver implements AutoCloseable {
         } else {
             feedAndAdvance(held, arrivals, view);
         }
-        ReleasePause releasePause = new ReleasePause(env.currentTimeMillis());
+        ReleasePause releasePause = ReleasePause.ofCounting(env.currentTimeMillis());
+        boolean wasInLull = inLull;
         pulls.renew(awake(held, releasePause), arrivals);
+        if (wasInLull && !inLull) {
+            writeRuns(held, view);
+        }
         held.forEach(this::recoverIfOrdered);
         return inLull ? Collections.min(List.of(REST, releasePause.left())) : REST;
     }
@@ -133,6 +138,16 @@ final class Driver implements AutoCloseable {
         }
         if (!answers.isEmpty()) {
             copy.accept(view, answers);
+        }
+    }
+
+    /**
+     * On one thread, and only once the release is out. Until this code is compiled, threads that run it together fight
+     * over its profile's counters, and take several times the processor's time.
+     */
+    private void writeRuns(Collection<ShardCopy> held, View view) {
+        if (view.progress().nextMinute() == Minutes.of(env.currentTimeMillis())) {
+            held.forEach(copy -> copy.writeRun(view));
         }
     }
 

@@ -92,6 +92,14 @@ public final class ShardCopy {
         }
     }
 
+    /** Does now what the next rows would begin with. */
+    public synchronized void writeRun(View view) {
+        LiveDay day = counting;
+        if (ordered == null && day != null) {
+            guarded(view, () -> day.change(DayTally::writeRun));
+        }
+    }
+
     /**
      * Closes the minutes that it can, and acts on the view.
      *

@@ -1,6 +1,5 @@
 package hushcount.server.counter.tally;
 
-import java.util.Objects;
 import static hushcount.server.store.NativeMemory.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
@@ -12,6 +11,7 @@ import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.KeyId;
 import hushcount.server.counter.file.Pages;
 import java.lang.foreign.MemorySegment;
+import java.util.Objects;
 
 /**
  * The keys that have reached the floor and are not listed yet, with their bytes. Each has a bar: a count below which it

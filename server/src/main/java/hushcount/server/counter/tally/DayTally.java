@@ -293,9 +293,10 @@ public final class DayTally implements AutoCloseable {
         buffers.close();
     }
 
-    private void writeRun() {
+    /** Of the newest closed minute, unless that has been done. */
+    public void writeRun() {
         NewestMinute unwritten = history.newest();
-        if (unwritten != null) {
+        if (unwritten != null && !freed) {
             List<Section> run = takeRun(unwritten);
             Unsaved last = unsaved.removeLast();
             unsaved.add(new Unsaved(joined(last.sections(), run), last.keyCount(), last.position()));

@@ -1,6 +1,5 @@
 package hushcount.server.counter.tally;
 
-import java.lang.foreign.MemorySegment;
 import static hushcount.server.store.NativeMemory.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -9,7 +8,7 @@ import hushcount.server.counter.file.KeyId;
 import hushcount.server.counter.file.Pages;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.LittleEndian;
-import java.util.Arrays;
+import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.Map;
 
