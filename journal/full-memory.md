@@ -20,6 +20,8 @@ Only the last was built.
 
 ## The design
 
+[Later](storing-copies.md), every shard got a storing copy, changes needed no restart, and the erasure that is left open below was mended.
+
 - **A run of a replica either applies or only stores** (`ReplicatedMachine.storesOnly`). Changing is the cure that the supervisor has for everything:
   stop, and start again. A storing run has no machine state and no outbox, so there is nothing stale to answer from.
 - **It must stand for election.** The first idea was to pause its elections. But an entry may be committed on the leader and the storing

@@ -1,10 +1,10 @@
 package hushcount.server.raft;
 
 import static hushcount.server.raft.TestGroup.LARGE;
-import static hushcount.server.raft.TestGroup.SMALL;
 
 import hushcount.server.raft.ReplicaStatus.Role;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,19 +17,28 @@ class SlowFollowerTest {
     void aFollowerThatLagsFarBehindGoesBackToLoadingAndCatchesUp() {
         try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
             group.assertNothingLost();
-            String slow = group.others(group.leader()).getFirst();
-            var mayApply = new CompletableFuture<Void>();
-            group.node(slow).machine().mayApply = mayApply;
-            try {
-                // More than the longest log, which is 21 of these.
-                group.write(24, LARGE);
-                group.write(1, SMALL);
-                group.awaitRole(slow, Role.LOADING);
-            } finally {
-                mayApply.complete(null);
+            while (!makeAFollowerLag(group)) {
+                group.assertNothingLost();
             }
 
             group.assertNothingLost();
+        }
+    }
+
+    /** Returns false if a chance election made that follower the leader first. */
+    private static boolean makeAFollowerLag(TestGroup group) {
+        String slow = group.others(group.leader()).getFirst();
+        var mayApply = new CompletableFuture<Void>();
+        group.node(slow).machine().mayApply = mayApply;
+        try {
+            group.await("the follower to load", () -> {
+                group.tryWrite(LARGE);
+                return group.status(slow).role() == Role.LOADING
+                        || group.node(slow).replica().leaderHint().equals(Optional.of(slow));
+            });
+            return group.status(slow).role() == Role.LOADING;
+        } finally {
+            mayApply.complete(null);
         }
     }
 }
