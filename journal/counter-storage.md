@@ -75,7 +75,7 @@ the opposite, and had planned for one miss a row.
   that reaches the floor can ever be named, and the row that takes it there brings its bytes. So no other key's bytes are
   kept, in memory or on disk. The archive now uses the same id, and is little more than half as large.
 - **Slots** (a tag and an ordinal) are in an extendible hash table. Splitting frees nothing, so each byte is touched fresh once.
-  With an even hash all pages would split together, so the hash is bent to be twice as dense at one end. Slots take 15.7 bytes a key.
+  With an even hash all pages would split together, so the hash is bent to be twice as dense at one end. Slots took 15.7 bytes a key, and [now about 10](counter-rows.md#a-second-round).
 - **Entries** (id and count, 16 bytes) lie by ordinal. Frequent keys come early, so the hot ones are dense.
 - **Rows go in batches of 256**, a pass for each step. The first version computed addresses inside the loops that read them,
   and took 151 ns a row. Loops that only read took that to 124.
