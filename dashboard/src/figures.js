@@ -64,7 +64,8 @@ export function compareDays(today, before) {
     // A key's bias grows with the refused share, so it cancels between days that refuse alike.
     const more = now.refusedShare > then.refusedShare ? now : then;
     const unshared = Math.abs(now.refusedShare - then.refusedShare) / Math.max(LEAST_SHARE, more.refusedShare);
-    const bias = (unshared * (more.high - more.low)) / 2;
+    // The upper end also allows for a share that a small audience cannot measure, which would scale both days.
+    const bias = unshared * (more.value - more.low);
     return now.saturated || then.saturated ? undefined : compare(now, then, bias);
   }
   const [counted, countedBefore] = [today, before].map((row) => figureOf(row, "count"));
