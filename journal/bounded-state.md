@@ -1,5 +1,7 @@
 # A listener's state stops growing
 
+[Judging in passes](judging-in-passes.md) has since changed the sizes of records, lines and filters.
+
 ## The problem
 
 [Sheets](listener-table.md) kept 16 bytes for each counted event until the day ended. A day of 40 million listeners with

@@ -81,8 +81,9 @@ final class ListenersBenchmark implements Runnable {
     private Figures measure(Kind kind) {
         Traffic traffic = generate(kind);
         Parameters parameters = Parameters.DEFAULT.withCaps(kind.caps());
-        Outcome exact = play(traffic, parameters.withVersions(RuleVersions.FIRST));
         Outcome outcome = play(traffic, parameters);
+        Outcome exact =
+                parameters.hasLargeCaps(0) ? play(traffic, parameters.withVersions(RuleVersions.FIRST)) : outcome;
         long[] bytes = outcome.bytesByMinute();
         return new Figures()
                 .put("listeners", traffic.listeners())

@@ -115,6 +115,9 @@ public final class Admission {
      */
     public long countFirstPlay(long capState, int minute, long fingerprint, long listenerHash) {
         long charged = keyStates.length == 1 ? rules[0].afterFirstPlay(capState, minute) : 0;
+        if (charged == 0) {
+            return 0;
+        }
         boolean reserved = rules[0].activityLevels(charged) != rules[0].activityLevels(capState)
                 || (tallyRules.length > 0 && tierOfCounted(0, charged, fingerprint, listenerHash) != TallyRule.NO_TIER);
         return reserved ? 0 : charged;
