@@ -51,12 +51,15 @@ Reports can now overtake each other, so they carry a serial number.
   controller from electing a leader for 30 s. It now takes 3 s.
 - Clock samples and questions about room were suspected, and are innocent: 15 to 20 messages a second at any size, to Raft peers only. They stay.
 - With no cells and no pause between questions (`bench/planted/polling-storm.patch`), a cold start of 96 nodes never published. A triple without a leader got tens of
-  thousands of messages a second and had no time for its election, as on the real machines.
-- A node that was cut off from its cell had no relay for its reads, and dialled 978 others. It now goes through its counterparts.
+  thousands of messages a second and had no time for its election, as on the real machines. That was with two ledger shards a node. With one, the same cold
+  start got through, and the storm takes a leaderless minute: 11,899 messages a second at 66 nodes, and 98% of the core that was left.
+- A node that was cut off from its cell had no relay for its reads, and dialled every other. It now goes through its counterparts, which took the most peers
+  in that minute from 149 to 84 at 144 nodes. **In the minute after the cell heals, one server still has nearly all nodes as peers.** The guess is that the first relay
+  for rows that is up again gets every source. That is open.
 - The judge of refusals was quadratic in a listener's events, and kept large runs from ending.
 
 ## The simulation's speed
 
-Five minutes of 1,000 nodes were to take a quarter of an hour. They take about 50 minutes on a busy machine. Three fifths of that is the rows: each of 1,000 nodes
+Five minutes of 1,000 nodes were to take a quarter of an hour. With two ledger shards a node they took 45 minutes on a busy machine. Three fifths of that is the rows: each of 1,000 nodes
 keeps a cursor for each of 2,000 ledger shards, and advances it for each chunk. For a real node that is little, but one thread does it for all. The scheduler is a tenth. A
 relay that merged its cell's streams into one would cut both, and was not built.
