@@ -146,7 +146,7 @@ The checker's own weaknesses, found by reading its logs:
 ## The check before the release
 
 A model that had not read the product's code listed the claims in the design, the README and the docs, and checked commit 6db6255
-against them. [The docs](../docs/faults.md#on-separate-machines) have the two runs' figures. The second run was added because the first one's
+against them. [The docs](fault-runs.md#on-separate-machines) have the two runs' figures. The second run was added because the first one's
 faults began a minute late and missed its split. Nothing was repeated. Beside the checker, a throw-away script probed every node
 a few times a second. The counts below are over both runs.
 
@@ -188,7 +188,7 @@ restart, and 5.8 s and 3.3 s that each began 2 s before a cut or a kill.
 
 ## Earlier runs
 
-All were on one shared 32-core machine, and none of the judged ones had a violation. [The docs](../docs/faults.md#results) have the latest.
+All were on one shared 32-core machine, and none of the judged ones had a violation. [The docs](fault-runs.md#on-one-machine) have the latest.
 
 | Build and settings | Runs | Faults | Acknowledged events | After one node's kill or pause |
 |---|---|---|---|---|

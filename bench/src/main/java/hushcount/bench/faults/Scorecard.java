@@ -174,7 +174,11 @@ final class Scorecard {
     Figures byKind(List<FaultLog.Entry> faults) {
         Map<String, List<Impact>> impacts = new LinkedHashMap<>();
         for (FaultLog.Entry fault : faults) {
-            Impact impact = impact(fault.span().fromNanos(), fault.span().toNanos());
+            // What still waits when the next fault strikes is that one's from then on.
+            Impact impact = impact(
+                    fault.span().fromNanos(),
+                    fault.span().toNanos(),
+                    fault.span().toNanos());
             impact.print(fault.name() + ":");
             impacts.computeIfAbsent(fault.name(), _ -> new ArrayList<>()).add(impact);
         }
@@ -240,8 +244,12 @@ final class Scorecard {
     }
 
     private Impact impact(long fromNanos, long toNanos) {
+        return impact(fromNanos, toNanos, Long.MAX_VALUE);
+    }
+
+    private Impact impact(long fromNanos, long toNanos, long blamedUntilNanos) {
         return new Impact(
-                stallSeconds(fromNanos, toNanos),
+                stallSeconds(fromNanos, toNanos, blamedUntilNanos),
                 trial.time.worstLagNanos(fromNanos - RELEASE_UNDER_WAY_NANOS, toNanos) / SECOND,
                 trial.readers.unmended().stream()
                         .filter(read -> read.fromNanos() <= toNanos && read.toNanos() >= fromNanos)
@@ -249,10 +257,11 @@ final class Scorecard {
     }
 
     /** The Java client's batches span the shards, so the slowest shows when the last shard came back. */
-    private double stallSeconds(long fromNanos, long toNanos) {
+    private double stallSeconds(long fromNanos, long toNanos, long blamedUntilNanos) {
         return byClient()
                         .filter(wait -> wait.fromNanos() <= toNanos)
-                        .mapToLong(wait -> wait.toNanos() - Math.max(wait.fromNanos(), fromNanos))
+                        .mapToLong(wait ->
+                                Math.min(wait.toNanos(), blamedUntilNanos) - Math.max(wait.fromNanos(), fromNanos))
                         .reduce(0, Math::max)
                 / SECOND;
     }

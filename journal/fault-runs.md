@@ -1,0 +1,86 @@
+# Fault runs at light load
+
+Runs of [the checker](fault-checker.md) at a few thousand events a second. [faults-under-load.md](faults-under-load.md) has the later ones.
+
+## On one machine
+
+Two runs at commit b890a1c had **no violation** in 50 faults. They ran side by side on ten cores each of one virtual machine, without
+noise, with the default caps and estimates, two rollups and 1,000 new events a second. Both ended by rolling back every disk, and the
+release was withheld.
+
+| | `--seed 921 --faults …` | `--seed 941 --nodes 5 --duration 7m` |
+|---|---|---|
+| Faults | 24 kills and pauses of one node of three, a third at a minute's end and a third of the controller's leader | 26 at random, of every kind |
+| Acknowledged events, and values checked | 225,000 and 88,000 | 409,000 and 1.5 million |
+| Worst release lag | 1.6 s | 22 s, as many faults stop a majority |
+| After one node's kill or pause: the longest wait for acknowledgements (target 3 s) | 2.0 s | 2.1 s |
+| The release's lag then (target 5 s) | 1.6 s | 1.6 s |
+| Reads then that no retry mended | 0 | 0 |
+
+The wait is that of the Java client's slowest batch. [The journal](fault-checker.md#earlier-runs) has the earlier runs.
+
+## On separate machines
+
+[Results](../docs/results.md#faults-on-separate-machines) has the runs of 2.0.0. Those below are of builds up to 1.0.0.
+
+Two runs at commit 6db6255 had nine one-core machines, the real clock, real noise, TLS, two rollups and Kafka. The checker sent 500 new
+events a second, and `generate` 3,000 more. **42 faults broke no promise, but the targets for waits were missed.** Under noise, a count
+is checked only to 8 standard deviations; resends are the sharp test of P2.
+
+| | 5 nodes grow to 9 | 3 nodes grow to 9 |
+|---|---|---|
+| Load | 24 minutes | 5.5 minutes |
+| Faults | 36: kills, pauses, power loss on one node and on all, partitions (one-way too), lossy links, disks that were slow, full, emptied, old or damaged, six wrong clocks, a destroyed machine | 6, with a pause during the moves, a power loss at the first split and a kill at the second |
+| Ledger shards | 10 to 20, split with no fault | 6 to 12 to 24 |
+| The checker's acknowledged events, and values | 573,000 and 26,000 | 137,000 and 7,000 |
+| Worst release lag (target 5 s) | 1.6 s, but 20 s with three nodes of five paused, and 35 s after power loss on all | 1.9 s |
+| Worst wait after one node's kill or pause (target 3 s) | **9.9 s** for a pause, 27 s after another node's restart. Next came 3.2 s and 2.0 s. | **3.4 s**, for the kill at a split |
+| After one node was cut off, or its link or disk was slow | **Up to 6.1 s** | **3.3 s** |
+| Requests held over 10 s without `retry`, all by a node in its first 12 s | **4**, for up to 10.5 s | **3**, for up to 12.0 s |
+| Reads that failed on every node tried | 187 of 33,080, mostly while a majority was down | 0 of 8,211 |
+
+- A restart often costs a second wait of 1 to 3 s, some 15 to 30 s later.
+- One clock that was off by 8 s or a day, either way, delayed no release. `status` does not report it.
+- Just after the controller changes its leader, `status` can show running nodes as silent, and no reason for a late release.
+
+A third run, at commit b890a1c, had the same load for 12 minutes while 3 nodes grew to 9 and 6 ledger shards split to 24: **20 faults
+broke no promise**, over 285,000 acknowledged events and 13,000 values. Two nodes that were cut off for 20 s answered 503, never 401, to a
+token created meanwhile. **The 3 s target for waits was missed five times**: 8.2 s with a node cut off during the moves, 5.8 s around another
+cut, 4.6 s with a slow disk, 3.3 s around a kill and 3.2 s after an emptied node's restart. Releases were at most 2.1 s late, but 40 s after
+power loss on all, which also caused most of the 118 reads in 16,558 that failed on every node tried.
+
+[The journal](fault-checker.md#the-check-before-the-release) lists each claim and how it was checked.
+
+An earlier run checked counts exactly.
+Seven [one-core machines](../docs/performance.md#on-separate-machines) (8e1b903) took 500 new events a second for 55 minutes, across a
+midnight, without noise, with two rollups and Kafka. **207 faults broke no promise**, over 882,000 acknowledged events and
+194,000 values checked against them.
+
+| Faults | |
+|---|---|
+| 203 drawn at random, with mean gaps of 5 to 16 s | Power loss that drops unsynced writes, on one node and seven times on all; kills; pauses; partitions, one-way too; slow, lossy and dead links; slow and full disks; clocks a day off, which a test clock mostly ignores |
+| 4 chosen | Three machines destroyed, one of them replaced by an empty one, and a power loss between. Lost copies were rebuilt unasked. |
+
+Service suffered. The faults came faster than such a machine restarts, so for minutes on end most nodes were down or starting.
+The worst release was 174 s late, and 3,028 of 64,904 reads failed on every node tried.
+
+## Across a faulty network
+
+`bench/network-faults` puts five nodes in network namespaces on one machine, cuts links both ways or one way, slows them, drops
+packets and kills nodes, with the checker outside. Two runs of 450 s (afb64b3) had 100 faults and no violation. The worst release
+was 11 s late, and one read failed on every node tried.
+Acknowledgements waited up to 12 s, which is when the checker's client gives up. Every wait of over 6 s came from a cut while a
+killed node was starting, or within 10 s of its start, so that two nodes were probably out at once.
+
+## Growth
+
+One run took 3 [one-core machines](../docs/performance.md#on-separate-machines) to 100 with one `admin add-node`, and started the 97
+together (d4194cd). It had the real clock, real noise, two rollups, the checker at 1,000 events a second and a producer at 40,000.
+
+| | |
+|---|---|
+| Settled | After about 8 minutes, with all 100 nodes up and 192 ledger shards |
+| Promises | No violation, over the checker's 601,000 acknowledged events. The producer's 28.8 million passed their check too. |
+| Release lag (target 5 s) | At most 0.6 s |
+| Acknowledgements | The checker's p99 was 1.0 s, and its worst 4.0 s. |
+| Reads | While the 97 connected, one of the three old nodes took **39 s** to serve a top. In all, 37 of 16,889 reads failed on every node tried. |
