@@ -52,7 +52,7 @@ power loss on all, which also caused most of the 118 reads in 16,558 that failed
 [The journal](fault-checker.md#the-check-before-the-release) lists each claim and how it was checked.
 
 An earlier run checked counts exactly.
-Seven [one-core machines](../docs/performance.md#on-separate-machines) (8e1b903) took 500 new events a second for 55 minutes, across a
+Seven [one-core machines](runs-of-1.0.0.md) (8e1b903) took 500 new events a second for 55 minutes, across a
 midnight, without noise, with two rollups and Kafka. **207 faults broke no promise**, over 882,000 acknowledged events and
 194,000 values checked against them.
 
@@ -74,7 +74,7 @@ killed node was starting, or within 10 s of its start, so that two nodes were pr
 
 ## Growth
 
-One run took 3 [one-core machines](../docs/performance.md#on-separate-machines) to 100 with one `admin add-node`, and started the 97
+One run took 3 [one-core machines](runs-of-1.0.0.md) to 100 with one `admin add-node`, and started the 97
 together (d4194cd). It had the real clock, real noise, two rollups, the checker at 1,000 events a second and a producer at 40,000.
 
 | | |
