@@ -5,7 +5,7 @@
 Three copies count every row, so counters were a fifth of the cluster's time. The aim was a third of the 284 ns that a row took
 in `bench/run counter`, all told. **It is missed:** counting takes 0.8 times what it did, and the whole 0.82 to 0.93 times.
 
-[A second round](#a-second-round) then took 31% off the counters in a real cluster, and nothing off that benchmark.
+[A second round](#a-second-round) then took a fifth or more off the counters in a real cluster, and nothing off that benchmark.
 
 All figures are from a 32-core virtual machine at a load of 35 to 120, so every core shared its cache and its sibling. Compare
 only within a table. Variants ran at the same time, and times are CPU time.
@@ -139,7 +139,7 @@ On a quiet 32-core machine, `bench/run main --minutes 1 --quick` ran with and wi
 | The nodes' memory, GB | 12.5, 12.6, 12.7 | 11.4, 11.7, 11.3 |
 
 The first run paid for the host's pages, and the host held up the other two without the changes more than those with them. The ledgers'
-threads, which did not change, took 7 to 16% less too, so the gain is nearer 20% than 31%.
+threads, which did not change, took 13 to 16% less too, so the gain is nearer 20% than 31%.
 
 Those runs showed that a minute's end cost the counting threads 8 to 15 CPU-seconds, where one thread needs about 1 on each node. Eight threads
 wrote the runs in code that was still being profiled, and fought over its counters. That led to the last change, which was not run at the full rate.
