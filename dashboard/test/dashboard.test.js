@@ -11,7 +11,6 @@ const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM ?? assert.fail("Set CHROMIUM to the browser's path."),
   chromiumSandbox: process.getuid?.() !== 0,
 });
-// Under self-set caps, noise makes so small an audience look saturated on one day in 300.
 const cluster = await startCluster(
   `caps.points = 120\n[[rollups]]\nkey = ["track"]\nshare = 0.4`,
   "2026-03-05T23:57:00Z",

@@ -17,8 +17,8 @@ public final class HeavyListening {
     /** Caps that refuse a third of an ordinary day's events leave about a tenth of its listeners there. */
     private static final double LEAST_SHARE = 0.25;
 
-    /** In standard deviations. Few, since only in the smallest audiences can noise alone reach the share. */
-    private static final double SURPRISE = 3;
+    /** In standard deviations. In a small audience noise alone reaches the share, and a false alarm flags every key. */
+    private static final double SURPRISE = 5;
 
     private final Calibration calibration;
     private final Estimator.Published levels;

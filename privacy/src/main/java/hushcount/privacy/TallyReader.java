@@ -17,7 +17,7 @@ final class TallyReader {
 
     private static final int FIRST_CAPPED_TIER = COUNTED_TIER + 1;
 
-    /** How far a sparse tier must be from what was expected, in standard deviations, to overrule that. */
+    /** How far a sparse tier, or a sum of tiers, must be from what was expected, in standard deviations, to overrule that. */
     private static final double SURPRISE = 5;
 
     /** Activity has a thin tail: the share of listeners that goes on to a tier is expected to shrink by this factor. */
@@ -168,7 +168,7 @@ final class TallyReader {
             double sampled = (double) value(tier, minute);
             excess += weight * sampled;
             variance += square(weight) * (noise + Math.max(1, sampled));
-            if (tier != COUNTED_TIER && excess > Trend.TALLY_SURPRISE * Math.sqrt(variance)) {
+            if (tier != COUNTED_TIER && excess > SURPRISE * Math.sqrt(variance)) {
                 return true;
             }
         }

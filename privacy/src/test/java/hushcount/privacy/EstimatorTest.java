@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -141,6 +143,33 @@ class EstimatorTest {
                         day.total(minute).saturated() || day.total(minute).high() >= day.raw(minute));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {300, 3000, 25_000})
+    void noiseInTheActivityDoesNotFlagASmallAudienceOfLightListeners(int listeners) {
+        Calibration calibration = Calibration.of(Parameters.DEFAULT);
+        Publisher publisher = Fixtures.publisher(calibration);
+        // Each draw has keys of its own, and so noise of its own.
+        IntFunction<Estimator.Published> activity = draw -> (position, minute) -> {
+            byte[] key = KeyCodec.encode(Activity.KEY_INDEX, List.of(draw + "/" + position));
+            return publisher.publish(key, 0, key.length, minute, position == 0 ? listeners : 0);
+        };
+        Estimator.Published tallies = tallies(listeners, listeners, 0, 0);
+        assertThat(IntStream.range(0, 4000))
+                .noneMatch(draw -> new Estimator(calibration, 0, tallies, activity.apply(draw))
+                        .total(MINUTE, steady(listeners), listeners)
+                        .saturated());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4.5, false", "6, true"})
+    void aSmallAudiencesCappedEventsMustBeFarBeyondNoiseToFlagIt(double deviations, boolean flagged) {
+        int index = Tallies.indexOf(Tallies.ALL_COUNTED, 0);
+        Estimator.Published tallies =
+                (tier, minute) -> tier == 1 ? Math.round(deviations * CALIBRATION.stddev(index, minute)) : 0;
+        Estimator estimator = new Estimator(CALIBRATION, 0, tallies, (_, _) -> 0);
+        assertThat(estimator.total(MINUTE, steady(100), 100).saturated()).isEqualTo(flagged);
+    }
+
     @Test
     void theUpperEndDoesNotAllowForHeavyListeningThatTheActivityRulesOut() {
         SimulatedDay day = new SimulatedDay(Calibration.of(Parameters.DEFAULT), 92, 8000);
@@ -167,7 +196,7 @@ class EstimatorTest {
             assertThat(key.raw())
                     .as("from %d to %d", when[0], when[1])
                     .isBetween(estimate.low(Interval.ofRow(0, 0)), estimate.high());
-            assertThat(estimate.high()).isLessThan((when[0] > 0 ? 3 : 20) * key.raw());
+            assertThat(estimate.high()).isLessThan((when[0] > 0 ? 2 : 7) * key.raw());
         }
     }
 
