@@ -8,6 +8,7 @@ import hushcount.cli.api.Api;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.Lengthy;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** An epsilon just below that of exact tests has known keys, and noise that rounds to zero. */
+@Lengthy
 class PreferredKeysIT {
     private static final Instant MIDNIGHT = Instant.parse("2026-03-07T00:00:00Z");
     private static final Instant EVE = MIDNIGHT.minus(ofMinutes(66));
