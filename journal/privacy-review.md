@@ -118,3 +118,47 @@ test and no cluster, only a short calculation of the accountant that shares no c
 | 4 | "A capped event is sampled at most once" fails once its id has expired and it comes with a new time. The tiers' capacities bound the norm all the same. | Reworded. |
 
 I did not check the reading of format 1 into the new tables, or the copy that only stores. Only their tests cover those.
+
+## A third review: known keys, preferred keys and the judge's passes
+
+A model that wrote none of it read these against the proof. It ran the estimator's unit tests and short simulations, and no cluster. No human
+has checked this. **It found no way to pass a day's epsilon under the stated assumptions**, one wrong answer, and two gaps in the text.
+
+### What held
+
+| Claim | Why |
+|---|---|
+| What self-set caps refuse stays refused | For one minute of an event's own time, demand, points spent, plays and a key's latest minute only rise, also through the move from a list to a filter. The chance of being kept falls with each. The short cut for first plays asks for a chance of 1 at midnight, the strictest minute. |
+| The charge covers an event that was judged at an earlier minute | A later minute parts from the key's latest no deeper. If the latest is not before the event's own minute, it was judged at the full price. |
+| The total over days | Its multiplier has no reserve and its sampler's error the most points, so each bounds every choice of caps. Preferred keys' extra tallies are in that error. |
+| Every known key is tested | All of a shard's keys have an entry and a bar by the minute of a test, also on a copy that got the file late or restarted. The bar is the threshold less the noise, with no floor. A copy without the file cannot close that minute. |
+| The set is public | It is made from rows that the counters have noised, and from the catalogue. A listed row's text is the set's. Rows are sorted by key bytes, so the order of listing does not show. |
+| `replay` with known keys | Its choice of days differs from that of running every day only if a day without events is shown. So only unplayed keys matter for its ten standard deviations. |
+| Preferred keys | Both kinds share one account, and their tallies share one listener's capacity. Rollups and `lookups = "listed"` are refused beside them. |
+| Caps and estimates are post-processing | The halfway value is published like the anchor's, and is hidden before a key's listing under `lookups = "listed"`. The cache of anchor minutes holds exact counts, which leave it only with their noise. |
+| A verdict reads one listener | A run's other events have listeners that are new to the block, and records do not move while it is judged. Two owners with the same 8 bits of tag and the same word lie in different lines, since a table has more lines than owners' high bits can count. Marks in a list give false matches only, and each is checked in full. |
+| Sums of rows stay among servers | They are in nodes' reports, and in no status, metric or log line. A withheld release's reason names no figure. |
+| The number of counter shards | It follows from the number of nodes. Noise is derived from the secret, the day and the key. |
+
+### Findings
+
+| | Finding | What was done |
+|---|---|---|
+| 1 | At the defaults, noise alone marked all estimates of a small, light audience as `saturated` in 264 of 100,000 readings, and in 10 under fixed caps. The activity needed 3 standard deviations, and the tallies 4. | Both need 5, and none of the same 100,000 readings is flagged. The cost is below. |
+| 2 | A1 held only for resends that change nothing. Under fixed caps, and after midnight, a refused event may count when it comes again, and whether it does depends on load. Step 2 called that a delay, but the event may also be in the sample of refusals. | It is now among A1's exceptions. The caps' bound is untouched. Closing it would take remembering every refused id. |
+| 3 | The table of who is trusted left out holders of monitor tokens, and the connector's metrics, which need no token. Both show exact counts. | Added. |
+| 4 | A test's limit on an evening key's upper end had gone from 2 to 3 times its raw count, though the largest is 1.89. A morning key's was 20, where the largest is 6.4. | They are 2 and 7. |
+| 5 | A key that is played only in the first three hours has an estimate of up to 4.3 times its raw count at the day's end, where listeners ask for many times their points. Its interval holds the raw count. | Open. Two halves cannot place it more finely. |
+
+These are the percentages of a large key's readings from 03:00 on, before and after finding 1's change. They come from `SimulatedDay`, with 2,016 events a
+listener, every third minute and one draw of the noise. Where a flag is lost, the wide upper end nearly always takes over.
+
+| Listeners | 1,000 | 2,000 | 4,000 | 8,000 | 15,000 |
+|---|---|---|---|---|---|
+| Self-set caps: flagged | 34, 0 | 77, 51 | 91, 84 | 98, 96 | 99, 99 |
+| Unflagged, and the interval too low | 0, 0 | 0, 0 | 3, 3 | 1, 2 | 0, 0 |
+| Fixed caps: flagged | 0, 0 | 6, 0 | 63, 32 | 65, 52 | 82, 80 |
+| Unflagged, and the interval too low | 0, 0 | 0, 0 | 0, 1 | 1, 4 | 1, 1 |
+
+Look-up time was not measured again with known keys. One that nobody played has an entry, so it is sought under its own ordinal, at the same one seek a run.
+I read the rules for shrunk groups and `declare-dead` only as far as to see that a release still needs a majority of witnesses.
