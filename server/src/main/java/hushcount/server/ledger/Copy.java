@@ -124,7 +124,7 @@ final class Copy implements FeedServer.Source {
         Standing standing = machine.standing();
         Role role = status.role();
         boolean decides = (role == Role.FOLLOWER || role == Role.LEADER) && standing != null;
-        ready = decides || role == Role.STORING || (ready && role == Role.LOADING);
+        ready = machine.putOffBytes() == 0 && (decides || role == Role.STORING || (ready && role == Role.LOADING));
         return new NodeReport.LedgerCopy(
                 shard.id(),
                 replica.isLeader(),
@@ -156,6 +156,9 @@ final class Copy implements FeedServer.Source {
     private @Nullable String trouble(ReplicaStatus status, boolean memoryHasRoom) {
         if (!status.problem().isEmpty()) {
             return status.problem();
+        }
+        if (machine.putOffBytes() > 0) {
+            return "this node lacks the memory to load the copy, so it only stores and votes; add nodes";
         }
         if (rescueProof.hasFailed(shard)) {
             return "this copy lacks part of what was published, so the shard cannot go on from it; abandon the day";

@@ -30,6 +30,9 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
         /** Without the lock. */
         void mayLead();
 
+        /** Without the lock. Whether a load of about that size may begin. */
+        boolean admitsLoad(int shard, long bytes);
+
         /** The standing shows a new seal, whose sum a release waits for. */
         void sealed();
 
@@ -63,6 +66,7 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     private volatile long listenerBytes;
     private volatile long fenceFloor;
     private volatile boolean storesOnly;
+    private volatile long putOffBytes;
     private volatile SplitCopier.Phase splitPhase = SplitCopier.Phase.IDLE;
 
     /** @param mostUndoBytes the heap that events may take while a snapshot is being written, or a half copied */
@@ -219,11 +223,37 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
 
     void setStoresOnly(boolean storesOnly) {
         this.storesOnly = storesOnly;
+        if (storesOnly) {
+            putOffBytes = 0;
+        }
+    }
+
+    /** The size of a load that waits for memory; 0 if none does. */
+    long putOffBytes() {
+        return putOffBytes;
+    }
+
+    void putOffLoad(long bytes) {
+        putOffBytes = bytes;
+    }
+
+    /** A seed is not held back, since its state is mostly in memory already. */
+    @Override
+    public boolean mayLoad(Optional<Path> snapshot) throws IOException {
+        Path image = snapshot.map(directory -> directory.resolve(IMAGE_FILE)).orElse(null);
+        if (image != null && !Files.exists(image)) {
+            return true;
+        }
+        long bytes = image == null ? 1 : Files.size(image);
+        if (!surroundings.admitsLoad(shard, bytes - listenerBytes)) {
+            putOffLoad(bytes);
+        }
+        return putOffBytes == 0;
     }
 
     @Override
     public boolean storesOnly() {
-        return storesOnly;
+        return storesOnly || putOffBytes > 0;
     }
 
     @Override

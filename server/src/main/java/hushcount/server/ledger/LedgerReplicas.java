@@ -39,6 +39,7 @@ final class LedgerReplicas {
     private final Map<Integer, Copy> copies;
     private final LedgerMachine.Surroundings surroundings;
     private final LeaderFitness fitness;
+    private final LoadGuard loads;
     private final Runnable wakeLeader;
     private long followedVersion = NO_VERSION;
 
@@ -47,6 +48,7 @@ final class LedgerReplicas {
             Genesis genesis,
             String self,
             LeaderFitness fitness,
+            LoadGuard loads,
             Path directory,
             RaftHost raft,
             Map<Integer, Copy> copies,
@@ -56,6 +58,7 @@ final class LedgerReplicas {
         this.genesis = genesis;
         this.self = self;
         this.fitness = fitness;
+        this.loads = loads;
         this.directory = directory;
         this.raft = raft;
         this.copies = copies;
@@ -129,6 +132,7 @@ final class LedgerReplicas {
                         scratch().resolve("shard-" + shard.id()),
                         surroundings,
                         mostUndoBytes());
+        loads.follow(shard);
         machine.setStoresOnly(shard.isOnlyStoredBy(self));
         boolean mayStartEmpty = shard.parent() == 0
                 && view.progress().nextMinute() <= topology.origin().firstMinute();

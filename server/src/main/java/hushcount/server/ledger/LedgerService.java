@@ -45,6 +45,7 @@ public final class LedgerService implements AutoCloseable {
     private final Capacity capacity;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Worker upkeep;
+    private final LoadGuard loads;
     private final Leads leads;
     private final Intake intake;
     private final LedgerReplicas replicas;
@@ -81,9 +82,10 @@ public final class LedgerService implements AutoCloseable {
                         .filter(copy -> capacity.hasDisk() && !stopping && !copy.machine.storesOnly())
                         .map(copy -> copy.replica));
         splits = new Splits(env, peers.self(), copies, cluster, clock);
+        loads = new LoadGuard(peers.self(), capacity::memory);
         leads = new Leads(env, peers, cluster, clock, copies, splits, capacity);
         replicas = new LedgerReplicas(
-                env, genesis, peers.self(), fitness, directory, raft, copies, new Surroundings(raft), leads::wake);
+                env, genesis, peers.self(), fitness, loads, directory, raft, copies, new Surroundings(raft), leads::wake);
         intake = new Intake(cluster, copies, replicas, this::hasRoom, new LedgerMetrics(registry, copies.values()));
         peers.register(PeerMethod.INGEST, this::ingest);
         cluster.onChange(upkeep::wake);
@@ -163,6 +165,7 @@ public final class LedgerService implements AutoCloseable {
 
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
+        loads.review(copies.values());
         View view = cluster.current();
         if (view == null) {
             return UPKEEP_GAP;
@@ -213,6 +216,11 @@ public final class LedgerService implements AutoCloseable {
         @Override
         public void chunkAdded() {
             feedServer.wake();
+        }
+
+        @Override
+        public boolean admitsLoad(int shard, long bytes) {
+            return loads.admits(shard, bytes);
         }
 
         @Override

@@ -145,11 +145,13 @@ final class Loader {
                     ? turns.tryAcquire(needed, heartbeat().toNanos(), TimeUnit.NANOSECONDS)
                     : takeTurnIfNobodyWaits(turns)) {
                 try {
-                    driver.restore();
-                    return;
+                    if (driver.restore()) {
+                        return;
+                    }
                 } finally {
                     turns.release(needed);
                 }
+                progress.await(heartbeat());
             }
         }
     }

@@ -89,11 +89,15 @@ final class MachineDriver extends BaseStateMachine {
         return passedIndex;
     }
 
-    /** Puts the machine in the state of the files' snapshot. */
-    synchronized void restore() throws IOException {
+    /** Puts the machine in the state of the files' snapshot. Returns false if the machine will not have it now. */
+    synchronized boolean restore() throws IOException {
         health.check();
+        if (!machine.mayLoad(parts.files().snapshot())) {
+            return false;
+        }
         parts.files().restore(machine);
         applied = parts.files().snapshotLabel();
+        return true;
     }
 
     /** Applies the next entry that was passed. Returns false if there is none. */

@@ -1,5 +1,6 @@
 package hushcount.server.raft;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -38,6 +39,11 @@ public interface ReplicatedMachine {
 
     /** Comes when {@link Replica#isLeader} may just have become true. Unlike the others, on any thread; must not block. */
     default void mayLead() {}
+
+    /** Asked before each load, with the snapshot if there is one. While it is false, the load does not begin. */
+    default boolean mayLoad(Optional<Path> snapshot) throws IOException {
+        return true;
+    }
 
     /** Frees all state. */
     default void unload() throws IOException {

@@ -216,6 +216,11 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
     public void mayLead() {}
 
     @Override
+    public boolean admitsLoad(int shard, long bytes) {
+        return true;
+    }
+
+    @Override
     public void chunkAdded() {}
 
     @Override

@@ -124,6 +124,28 @@ class LedgerServiceTest {
     }
 
     @Test
+    void aLoadThatDoesNotFitWaitsForMemoryAndSaysSo() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
+            LedgerShard shard = new LedgerShard(1, HashRange.ALL, Placement.on(THREE), 0, 0, null);
+            until(() -> ledgers.copy("a", 1).filter(LedgerCopy::leader).isPresent());
+            ledgers.send(1, new Event(1, 1, T0, "x"));
+            ledgers.place(shard.withStoring("b"));
+            until(() -> ledgers.on("b").replicaStatus(1).orElseThrow().role() == ReplicaStatus.Role.STORING);
+            ledgers.on("b").shareMemory(() -> Long.MAX_VALUE / 2, () -> true);
+
+            ledgers.place(shard);
+
+            until(() -> ledgers.copy("b", 1)
+                    .filter(copy -> !copy.ready() && String.valueOf(copy.trouble()).contains("lacks the memory to load"))
+                    .isPresent());
+            assertThat(ledgers.copy("b", 1).orElseThrow().bytes()).isZero();
+
+            ledgers.on("b").shareMemory(() -> 0, () -> true);
+            until(() -> ledgers.copy("b", 1).filter(copy -> copy.decides() && copy.bytes() > 0).isPresent());
+        }
+    }
+
+    @Test
     void anUnloadedCopyMakesAMajorityButNeitherJudgesNorFeedsUntilItHasLoaded() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
             LedgerShard shard = new LedgerShard(1, HashRange.ALL, Placement.on(THREE), 0, 0, null);

@@ -81,6 +81,12 @@ final class ModelLoader {
 
     private void loadOrFail() {
         try {
+            while (!machine.mayLoad(files.snapshot())) {
+                progress.await(run.link.tuning().heartbeat());
+                if (goal != Goal.DECIDE || !run.health.isUp()) {
+                    return;
+                }
+            }
             files.restore(machine);
             loadedIndex = files.snapshotLabel().index();
             replay();
