@@ -26,6 +26,7 @@ of each decision; [the manual](../docs) has the current ones. Models wrote all o
 | | [dead-member.md](dead-member.md) | Restarting beside a dead node, without trusting a disk |
 | | [faults-under-load.md](faults-under-load.md) | Slow leaders, slow returns and shards without a leader, on real machines |
 | | [fault-runs.md](fault-runs.md) | Earlier runs of the fault checker |
+| | [storing-copies.md](storing-copies.md) | Two copies decide and one stores, voting before loading, and one shard a node |
 | | [moves.md](moves.md) | Moving and splitting shards: growth, repair, the pause at a split, and a move that never finished |
 | | [paused-leader.md](paused-leader.md) | Why a paused leader cost more than a killed one, and the cure |
 | Counters | [counter-storage.md](counter-storage.md) | A day's counts and history, in memory and on disk |

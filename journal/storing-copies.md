@@ -71,3 +71,6 @@ to counters (13), the compilers (10), the start (2) and the network (2), and onl
 - **On 24 saturated one-core servers, live members were left out of their groups 21 times in eight minutes**, and loading took 16% of one node. The logs
   fit this chain, though they do not prove it: a follower's applying starved, it refused entries, and it restarted at the lowest priority to install a snapshot.
   Such a follower now goes back to loading and keeps voting, and a restart is urgent. The simulation's model does not do that, and no real cluster has run it.
+- **After a power cut on nearly full nodes, the system killed three of thirty while they loaded.** The controller unloads a copy only while another decides.
+  A node now puts off a load that does not fit, except for a shard's first deciding copy. A local node that restarted with too little memory for two
+  copies stayed within it; real machines have not run that either.

@@ -85,7 +85,16 @@ public final class LedgerService implements AutoCloseable {
         loads = new LoadGuard(peers.self(), capacity::memory);
         leads = new Leads(env, peers, cluster, clock, copies, splits, capacity);
         replicas = new LedgerReplicas(
-                env, genesis, peers.self(), fitness, loads, directory, raft, copies, new Surroundings(raft), leads::wake);
+                env,
+                genesis,
+                peers.self(),
+                fitness,
+                loads,
+                directory,
+                raft,
+                copies,
+                new Surroundings(raft),
+                leads::wake);
         intake = new Intake(cluster, copies, replicas, this::hasRoom, new LedgerMetrics(registry, copies.values()));
         peers.register(PeerMethod.INGEST, this::ingest);
         cluster.onChange(upkeep::wake);

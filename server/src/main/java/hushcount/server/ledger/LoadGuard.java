@@ -35,14 +35,16 @@ final class LoadGuard {
     }
 
     boolean admits(int shard, long bytes) {
-        return !mayWait.getOrDefault(shard, false) || !memory.get().afterFreeing(-bytes).critical();
+        return !mayWait.getOrDefault(shard, false)
+                || !memory.get().afterFreeing(-bytes).critical();
     }
 
     /** Gives up the largest load while the node is about to be full, and takes one up again once it would fit. */
     void review(Collection<Copy> copies) {
         copies.stream()
                 .filter(copy -> copy.machine.listenerBytes() > 0 && !copy.machine.storesOnly())
-                .filter(copy -> !admits(copy.shard.id(), 0) && copy.replica.status().appliedIndex() < 0)
+                .filter(copy ->
+                        !admits(copy.shard.id(), 0) && copy.replica.status().appliedIndex() < 0)
                 .max(Comparator.comparingLong(copy -> copy.machine.listenerBytes()))
                 .ifPresent(copy -> copy.machine.putOffLoad(copy.machine.listenerBytes()));
         // With a quarter more, since it had not reached its full size.

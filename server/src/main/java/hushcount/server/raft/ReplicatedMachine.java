@@ -1,8 +1,8 @@
 package hushcount.server.raft;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * A deterministic state machine, fed by one Raft group. Calls never overlap, and each sees the effects of the last.

@@ -136,12 +136,15 @@ class LedgerServiceTest {
             ledgers.place(shard);
 
             until(() -> ledgers.copy("b", 1)
-                    .filter(copy -> !copy.ready() && String.valueOf(copy.trouble()).contains("lacks the memory to load"))
+                    .filter(copy ->
+                            !copy.ready() && String.valueOf(copy.trouble()).contains("lacks the memory to load"))
                     .isPresent());
             assertThat(ledgers.copy("b", 1).orElseThrow().bytes()).isZero();
 
             ledgers.on("b").shareMemory(() -> 0, () -> true);
-            until(() -> ledgers.copy("b", 1).filter(copy -> copy.decides() && copy.bytes() > 0).isPresent());
+            until(() -> ledgers.copy("b", 1)
+                    .filter(copy -> copy.decides() && copy.bytes() > 0)
+                    .isPresent());
         }
     }
 
