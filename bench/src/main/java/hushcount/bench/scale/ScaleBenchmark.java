@@ -44,6 +44,6 @@ public final class ScaleBenchmark implements Callable<Integer> {
 
     private Figures measure(int size) throws IOException, InterruptedException {
         System.err.printf("Starting %d nodes.%n", size);
-        return ScaleTrial.run(size, producers, new Workload(ratePerNode * size, minutes, 0, false));
+        return ScaleTrial.run(size, producers, new Workload(ratePerNode * size, minutes, 0, Workload.Kind.COUNTED));
     }
 }

@@ -150,7 +150,7 @@ final class ClusterTrial implements AutoCloseable {
 
     private void keepTally(LoadDriver driver) {
         Score score = driver.score();
-        if (!workload.mostlyCapped() && score.refused() > 0) {
+        if (workload.kind() == Workload.Kind.COUNTED && score.refused() > 0) {
             throw new Failure("every event should count, but the verdicts were " + score.verdicts());
         }
         tally = driver.tally();

@@ -2,6 +2,7 @@ package hushcount.bench.speed;
 
 import hushcount.bench.Figures;
 import hushcount.bench.speed.ClusterTrial.Route;
+import hushcount.bench.speed.Workload.Kind;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +25,8 @@ public final class PeerBenchmark implements Callable<Integer> {
         FLINK("flink_"),
         CAPPED("capped_"),
         HTTP("http_"),
+        HEAVY("heavy_"),
+        FLINK_HEAVY("flink_heavy_"),
         FLINK_CAPPED("flink_capped_"),
         FLINK_KAFKA("flink_kafka_");
 
@@ -80,10 +83,12 @@ public final class PeerBenchmark implements Callable<Integer> {
         Workload workload = options.workload(minutes);
         return switch (which) {
             case HUSHCOUNT -> hushcount(workload, Route.JAVA_CLIENT);
-            case CAPPED -> hushcount(workload.capped(), Route.JAVA_CLIENT);
+            case CAPPED -> hushcount(workload.with(Kind.MOSTLY_CAPPED), Route.JAVA_CLIENT);
+            case HEAVY -> hushcount(workload.with(Kind.HEAVY), Route.JAVA_CLIENT);
             case HTTP -> hushcount(workload, Route.HTTP);
             case FLINK -> flink(workload, false);
-            case FLINK_CAPPED -> flink(workload.capped(), false);
+            case FLINK_CAPPED -> flink(workload.with(Kind.MOSTLY_CAPPED), false);
+            case FLINK_HEAVY -> flink(workload.with(Kind.HEAVY), false);
             case FLINK_KAFKA -> flink(workload, true);
         };
     }

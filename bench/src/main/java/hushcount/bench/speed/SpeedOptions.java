@@ -29,7 +29,7 @@ final class SpeedOptions {
         if (minutes < 1) {
             throw new Failure("--minutes must be at least 1");
         }
-        return new Workload(rate, minutes, hot, false);
+        return new Workload(rate, minutes, hot, Workload.Kind.COUNTED);
     }
 
     /** A cluster as on real machines: TLS on every connection, and default settings but for the given ones. */

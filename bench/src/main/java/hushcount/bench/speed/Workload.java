@@ -7,6 +7,7 @@ import hushcount.generator.Shape;
 import hushcount.generator.Traffic;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -15,9 +16,18 @@ import java.util.List;
  * The load of the speed benchmarks. Figures of different commits compare only while it stays the same.
  *
  * @param minutes the measured part, in whole minutes so that it holds the same number of releases whenever it starts
- * @param mostlyCapped the same events under caps that count one for each listener, and so refuse about nine in ten
  */
-public record Workload(double eventsPerSecond, int minutes, double hotShare, boolean mostlyCapped) {
+public record Workload(double eventsPerSecond, int minutes, double hotShare, Kind kind) {
+    /** The listeners and their caps. */
+    public enum Kind {
+        /** One session each, under caps that refuse nothing. */
+        COUNTED,
+        /** The same events under caps that count one for each listener, and so refuse about nine in ten. */
+        MOSTLY_CAPPED,
+        /** So few of Tidewell's listeners that each sends a whole day's events in the run, under large caps. */
+        HEAVY
+    }
+
     private static final Duration WARM_UP_STAGE = Duration.ofSeconds(10);
     public static final Duration WARM_UP = WARM_UP_STAGE.multipliedBy(2);
     /** Keeps the load on while the last measured minute is released. */
@@ -28,6 +38,8 @@ public record Workload(double eventsPerSecond, int minutes, double hotShare, boo
 
     /** One point at this epsilon has about the noise of the default settings, so about as many keys need testing. */
     private static final double ONE_POINT_EPSILON = 0.16;
+
+    private static final Caps HEAVY_CAPS = new Caps(8_000, 8, 0, Repeats.SPACED);
 
     /** The age of the run at which measuring ends. */
     public Duration end() {
@@ -45,11 +57,19 @@ public record Workload(double eventsPerSecond, int minutes, double hotShare, boo
 
     Traffic traffic(Pace pace, Instant start) {
         Quirks quirks = new Quirks(Quirks.USUAL.lateShare(), Quirks.USUAL.longestDelay(), 0, hotShare);
-        return new Traffic(MODEL, pace, quirks, start.toEpochMilli());
+        return new Traffic(kind == Kind.HEAVY ? heavyModel(pace) : MODEL, pace, quirks, start.toEpochMilli());
+    }
+
+    private static Model heavyModel(Pace pace) {
+        int listeners = (int) Math.ceil(pace.events() / Shape.TIDEWELL.eventsPerListener());
+        return new Model(Shape.TIDEWELL.withListeners(listeners), 1);
     }
 
     public Parameters parameters() {
-        if (mostlyCapped) {
+        if (kind == Kind.HEAVY) {
+            return Parameters.DEFAULT.withCaps(HEAVY_CAPS);
+        }
+        if (kind == Kind.MOSTLY_CAPPED) {
             return Parameters.DEFAULT
                     .withCaps(Caps.withDefaults(1, 1, null, null))
                     .withEpsilon(ONE_POINT_EPSILON);
@@ -60,7 +80,7 @@ public record Workload(double eventsPerSecond, int minutes, double hotShare, boo
                 : Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed());
     }
 
-    Workload capped() {
-        return new Workload(eventsPerSecond, minutes, hotShare, true);
+    Workload with(Kind other) {
+        return new Workload(eventsPerSecond, minutes, hotShare, other);
     }
 }

@@ -1,19 +1,19 @@
 package hushcount.bench.flink;
 
-import hushcount.bench.speed.FlinkOrder;
 import hushcount.bench.Processes;
+import hushcount.bench.speed.FlinkOrder;
 import hushcount.bench.speed.Window;
 import hushcount.bench.speed.Workload;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.Hosts;
+import hushcount.formats.Json;
 import hushcount.generator.Traffic;
 import hushcount.generator.load.LoadDriver;
 import hushcount.generator.load.Share;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
-import hushcount.formats.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -96,7 +96,7 @@ public final class FlinkTrial {
             long taken = driver.score().acknowledged();
             long unread = taken - Meters.judged();
             if (!Deadline.after(PATIENCE).await(() -> Meters.judged() == taken)
-                    || (!workload.mostlyCapped() && Meters.CAPPED.sum() > 0)) {
+                    || (workload.kind() == Workload.Kind.COUNTED && Meters.CAPPED.sum() > 0)) {
                 throw new Failure("of %,d events the job counted %,d and capped %,d"
                         .formatted(taken, Meters.COUNTED.sum(), Meters.CAPPED.sum()));
             }
