@@ -128,7 +128,7 @@ has checked this. **It found no way to pass a day's epsilon under the stated ass
 
 | Claim | Why |
 |---|---|
-| What self-set caps refuse stays refused | For one minute of an event's own time, demand, points spent, plays and a key's latest minute only rise, also through the move from a list to a filter. The chance of being kept falls with each. The short cut for first plays asks for a chance of 1 at midnight, the strictest minute. |
+| What self-set caps refuse stays refused | For one minute of an event's own time, demand, points spent, plays and a key's latest minute only rise, also through the move from a list to a filter. The chance of being kept falls with each. The short cut for first plays asks for a chance of 1 at midnight, the strictest minute, under the rule for keys that are not preferred, which is the stricter. `FirstPlayTest` now has such a day. |
 | The charge covers an event that was judged at an earlier minute | A later minute parts from the key's latest no deeper. If the latest is not before the event's own minute, it was judged at the full price. |
 | The total over days | Its multiplier has no reserve and its sampler's error the most points, so each bounds every choice of caps. Preferred keys' extra tallies are in that error. |
 | Every known key is tested | All of a shard's keys have an entry and a bar by the minute of a test, also on a copy that got the file late or restarted. The bar is the threshold less the noise, with no floor. A copy without the file cannot close that minute. |

@@ -3,6 +3,7 @@ package hushcount.privacy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.CapRule.Fit;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,19 +12,22 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FirstPlayTest implements Admission.Sink {
     private int reserved;
 
-    static Stream<Parameters> days() {
-        return Stream.of(
+    static Stream<Calibration> days() {
+        Stream<Parameters> plain = Stream.of(
                 Parameters.DEFAULT,
                 Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed()),
                 Parameters.DEFAULT.withEstimation(Estimation.NONE),
                 Parameters.DEFAULT.withVersions(RuleVersions.FIRST));
+        Calibration preferring = Calibration.of(Parameters.DEFAULT.withCaps(Caps.DEFAULT.preferringKnownKeys()))
+                .preferring(PreferredKeys.of(List.of(Fixtures.key(1))));
+        return Stream.concat(plain.map(Calibration::of), Stream.of(preferring));
     }
 
     /** Listeners have from a few events to far more than fit, and some of those are late. */
     @ParameterizedTest
     @MethodSource("days")
-    void theShortCutGivesWhatTheFullStepsGive(Parameters day) {
-        Admission admission = new Admission(Calibration.of(day));
+    void theShortCutGivesWhatTheFullStepsGive(Calibration day) {
+        Admission admission = new Admission(day);
         SplittableRandom random = new SplittableRandom(1);
         int shortCuts = 0;
         for (int listener = 0; listener < 500; listener++) {
@@ -34,6 +38,7 @@ class FirstPlayTest implements Admission.Sink {
                 long id = random.nextLong();
                 long quick = admission.countFirstPlay(admission.capStates[0], minute, id, hash);
                 reserved = 0;
+                admission.preferred = day.preferredKeys() != null && random.nextBoolean();
                 admission.setPlays(0, 0, 0);
                 Fit fit = admission.fit(minute, minute - random.nextInt(Tree.MINUTES), id);
                 if (fit == Fit.FITS) {
