@@ -58,3 +58,19 @@ stored.
 
 A topic whose markers have expired looks new but for its first offset, which is no longer 0. `--from` cannot say where to go on, since it
 stays in a supervisor's command line and would repeat everything. Hence an option that is refused whenever it is not needed.
+
+## Avro and Protobuf
+
+Each record becomes JSON, and then takes the way of any other, so mapping, conditions and messages are written once.
+
+| Option | Result |
+|---|---|
+| Confluent's deserializers | They are not in Maven Central. |
+| Asking the registry for Protobuf descriptors (`format=serialized`) | Built first. Apicurio answered 500 for a schema with a package and a reference. |
+| **Parsing the `.proto` text with Wire's parser, and making descriptors from it** | It needs only what every registry serves, and costs Kotlin's runtime in the archive. |
+| Avro's own JSON encoder | It wraps each union's value in a type's name, which would end up in `--field`. |
+
+A schema that the registry lacks stops the command unless refusals are kept: with the wrong registry every record would be invalid, and committed.
+
+On a six-core virtual machine that also ran the broker, the registry and one node, 6 million nested records from one partition went through at 278,000 a second as JSON,
+237,000 as Avro and 242,000 as Protobuf, start-up included. The consumer's thread was full, so parsing moved to all cores.

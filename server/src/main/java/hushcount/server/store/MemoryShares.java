@@ -17,9 +17,9 @@ public record MemoryShares(long machine) {
         return machine / 5 * 2;
     }
 
-    /** Self-set caps keep the listeners within this, which leaves room for the counters and for a busier day. */
+    /** Self-set caps keep the listeners within this. Half as much again must fit when a peer fails, and the counters. */
     public long plannedForListeners() {
-        return machine / 5 * 2;
+        return machine / 10 * 3;
     }
 
     /** From here on the node refuses events, or it would soon be killed, and again after each restart. */

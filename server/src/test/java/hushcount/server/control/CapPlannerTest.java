@@ -123,6 +123,6 @@ class CapPlannerTest {
                         * 2
                         / 3
                         * ListenerBytes.atMost(day, lateness, day.caps().points()))
-                .isBetween(PaperCluster.MEMORY_BYTES / 4, PaperCluster.MEMORY_BYTES * 2 / 5);
+                .isBetween(PaperCluster.MEMORY_BYTES * 3 / 16, PaperCluster.MEMORY_BYTES * 3 / 10);
     }
 }
