@@ -68,10 +68,6 @@ public final class EventBatch {
         return new EventBatch(bytes, offset, length);
     }
 
-    public static EventBatch wrap(byte[] bytes) {
-        return wrap(bytes, 0, bytes.length);
-    }
-
     static List<String> readFields(ByteReader in) {
         int fieldCount = in.readCount();
         if (fieldCount > MAX_FIELDS) {

@@ -73,7 +73,7 @@ final class ControllerLeader {
         planning = new PlanningRounds(env, office.replica(), log, nodeReports);
     }
 
-    /** Any exception ends the tenure. */
+    /** Any exception ends this leadership. */
     void step(Collection<Heartbeat> heartbeats) throws ExecutionException, InterruptedException, TimeoutException {
         nodeReports.advance(steadyMillis(), state().topology().roster());
         for (Heartbeat heartbeat : heartbeats) {

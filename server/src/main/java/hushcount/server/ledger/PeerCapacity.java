@@ -46,8 +46,8 @@ final class PeerCapacity {
 
     /**
      * For a leader that has room itself; never blocks. No deciding copy may be out of memory, since its node would be
-     * killed. A disk
-     * may fill up, which only stops its replica, if the nodes with room are a majority that can go on sealing.
+     * killed. A disk may fill up, which only stops its replica, if the nodes with room are a majority that can go on
+     * sealing.
      */
     boolean onOtherNodes(int shard, Placement placement) {
         int withDisk = 1;
