@@ -37,7 +37,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * What each released format stored must open and read the same. Never change or delete a zip file: when a format changes,
- * add a pair with {@code -Dformats.add=v2}.
+ * add a pair with {@code -Dformats.add=v3}.
  */
 class StoredFormatsIT {
     private static final Path FORMATS = Cli.ROOT.resolve("cli/src/test/formats");
@@ -52,10 +52,19 @@ class StoredFormatsIT {
     private static final Instant OPEN_MINUTE = MIDNIGHT.plus(ofMinutes(70));
 
     private static final String SETTINGS = """
-            privacy.epsilon = 20
-            caps = {points = 12, per_key = 3, repeats = "spaced"}
+            privacy.epsilon = 200
             estimate.share = 0.2
             rollups = [{key = ["track"], share = 0.3}]
+            """;
+    /** A heavy listener's plays are in a table under the first, and in a filter under the second. */
+    private static final String EXACT_CAPS = "caps = {points = 900, per_key = 3, repeats = \"spaced\"}";
+
+    private static final String LARGE_SELF_SET_CAPS = "caps = {expected_events = 1500, per_key = 3}";
+
+    private static final String CATALOGUE = """
+            track,title,artist,album,released
+            t1,First,Ada,Low Tide,2020-01-01
+            t2,Second,Åke,Low Tide,2026-03-06
             """;
 
     /**
@@ -128,17 +137,20 @@ class StoredFormatsIT {
     void addTodaysFormat(int nodes) throws IOException {
         Path zip = FORMATS.resolve(System.getProperty("formats.add") + (nodes == 1 ? ".zip" : THREE_NODES));
         assertThat(zip).doesNotExist();
-        Instant start = MIDNIGHT.minus(ofMinutes(2));
+        // In time for the release that gives the next day its known keys.
+        Instant start = MIDNIGHT.minus(ofMinutes(70));
         try (Closeable _ = StoredCluster.reserveFixedPorts();
                 LocalCluster cluster = LocalCluster.builder(folder())
                         .nodes(nodes)
                         .port(StoredCluster.FIXED_PORT)
-                        .settings(SettingsToml.parse(SETTINGS))
+                        .settings(SettingsToml.parse(SETTINGS + (nodes == 1 ? EXACT_CAPS : LARGE_SELF_SET_CAPS)))
                         .testClock(start)
                         .start()) {
+            admin("catalogue", "store", Files.writeString(work.resolve("catalogue.csv"), CATALOGUE));
+            send(cluster, plays(start));
             Instant late = OPEN_MINUTE.minus(ofMinutes(15));
-            for (Instant minute : List.of(start, start.plus(ofMinutes(1)), MIDNIGHT, late)) {
-                cluster.setClock(minute);
+            for (Instant minute : List.of(start.plus(ofMinutes(8)), MIDNIGHT.minus(ofMinutes(1)), MIDNIGHT, late)) {
+                publishUntil(cluster, minute);
                 send(cluster, plays(minute));
             }
             publishUntil(cluster, OPEN_MINUTE);
@@ -154,9 +166,12 @@ class StoredFormatsIT {
             send(cluster, plays(OPEN_MINUTE));
             Map<String, JsonNode> closedDay = read(cluster, MIDNIGHT.minus(ofMinutes(1)));
             Map<String, JsonNode> openDay = read(cluster, OPEN_MINUTE.minus(ofMinutes(1)));
+            JsonNode plan = cluster.api(Role.ANALYST).read("/v1/privacy").require();
+            assertThat(plan.required("known_keys").asBoolean()).isTrue();
+            assertThat(plan.at("/caps/points").asInt() > 1000).isEqualTo(nodes > 1);
 
-            // Stopping takes no snapshot, so the open minute's events are in the logs alone.
-            cluster.nodes().forEach(LocalNode::stop);
+            // The open minute's events are in the logs alone. Nodes that stopped in turn would shrink their groups.
+            cluster.nodes().forEach(LocalNode::kill);
             StoredCluster.save(folder(), zip);
             cluster.nodes().forEach(LocalNode::start);
             cluster.awaitReady();
@@ -182,17 +197,20 @@ class StoredFormatsIT {
         return cluster;
     }
 
-    /** A few keys are listed, most are tiny, and a few listeners reach their caps. */
+    /** A few keys are listed, most are tiny, a few listeners reach their caps, and one is heavy. */
     private static List<Play> plays(Instant time) {
         Random random = new Random(time.getEpochSecond());
-        return Stream.generate(() -> new Play(
+        Stream<Play> heavy = Stream.generate(() ->
+                        new Play(Long.toHexString(random.nextLong()), "heavy", "t" + random.nextInt(400), "US", time))
+                .limit(200);
+        Stream<Play> others = Stream.generate(() -> new Play(
                         Long.toHexString(random.nextLong()),
                         "u" + (random.nextInt(10) == 0 ? random.nextInt(5) : random.nextInt(2000)),
                         "t" + (int) Math.pow(30, Math.pow(random.nextDouble(), 2)),
                         random.nextInt(4) == 0 ? "ÅX" : "US",
                         time))
-                .limit(1000)
-                .toList();
+                .limit(1000);
+        return Stream.concat(others, heavy).toList();
     }
 
     private static Map<String, JsonNode> read(LocalCluster cluster, Instant minute) {
