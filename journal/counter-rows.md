@@ -99,7 +99,7 @@ access to native memory runs some twenty profiled calls, whose counters eight th
 ## A second round
 
 The first round was timed on `bench/run counter`, whose six shards each take 4,000 rows at a time. A node had 128 shards, which took
-200. So this round used the keys of `bench/run main`, of which 39% are new, with the variants taking turns on each chunk in one JVM.
+200. So the second used the keys of `bench/run main`, of which 39% are new, with the variants taking turns on each chunk in one JVM.
 That shows a difference of 1% while the machine's speed swings by half. Compare only within a line. Fresh pages were timed apart.
 
 ### Beside the prototype

@@ -1,6 +1,6 @@
 # A review of the code's shape and of the manual
 
-These are three reviews, each by a model that wrote none of the code. None is an expert's.
+These are four reviews, each by a model that wrote none of the code. None is an expert's.
 
 ## The first review
 
@@ -62,29 +62,48 @@ written twice, and no new member was unused. But fixes made one at a time had gi
 
 No stored byte or message changed, and nothing was timed again.
 
+## The fourth review
+
+It followed the redesign from commit 08d2bd7 to 99d32dbf: storing copies, shrinking groups, pushed rows, cells, the catalogue and known keys. That is
+28,000 added lines, and the review was short. The compiled classes were searched for methods that nothing calls, and the sources for unused
+constants and peer methods, runs of four alike lines, and comments that name something gone. The planners, the voters' rule and the guards of memory were
+read, and of the rest mostly the classes' first comments. Eight pages of the manual were read whole, and some of their limits compared with the code. No example was run.
+
+The guess was that the polling feed and the third deciding copy had left code behind. They had not: one overload was dead, and it was older. Every peer method is
+in use, and no run of alike lines was worth sharing. Three comments were mended. The manual lagged more: eight slow end-to-end tests were not always marked as slow, a sum's noise was
+out of date, and some pages did not say that loads can be put off, or that a split makes the storing copy load.
+
+These would change behaviour or a message, and are open:
+
+| Finding | What would mend it |
+|---|---|
+| `ReplicaStanding.snapshotIndex` is still sent, but nothing reads it since `SnapshotFacts`. Only tests read `ReplicaStatus.snapshotIndex`. | Drop the first at the next revision of the peer protocol. |
+| Whether a copy may load is decided twice: by the controller (`StoringPlanner`, `MemoryForecast`, `LoadReserves`) and by the node (`LoadGuard`). Each adds its own quarter for growth, and the view does not show a load that was put off. | One rule on `NodeMemory`, and a report that the planner acts on |
+| Four parts each judge a node silent, with their own times: `NodeReports`, `Voters`, `Reachability` and the feed's `Link`. The client's `Door` is a fifth. Under overload they can set each other off. | They must work without each other, but their times could follow from one table. |
+| Two hops are built four times: for events (`CellDoor`), rows (`Relay`), reports (`CellHead`) and reads (`RelayedPeers`). They share `Cells`, and each has its own way round a failed relay. | One choice of a stand-in for all but the client |
+| A leader checks twice that its successor keeps up: within 6 entries in `LeaderFitness`, and within 16 in `RatisRun`. | One limit |
+| "Catalogue" is both the stored one and the file of keys in `get --catalogue`, while `replay --catalogue` takes the first kind. | Another name for the option of `get`, which would break scripts |
+| `PeerMethod` keeps the old names `LEDGER_STAMINA`, `ROOM` and `TESTIFY`. | Renaming them after their classes |
+
 ## Left as it is
 
 | Finding | Why it stays |
 |---|---|
 | Two allocators of 32 KiB pages, `Memory` and `Pages` | A ledger's pages belong to one thread, are reused one by one, and need references of four bytes. The counters' are shared by shards, freed by the day, and may lie in a file. One class would be both with switches. |
 | A third way to hold memory, `RunBuffers` | Its buffers are of any size and have readers on other threads, so it uses the JDK's checked arenas. |
-| Two extendible hash tables, `SheetIndex` and `Slots` | They share only the doubling of the directory, six lines. One has readers on other threads, and each layout was measured in its own loop. |
 | Three ways to write: `ChecksummedOutput`, `DirectOutput` and `SectionWriter` | The first is built on the second. The third writes files that look-ups read through the page cache, and goes back to fill in headers. [The manual](../docs/architecture.md#the-code) says which to use. |
 | Four loops that try another node: `ClusterRead`, `Pull`, `LeaderCaller` and the client's `Courier` | A read races copies after 3 ms, a pull hedges only an overdue seal, a call to the controller goes round in turn, and the client must never have two tries of a batch open. They have no policy in common. |
-| `Tenure` also puts the status together. | Half of its fields are the term's own clock and lag. `Diagnosis` has the rest. |
-| Two timer threads, `wire.Timers` and `peer.Deadlines` | The first gives each task a thread, and is private to the client's library. The second fails futures in place, for every message. |
+| `ControllerLeader` also puts the status together. | Half of its fields are the term's own clock and lag. `Diagnosis` has the rest. |
 | The gap of 160 ms between entries stands in `ShardLane` and in `Pace`, and the wire layer sets two priorities without `Urgency`. | The client cannot import the server, and only speed depends on their agreeing. |
 | `SipLanes` repeats the round of `SipHash`. | It is laid out for vector instructions. A test compares the two. |
 | `Capacity` learns of the counters' memory through a setter. | The counters need the ledgers' feed, so they are built second. |
-| The counters' benchmarks `LoneCounter` and `MirrorNode` each play a controller, as the tests' `StagedViews` does. | They share 15 lines. Benchmarks cannot import test code. |
 | The fault checker and the fleet runs each have their own `Nodes`. | The checker must record every failure and its doubt; a fleet run only tries again. |
 | `LocalCluster` ships, with a few methods that only tests and benchmarks call. | `up` and `demo` use the rest, and a second harness would drift from theirs. |
-| `Tenure`, `PeerFeed` and `IngestEngine` each turn `nanoTime` into milliseconds, and several files mix bits with the same constant. | It is a line or two each. Some of the mixes fix stored bytes or a seed's events. |
+| `ControllerLeader` and `PlanningRounds` each turn `nanoTime` into milliseconds, and several files mix bits with the same constant. | It is a line or two each. Some of the mixes fix stored bytes or a seed's events. |
 | Failed futures are unwrapped in several ways: `RpcException.unwrap`, `Waiting`, `SealedBackups`, `Proposer`. | Each maps failures to its own layer's answer. `SealedBackups.await` has no time limit of its own, and relies on the RPC's. |
 | `plan.EventSample` and `replay.Intake` each keep a count of the records read and refused. | It is a dozen lines. A third such reader should bring a shared one. |
 | A day's 1,440 minutes are defined in `privacy`, `server` and the fault checker, and are a literal in `generator`. | `privacy` has no dependencies, and the checker should not share the server's arithmetic. |
-| About 30 class names are used in more than one package. In the server they are `Listings` and `Reply`. | Each is clear in its package, but a search by name finds both. |
-| Many names are figures of speech: `Stamina`, `Steward`, `Tenure`, `Inquest`, `Caretaker`, `Keeper`. | Each class's first line says its job, and the journal uses the names. A newcomer must still open the file. |
+| Some class names are used in more than one package. In the server and the client they are `EventBlock`, `Link`, `Listings`, `Reply`, `Routes` and `Slots`. | Each is clear in its package, but a search by name finds both. |
 | `bin/node.options` limits the optimizing compiler by package and class name. | It was measured, and `NodeOptionsTest` fails if one of our patterns names no class. Nothing notices a new hot class outside them. |
 | `--format` takes different values from command to command, and `--dir` is a node's folder for `node` and a cluster's elsewhere. | Each is explained in its command's help. |
 
