@@ -73,4 +73,5 @@ Each record becomes JSON, and then takes the way of any other, so mapping, condi
 A schema that the registry lacks stops the command unless refusals are kept: with the wrong registry every record would be invalid, and committed.
 
 On a six-core virtual machine that also ran the broker, the registry and one node, 6 million nested records from one partition went through at 278,000 a second as JSON,
-237,000 as Avro and 242,000 as Protobuf, start-up included. The consumer's thread was full, so parsing moved to all cores.
+237,000 as Avro and 242,000 as Protobuf, start-up included. The consumer's thread was full, so parsing moved to all cores. That gave
+[35, 27 and 17% more](../docs/results.md#from-kafka). Polling still waits for the parsing, and one partition is decompressed on one thread.

@@ -233,3 +233,22 @@ Not checked here: wrong clocks, full or damaged disks, destroyed machines, self-
 Cut the messages, not the microseconds. A producer could send one request to each triple, whose node passes the parts on over its open
 links. That would leave a third of the requests for two thirds more ingest bytes. Second, followers should stop taking entries sooner
 when they lag, so that a spike slows producers and not a failover. Third, pace snapshots on a node that is short of CPU.
+
+## Forty-eight servers with pushed rows
+
+All runs had the same 48 one-core servers, and 48 producers on six six-core machines. The counts were right in each. [Results](../docs/results.md#one-core-servers) has the last three.
+
+| Build | Offered in each minute, millions a second | Acknowledged | Ack p99, s | Lag, s | Leads offered |
+|---|---|---|---|---|---|
+| 06fde91d, direct | 2.4, 2.4, 4.8, 6.0, 7.2, 9.6 | 2.4, 2.4, 4.5, 5.8, 5.3, 6.1 | 2.5, 0.5, 3.2, 7.8, 29, 51 | 0.6 to 2.3 | 187 |
+| 6282d45e, cells of 8 | 2.4, 2.4, 4.8, 6.0, 7.2 | 2.4, 2.4, 4.2, 5.5, 4.9 | 7.2, 0.7, 21, 40, 37 | 0.8 to 3.4 | 103 |
+| 2e9ddcd1, direct | 1.5, then 4.5 four times | All | 1.1, 1.9, 2.0, 1.2, 1.6 | 0.6 to 0.96 | 7 |
+| 1.0.0 | The same | All, with a growing backlog | 1.7, 2.2, 1.8, 4.7, 4.1 | 1.1 to 3.0 | |
+| 2e9ddcd1, cells of 8 | The same | All, with a growing backlog | 2.6, 17, 8.9, 3.3, 2.2 | 0.6 to 1.5 | 35 |
+
+From outside, the median CPU of all machines then running was 99 to 100% in the first two runs' last minutes. It was not read in the others.
+
+**The machines differ more than the builds.** Twelve of them were profiled at once at 4.5 million a second, with equal shares: they were 42 to 100% busy, and every thread's share rose alike. The tunnels took
+15 to 29% of a core, applying 11 to 25%, and counters 3 to 8%. A lead that moves does not help much, since a follower applies as much. Slots must move by speed, which is not built.
+
+Two hops did not pay at 48 servers and 48 producers. Whether they do at 64, where they begin by default, is unmeasured. The 48 acknowledged at most 128,000 a second each, four fifths of what 12 did.

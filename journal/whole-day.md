@@ -96,3 +96,23 @@ average. In a spike or on a fast test clock it changes little, and catching up m
 
 Reads need not wait for any of this. One of three nodes with half that state, restarted under full load, served charts
 after 13 s with its peers' help, and had caught up after 44 s. [Cutting the compilers' share](cold-start.md) later saved about 6 s.
+
+## A tenth of Tidewell's day
+
+Two runs on 24 one-core, 4 GiB servers, with 8,700 points. [Results](../docs/results.md#a-tenth-of-tidewells-day) has the second's figures. From outside, the median CPU was 100% whenever it was read.
+
+| Build | What happened |
+|---|---|
+| 08d2bd7: three deciding copies | Nodes were full by 03:00 of the day, at 1.9 GB of listeners. The planner then started 63 moves at once on saturated machines, and the lag reached 92 s. It was stopped. |
+| f9410eae: a storing copy, and a fifth less memory for a heavy listener | It finished, at 3.0 million events a second, or 127,000 for each server. |
+
+- **A 4 GiB node holds less than planned.** Heap, buffers and the JVM take about 1.5 GB, so nodes were nearly full at 1.3 to 1.6 GB of listeners. Self-set caps and `plan` now count on three
+  tenths of memory for the deciding copies. `plan` gives 30 nodes for this run, 37 GB of state and 41% capped, against 44% measured.
+- **Healing fed the overload.** With no fault at all, leaders offered their lead 631 times, and groups left out a live member 27 times. A starved follower restarted to install a snapshot, so it looked
+  silent, and the storing copy loaded: 16% of one node's profile. Both were [damped](storing-copies.md) afterwards, and the day has not run again.
+- **The stalls of 100 s** came while copies moved off nearly full nodes. In the status at such times, shards had no leader though all their nodes were up. That was not traced further.
+- **80% counted is out of these caps' reach.** `plan` puts the settled caps at 17,000 points, which still refuse 24%, and need 339 such nodes for the whole day.
+- Applying took about 1.4 µs for an event and copy on these machines, a third of a node's profile.
+- Three nodes failed five times in all to archive the day, with "Already closed", probably as the copy moved away. The run's wait for all archives ended, and every value read the same.
+
+At ten times the size, memory breaks first, as here. Then come the cursors that each counter keeps for every ledger.

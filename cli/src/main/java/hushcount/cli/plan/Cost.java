@@ -28,7 +28,7 @@ record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
 
     private static final long DISK_PER_NODE = 4L << 30;
     private static final int DAYS_IF_ALL_ARE_KEPT = 30;
-    /** On slow virtual cores, with a third of each left free. */
+    /** On small virtual cores, of which the median then has a quarter free. */
     private static final int EVENTS_A_SECOND_PER_CORE = 100_000;
 
     static Cost of(Audience audience, Outlook outlook, Settings settings, CostOptions options) {
