@@ -21,7 +21,26 @@ The wait is that of the Java client's slowest batch. [The journal](fault-checker
 
 ## On separate machines
 
-[Results](../docs/results.md#faults-on-separate-machines) has the runs of 2.0.0. Those below are of builds up to 1.0.0.
+[Results](../docs/results.md#faults-on-separate-machines) has the newest runs.
+
+### 2.0.0, before storing copies and cells
+
+Two runs of [the checker](../docs/faults.md#against-a-running-cluster) at commit 71e0f94, each on six one-core, 4 GiB AMD EPYC virtual machines. They had a test
+clock, no noise, TLS, a rollup and Kafka, and 800 new events a second for 14 minutes. **42 faults broke no promise, but the targets for waits were missed.**
+
+| | Self-set caps, paced | `large.toml`, across midnight |
+|---|---|---|
+| Nodes, and ledger shards | 6 and 12 | 3 and 6, grown to 6 and 12 |
+| Faults: kills, pauses, power loss on one node and twice on all, partitions (one-way too), emptied disks, a start with too little memory | 22 | 20 |
+| Acknowledged events, and values checked against them | 494,000 and 45,000 | 471,000 and 43,000 |
+| Events that had room and were capped | 11,467, by pacing | None that the checker could be sure of |
+| Acknowledgements stalled after power loss on all | **52 and 41 s** | **87 and 54 s** |
+| The longest wait after a fault on one node (target 3 s) | **6.1 s** | **9.5 s**; and a stall of **25 s** after a power loss, 32 s after another node's restart |
+| Worst release lag (target 5 s); a test clock stands still in most outages | 2.2 s | **84 s**, after power loss on all, and then **5.3 s** |
+| Requests held over 10 s without `retry` | **1** | **24**, for up to 12 s |
+| Reads that failed on every node tried | 419 of 18,300 | 1,183 of 17,413 |
+
+### Builds up to 1.0.0
 
 Two runs at commit 6db6255 had nine one-core machines, the real clock, real noise, TLS, two rollups and Kafka. The checker sent 500 new
 events a second, and `generate` 3,000 more. **42 faults broke no promise, but the targets for waits were missed.** Under noise, a count

@@ -193,7 +193,7 @@ The aim was 220,000 events a second for each. All six runs had the same twelve s
 ## Checking 2.0.0's promises
 
 The ledger's tables, the caps, the client and the answer to full memory were all new, so the promises were listed again and checked from outside.
-[The results](../docs/results.md#faults-on-separate-machines) have the figures. There were two runs, at the same time, and neither was repeated.
+[The fault runs](fault-runs.md#200-before-storing-copies-and-cells) have the figures. There were two runs, at the same time, and neither was repeated.
 
 | Promise | Evidence in the two runs |
 |---|---|
@@ -219,6 +219,51 @@ Not checked here: wrong clocks, full or damaged disks, destroyed machines, self-
   to listen, and for 20 s more its peers' requests timed out. Cold code under the clients' retries is the guess. The old build was not run beside it.
 - The stall of 25 s followed one power loss among three nodes, just after `status` had shown all three as up. It ended when the node was back. The node that had
   restarted 32 s before may still have been behind [its gate](../docs/replication.md#the-restart-gate) for some shards; the logs do not say. **This is open.**
+
+## Checking the new replication and shuffle
+
+Storing copies, votes before loading, shrinking groups, pushed rows and cells were all new, so a model that had written none of them listed the promises again and checked them from
+outside. [The results](../docs/results.md#faults-on-separate-machines) have the figures. The six clusters ran once, side by side, and nothing was repeated.
+
+| Promise | Evidence |
+|---|---|
+| P1: a published value never changes | 81,000 values of the checker's keys, read during the faults and at the end, and 129,000 of the bulk load's read twice |
+| P2: an acknowledged event counts once; a late one is refused by name | 1.25 million events followed one by one, with 416,000 answers of `duplicate`; for 6,694 a lost answer left doubt. Every one of 2.3 billion bulk events got a verdict, and 10,000 sampled keys in each cluster agreed with them, exactly in four. |
+| P3: releases are whole, in order and without gaps | 29 minutes in each cluster, also through the stream, with three midnights |
+| P4: nobody passes the caps | 128,000 answers of `capped` to the checker's own listeners. The bulk load's are not held against the caps. |
+| P5: no release without its budget | Only that a day's plan stays the same, and that the noise has its size. No run rolled back every disk. |
+| One old or emptied disk loses nothing, also in a shrunk group | 24 such disks. At six old ones, all 18 groups had left out the dead node, 16 to 18 s after its death. Verdict totals shrank 24 times, once with each. |
+| A gone node's copies are rebuilt unasked | In all four clusters, within 130 s. With cells of three, every ledger shard moved to the other cell, and two nodes were left with none. |
+| A fault costs only time | Every cluster went on unasked. B and F were still moving shards when the checker ended. |
+| Losing one node costs seconds | 74 of the 82 faults that met no backlog cost under 3 s, and the worst 7.3 s. |
+| A restart beside a dead node, or a power cut, costs the restart and replay | So it did, but that was 22 to 34 s for a plain restart, and 50 s to five minutes for the rest. |
+| `retry` comes within 8 s | **Missed** 75 times |
+
+Not checked here: Kafka, wrong clocks, full or damaged disks, full memory, splits, known and preferred keys, self-set caps across midnight, and the operator's commands. The audience was small, to keep the state
+small, so the caps came to refuse most events, and those cost less than counted ones. The four exact clusters' snapshots still reached 200 to 470 MB a shard.
+
+- **A move can keep a group from shrinking.** In B, a node's return after 95 s set off moves. When another died, the leader of a moving shard asked to go from n1, n2 and n3 to n2 and n6, since `VoterRule` leaves the dead
+  node out of the move's *target*. The newcomer n6 was still copying the snapshot, so the change never happened. Then n1 lost its disk, and had to wait for n3. The storing copy n2 won the election, but no copy could decide, and the power
+  loss on all began the loading again. The shard had no leader for 290 s. Shrinking the present voters first would avoid the wait for n3. **This is open.**
+- **A node that hears producers but no peer costs more in cells:** 5.5 to 6.5 s in all three, against 1.3 to 2.2 s without. The guess is that it stays their door. It was not traced.
+- **A shrunk group stops until its second voter has been refilled.** With an old disk, B, C and D took events again before the dead node was back, or as it started. The other three did so only later.
+
+### Were the changed tests as strict?
+
+The fault tests that changed with the design were read against their older forms. The simulation caught all 14 planted bugs that are within its reach; the other five were not run.
+
+| Change | Finding |
+|---|---|
+| `ledger-shard-missing` expects `RECOVERY`, not P2 | Right: the ledgers' sums now withhold that release, and both checkers found no wrong count. The simulation requires the reason. On real processes any stall passes, for `relay-drops-row` too, which is weaker. |
+| `RESTART_BESIDE_DEAD` first waits 4 s | The scenario was wrong. Its stuck seed, 78, killed a node 1.6 s after another was killed, which needs the operator. The system's part is that `status` still showed the restarted node as up. |
+| A stuck drain of a dead node ends in `declare-dead` | **The system's limit, and a weaker test.** A partition and a death can now stop a group of which two nodes run, which they could not before groups shrank. The scenario does not check that this was the cause, so it would also hide another. None of the 200 seeds took that path, and the stuck seed could not be reproduced. |
+| A node is drained again after a disaster | The scenario was wrong: a rolled-back controller forgets a drain, as the manual says. |
+| The rollup's case in `JudgeTest` has a fourth event | The test was wrong, and the judge is unchanged. It now shows an excess of two events where it had tried one. |
+| The judge skips the floor on a day with known keys | Needed, but loose: it exempts every key, from 2 standard deviations. No fault test has such a day, and the checker reads that flag only from its first. |
+| `PlannerTest` allows a node of 100 half the mean load | **Weaker, because the system is:** cells balance less evenly. The old bound was 1.25 between the most and the least. The busiest node's bound, 1.1 times the mean, is tighter. |
+| `MembershipIT` wants over 26 counter copies, not 70 | As strict: there are 48 shards, not 128. It now takes six ledger leaders or more, where it wanted exactly 12. |
+| `SoakTest`, `ShuffleTest`, and the checker's faults | No check was dropped. Half the soak's rounds now have a dead member and no move, so a move beside a dead member is not in it. `ShuffleTest` went from a rate of 40 to 2,000 and 10, under the same limits or tighter. |
+| Fewer tests in plain `bin/test` | The fault drills moved to `-Dlong`, which CI runs. The relayed seeds went from 12 to 6. |
 
 ## Wrong guesses
 
