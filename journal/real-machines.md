@@ -256,7 +256,7 @@ The fault tests that changed with the design were read against their older forms
 |---|---|
 | `ledger-shard-missing` expects `RECOVERY`, not P2 | Right: the ledgers' sums now withhold that release, and both checkers found no wrong count. The simulation requires the reason. On real processes any stall passes, for `relay-drops-row` too, which is weaker. |
 | `RESTART_BESIDE_DEAD` first waits 4 s | The scenario was wrong. Its stuck seed, 78, killed a node 1.6 s after another was killed, which needs the operator. The system's part is that `status` still showed the restarted node as up. |
-| A stuck drain of a dead node ends in `declare-dead` | **The system's limit, and a weaker test.** A partition and a death can now stop a group of which two nodes run, which they could not before groups shrank. The scenario does not check that this was the cause, so it would also hide another. None of the 200 seeds took that path, and the stuck seed could not be reproduced. |
+| A stuck drain of a dead node ends in `declare-dead` | **The system's limit, and a weaker test.** A partition and a death can now stop a group of which two nodes run, which they could not before groups shrank. The scenario does not check that this was the cause, so it would also hide another. None of the 200 seeds took that path, and the stuck seed could not be reproduced. The fallback was then removed, so a seed that meets this limit fails. |
 | A node is drained again after a disaster | The scenario was wrong: a rolled-back controller forgets a drain, as the manual says. |
 | The rollup's case in `JudgeTest` has a fourth event | The test was wrong, and the judge is unchanged. It now shows an excess of two events where it had tried one. |
 | The judge skips the floor on a day with known keys | Needed, but loose: it exempts every key, from 2 standard deviations. No fault test has such a day, and the checker reads that flag only from its first. |

@@ -121,7 +121,7 @@ final class Cluster {
     /** As the command does, until every group has a leader. */
     void declareDead(SimulatedNode dead) throws InterruptedException {
         insist("going on without " + dead.id(), () -> {
-            tellOfDeath(dead);
+            nodes.forEach(node -> node.tell(PeerMethod.DECLARE_DEAD, new DeadNodes(List.of(dead.id()))));
             return status().filter(status -> status.leaderlessShards() == 0)
                     .orElseThrow(() -> new Refusal(503, "some group has no leader"));
         });
@@ -136,17 +136,10 @@ final class Cluster {
         nodes.add(node);
     }
 
-    /**
-     * Drains a node, which may be dead, and switches it off. If a dead one's drain takes far too long, its groups may have left out
-     * another member, and the operator declares it dead.
-     */
+    /** Drains a node, which may be dead, and switches it off. */
     void remove(SimulatedNode node) throws InterruptedException {
         nodes.remove(node);
-        long overdueNanos = world.scheduler.nowNanos() + PATIENCE.toNanos() / 2;
         insist("the drain of " + node.id(), () -> {
-            if (!node.isUp() && world.scheduler.nowNanos() > overdueNanos) {
-                tellOfDeath(node);
-            }
             View view = any().ask(api -> api.releases().freshView());
             if (view.topology().roster().node(node.id()).isPresent()) {
                 orderOnce(new AdminRequest.Drain(node.id()));
@@ -155,10 +148,6 @@ final class Cluster {
             return view;
         });
         node.kill();
-    }
-
-    private void tellOfDeath(SimulatedNode dead) {
-        nodes.forEach(node -> node.tell(PeerMethod.DECLARE_DEAD, new DeadNodes(List.of(dead.id()))));
     }
 
     private SimulatedNode create(NodeAddress address, List<NodeAddress> seeds) {
