@@ -1,9 +1,9 @@
 # Tuning the hot path
 
 Two aims: hold 1.5 million events a second on one 32-core machine, and reach twice Flink's events per CPU-second, which
-was thought to mean 400,000. The first holds in most runs, not all. **The second is missed:** we are about level with Flink, and make
-some 325,000 on a quiet host. Current figures are in [the manual](../docs/performance.md). The latest profile is
-[below](#where-the-time-is-now), with [what to do next](#what-to-do-next).
+was thought to mean 400,000. The first holds in most runs, though often with an ack p99 over 0.5 s. **The second is missed:** 2.0.0 makes
+some 460,000, which is 1.4 times Flink, and with heavy listeners it is behind Flink. Current figures are in [the results](../docs/results.md#beside-flink).
+[The latest profile here](#the-last-profile) predates [storing copies](storing-copies.md). [What to do next](#what-to-do-next) follows it.
 
 Profiles came from a machine that other work kept at a load of 50 to 200, so shares mean more than times. "Quiet" runs
 had a virtual machine to themselves, on a host with other tenants. They are single runs of `bench/run main`.
@@ -202,7 +202,7 @@ the shared machine:
 So applying falls just as on paper, and all six would gain about a tenth. Sending rows to the node that no longer makes them took
 back a tenth of the saving. Whether the first run had the same flaw is unknown, but a tenth is also less than a machine's first
 and second runs differ by. A real version would have to fetch snapshots too. It would not reach the aim, and a takeover would
-break the 5 s allowed after a failure, so it is not shipped.
+break the 5 s allowed after a failure, so 1.0.0 did not ship it. [2.0.0 does](storing-copies.md).
 
 | Weighed on paper | Why not |
 |---|---|
@@ -210,7 +210,7 @@ break the 5 s allowed after a failure, so it is not shipped.
 | Followers apply the leader's verdicts | They must still insert, and finding the listener is the cost. |
 | Followers apply in large sorted batches | A listener's events are minutes apart, so a batch holds one of them. |
 
-## Where the time is now
+## The last profile
 
 One run of `bench/run peer --cases HUSHCOUNT --rate 550k` at fe61835, with the new listener tables, counters and client, and without
 the compiler's lists. `perf record -e cpu-clock -F 399 -g` followed all four processes, which ran with `-XX:+PreserveFramePointer`,
@@ -267,13 +267,13 @@ quick compiler's usual thresholds compiled more.
 
 ### What to do next
 
-The gains are estimates from the profile, as shares of the whole at 550,000 a second. Twice Flink needs about 45% less than the release
-took. These steps add up to 30 to 38%, so the ledger's and counters' own work must shrink too.
+Twice Flink needs 29% less CPU than 2.0.0 takes, and about 60% less with heavy listeners. The gains are estimates from the profile above, as shares
+of the whole at 550,000 a second. The ledger and [the counters](counter-rows.md#a-second-round) have changed since, so part of them may be taken already.
 
 | | Step | Gain | The catch |
 |---|---|---|---|
-| 0 | Run `peer` on a quiet machine, for one minute and for ten | | It tells the lasting cost from the compiler's. The ratio to Flink is unknown since the tables changed. |
-| 1 | [One ledger copy of three only stores](#a-copy-that-only-stores) | 10% | It changes replication. A takeover needs recent checkpoints. |
+| 0 | Profile the `heavy` case, and run it for ten minutes | | Flink gains 70% from such listeners and we gain nothing, although two events in five are refused. No profile says why. |
+| 1 | Trace the spells in which acknowledgements take 0.8 to 2 s | | They came in three of six runs with the Java client, mostly with the CPUs no busier. The shared disk is a guess. |
 | 2 | Less work for each message: one heartbeat and one sync for a node's groups, and fewer hand-overs between threads | 8 to 12% | It means a Raft of our own. Less at the full rate. |
 | 3 | Compile the ledger's and counters' loops once: keep rare branches (a new page, a split, a minute's end) out of the inlined path | 3 to 6% | Only a node's first minutes gain. Count compilations with `jdk.Compilation`. |
 | 4 | Two counter copies, not three | 4% | A failure then waits for a load. |
@@ -307,3 +307,21 @@ Flink's own figure moved from 209,000 to 338,000 between machines and hours, mor
 Flink", from run C, was too kind: three runs in turn gave 0.98, 0.85 and 0.89. Those were 281,400, 283,400 and 302,500 (a32ec6f)
 against 287,900, 331,600 and 338,000. After the third round they gave 0.90, 1.03 and 1.03, on a host so busy that both sides lost
 up to two fifths. On a quiet host, the release (c4296f6) gave 1.01, 1.10 and 1.05.
+
+### On the way to 2.0.0
+
+Three runs each of `bench/run peer --cases hushcount,flink`, in turn on one quiet machine. At fe61835 all three copies still judged every event.
+
+| | Events per CPU-second | Flink's, in the same run | Ratio | Release lag, s |
+|---|---|---|---|---|
+| 1.0.0 | 274,700 (a busy host), 357,800, 337,300 | 288,400, 323,000, 343,800 | 0.95, 1.11, 0.98 | 1.5, 0.34, 0.62 |
+| fe61835 | 348,100, 342,700, 332,600 | 333,600, 336,300, 354,400 | 1.04, 1.02, 0.94 | 0.45, 0.52, 0.47 |
+
+Three measured minutes (`--cases hushcount --minutes 3`), each row on another such machine:
+
+| | Events per CPU-second | Ack p99, s | Client's cores | Memory, GB |
+|---|---|---|---|---|
+| 1.0.0, three runs | 294,400, 348,300, 330,400 | 0.58, 1.8, 2.3 | 0.46 to 0.48 | 30 to 31 |
+| Shortly before 2.0.0, one run | 423,400 | 0.58 | 0.35 | 25 |
+
+A run of one minute on that last machine made 449,900, but **fell behind** near its end, with an ack p99 of 3.4 s.
