@@ -61,13 +61,10 @@ record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
     private static double listenerBytes(Audience audience, Parameters day, Duration lateness) {
         Population sample = audience.sample();
         Trial trial = new Trial(day, sample, 1);
-        record Reading(Population.Reader reader, Diary diary) {}
         LongAdder bytes = new LongAdder();
-        Workers.run(sample.listeners(), 256, () -> new Reading(sample.reader(), new Diary()), (reading, listener) -> {
-            reading.diary.load(reading.reader, listener);
-            reading.diary.findRepeats();
-            boolean[] counted = new boolean[reading.diary.size()];
-            trial.bound(reading.diary, new int[counted.length], counted);
+        sample.forEachDiary(() -> trial, (_, diary) -> {
+            boolean[] counted = new boolean[diary.size()];
+            trial.bound(diary, new int[counted.length], counted);
             int events = (int) IntStream.range(0, counted.length)
                     .filter(event -> counted[event])
                     .count();

@@ -133,16 +133,13 @@ final class KnownKeysPlanner {
     private Choice write(View view, Parameters parameters, int day, View.Standing before, int minute) {
         Catalogue catalogue = Catalogue.of(view, files)
                 .orElseThrow(() -> new IllegalStateException("this node has no copy of the catalogue yet"));
+        boolean fits = parameters.fields().contains(catalogue.field());
         KnownKeys known = new KnownKeys(
-                parameters,
-                parameters.fields().contains(catalogue.field())
-                        ? catalogue.field()
-                        : parameters.fields().getFirst());
+                parameters, fits ? catalogue.field() : parameters.fields().getFirst());
         if (before instanceof View.Published published) {
             IntStream.range(0, published.day().plan().calibration().floors().size())
                     .forEach(keyIndex -> readListed(view, published, minute, keyIndex, known));
         }
-        boolean fits = parameters.fields().contains(catalogue.field());
         List<String> releases = DAYS_TO_RELEASE.stream()
                 .filter(_ -> fits)
                 .flatMap(ahead -> catalogue.itemsWith(Map.of(
