@@ -8,6 +8,7 @@ import hushcount.server.store.ChecksummedOutput;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
+import hushcount.server.store.FileIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;

@@ -1,4 +1,4 @@
-package hushcount.server.control;
+package hushcount.server.store;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,8 +12,8 @@ import java.util.Objects;
  * What tells a file from its copies: no copying tool can choose an inode or a birth time. The device, host and path are
  * left out, since a reboot or a remount may change them.
  */
-record FileIdentity(long inode, Instant birth) {
-    static FileIdentity of(Path file) throws IOException {
+public record FileIdentity(long inode, Instant birth) {
+    public static FileIdentity of(Path file) throws IOException {
         Map<String, Object> attributes = Files.readAttributes(file, "unix:ino,creationTime");
         return new FileIdentity(
                 (Long) Objects.requireNonNull(attributes.get("ino")),
@@ -21,12 +21,12 @@ record FileIdentity(long inode, Instant birth) {
     }
 
     /** Whether a hard link elsewhere has the same identity. */
-    static boolean isShared(Path file) throws IOException {
+    public static boolean isShared(Path file) throws IOException {
         return (Integer) Files.getAttribute(file, "unix:nlink") > 1;
     }
 
     /** To be called after the last write. Where a file system keeps no birth time, Java gives the modification time. */
-    void preserveOn(Path file) throws IOException {
+    public void preserveOn(Path file) throws IOException {
         Files.setLastModifiedTime(file, FileTime.from(birth));
     }
 }
