@@ -7,7 +7,7 @@ public enum WireProtocol {
     /** Raise it when a producer of the last release could no longer be served. */
     INGEST("ingest", 0),
     /** Raise it in each release that changes a message between nodes, or what a log entry means. */
-    PEER("peer", 1);
+    PEER("peer", 2);
 
     private final String title;
     private final int revision;

@@ -18,7 +18,7 @@ import java.util.Optional;
  */
 final class DataFolder {
     /** The mark's version is the whole folder's. Raise it in each release whose files the last one cannot read. */
-    static final FileFormat FORMAT = new FileFormat("HCOW", 2);
+    static final FileFormat FORMAT = new FileFormat("HCOW", 3);
 
     private record Owner(String cluster, String node) {}
 

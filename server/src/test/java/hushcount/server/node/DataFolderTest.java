@@ -29,7 +29,7 @@ class DataFolderTest {
         DataFolder.requireReadable(data());
         DataFolder.claim(data(), "c", "n1");
 
-        assertThatThrownBy(() -> AtomicFile.read(mark(), RELEASED)).hasMessageContaining("has format version 2");
+        assertThatThrownBy(() -> AtomicFile.read(mark(), RELEASED)).hasMessageContaining("has format version 3");
     }
 
     @Test
@@ -54,9 +54,9 @@ class DataFolderTest {
 
     @Test
     void aNewerFolderIsRefusedBeforeAnythingElseIsRead() throws IOException {
-        AtomicFile.write(mark(), new FileFormat("HCOW", 3), new byte[] {1});
+        AtomicFile.write(mark(), new FileFormat("HCOW", 4), new byte[] {1});
 
-        assertStartIsRefused(mark(), "has stored format 3");
+        assertStartIsRefused(mark(), "has stored format 4");
     }
 
     @Test
