@@ -73,8 +73,25 @@ final class CsvHeader {
                 .count();
     }
 
+    static boolean namesSource(String cell, EventLayout layout) {
+        return namedSources(List.of(cell), layout) > 0;
+    }
+
+    /** In any order. */
+    boolean hasSameNames(List<String> cells) {
+        return cells.size() == names.size() && sortedFolded(cells).equals(sortedFolded(names));
+    }
+
+    private static List<String> sortedFolded(List<String> names) {
+        return names.stream().map(CsvHeader::folded).sorted().toList();
+    }
+
+    boolean isSpellingOfFirstSource(String cell) {
+        return columnOfSource[0] != ABSENT && names.get(columnOfSource[0]).equals(cell);
+    }
+
     /** "Event ID" and "eventId" are {@code event_id}. */
-    private static String folded(String name) {
+    static String folded(String name) {
         return PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
     }
 

@@ -26,6 +26,9 @@ final class CsvReader implements EventReader {
     private final CsvRow wholeRow;
 
     private @Nullable CsvHeader header;
+    /** Null for a file of events. */
+    private @Nullable KeyFileRows keyRows;
+
     private int separator = ',';
     private int headerCells;
     /** The cells that a row may have, with the empty ones at its end; 0 until the first row. */
@@ -57,6 +60,7 @@ final class CsvReader implements EventReader {
         if (!names.isEmpty() && !(names.size() == 1 && names.getFirst().startsWith("sep="))) {
             requireLineEnd();
             header = new CsvHeader(names, layout, line);
+            keyRows = layout.listsKeys() ? new KeyFileRows(header, layout) : null;
             headerCells = row.cells();
             width = 0;
             row.learnPadding();
@@ -125,9 +129,11 @@ final class CsvReader implements EventReader {
             if (fault == null && width == 0 && row.width() >= headerCells) {
                 width = usualWidth();
             }
-            readRow(header, fault != null ? fault : shapeFault(header));
+            fault = fault != null ? fault : shapeFault(header);
+            readRow(header, fault);
             // A header has no valid time, so a good event need not be asked.
-            if ((event.problem() == null && !event.isSkipped() && !layout.listsKeys()) || !isHeader(header)) {
+            if ((event.problem() == null && !event.isSkipped() && !layout.listsKeys())
+                    || !isHeader(header, fault == null)) {
                 return event;
             }
             readHeader();
@@ -135,20 +141,30 @@ final class CsvReader implements EventReader {
     }
 
     /** Users choose what a cell holds, so nothing inside one, and no row with a time, may pass for a header. */
-    private boolean isHeader(CsvHeader columns) throws IOException {
+    private boolean isHeader(CsvHeader columns, boolean fitsHeader) throws IOException {
         if (line <= lastDoubtfulLine) {
             return false;
         }
-        if (wholeRow.scan(0, separator, CsvRow.MOST_COLUMNS) != null || wholeRow.cells() == 1) {
+        boolean splits = wholeRow.scan(0, separator, CsvRow.MOST_COLUMNS) == null;
+        if (!splits || (wholeRow.cells() == 1 && (keyRows == null || headerCells > 1))) {
             return CsvHeader.isHeader(CsvHeader.splitAtAnySeparator(row.text()), layout);
         }
         List<String> cells = namesIn(wholeRow);
+        if (keyRows != null) {
+            return switch (keyRows.judge(cells, fitsHeader)) {
+                case HEADER -> true;
+                case RECORD -> false;
+                case AMBIGUOUS ->
+                    throw new BadInputException(("line %d (%s) has the names of columns, so it may be a record or"
+                                    + " another file's header. Give joined files the same columns, or use NDJSON")
+                            .formatted(line, Excerpts.of(row.text())));
+            };
+        }
         return CsvHeader.isHeader(cells, layout)
-                && (layout.listsKeys()
-                        || cells.stream()
-                                .skip(columns.columnOf(layout.timeSource()))
-                                .limit(1)
-                                .noneMatch(this::isTime));
+                && cells.stream()
+                        .skip(columns.columnOf(layout.timeSource()))
+                        .limit(1)
+                        .noneMatch(this::isTime);
     }
 
     private boolean isTime(String cell) {

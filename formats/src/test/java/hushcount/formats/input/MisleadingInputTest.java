@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,13 +39,23 @@ class MisleadingInputTest {
     }
 
     private static List<String> readKeys(String text) throws IOException {
+        return readKeys(text, List.of("track", "region"));
+    }
+
+    private static List<String> readKeys(String text, List<String> fields) throws IOException {
         EventReader reader = EventReader.open(
                 new ByteArrayInputStream(text.getBytes(UTF_8)),
                 null,
-                EventLayout.ofFields(List.of("track", "region"), List.of(), Map.of()));
+                EventLayout.ofFields(fields, List.of(), Map.of()));
         List<String> keys = new ArrayList<>();
         for (ParsedEvent key = reader.next(); key != null; key = reader.next()) {
-            keys.add(key.problem() != null ? key.problem() : key.field(0) + "|" + key.field(1));
+            keys.add(
+                    key.problem() != null
+                            ? key.problem()
+                            : IntStream.range(0, fields.size())
+                                    .mapToObj(key::field)
+                                    .map(Object::toString)
+                                    .collect(joining("|")));
         }
         return keys;
     }
@@ -107,6 +119,31 @@ class MisleadingInputTest {
     void aCataloguesTitlesAreNoHeader() throws IOException {
         assertThat(readKeys("track,region\n\"My,region,track,mix\",US\nb,DE"))
                 .containsExactly("My,region,track,mix|US", "b|DE");
+    }
+
+    @Test
+    void aKeyFilesRecordThatSpellsColumnNamesIsARecord() throws IOException {
+        assertThat(readKeys("track,region,kind,scope\na,US,Track,World\nb,DE,Track,Region\nc,FR,Track,World"))
+                .containsExactly("a|US", "b|DE", "c|FR");
+        assertThat(readKeys("track,region,kind,scope\na,US,Track,Region\nb,DE,Video,World"))
+                .containsExactly("a|US", "b|DE");
+    }
+
+    @Test
+    void aRowThatMayBeAKeyFilesRecordOrAnotherHeaderIsRefused() {
+        assertThatThrownBy(() -> readKeys("track,region,kind,scope\na,US,Video,World\nb,DE,Track,Region\nc,FR,x,y"))
+                .hasMessageContainingAll("line 3", "a record or another file's header");
+    }
+
+    @Test
+    void aKeyFilesLaterHeaderOfAnotherWidthReplacesTheFirst() throws IOException {
+        assertThat(readKeys("track,region\na,US\nnote,region,track\nx,DE,b")).containsExactly("a|US", "b|DE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"track\na\ntrack\nb", "track,album\na,x\nalbum,track\ny,b", "track\na\nnote,track\nx,b"})
+    void theLaterHeaderOfAFileOfOneFieldIsNoKey(String file) throws IOException {
+        assertThat(readKeys(file, List.of("track"))).containsExactly("a", "b");
     }
 
     @Test

@@ -1,0 +1,17 @@
+# A4: a record of a key file or catalogue was taken for a header
+
+**Found by** two models that tested the analysts' commands and the catalogue, and had not written them.
+
+**How it showed.** A label's export had `asset_type` = `Track` and `release_type` = `Album`. `get --catalogue` and `catalogue store`
+dropped that record, read all later ones by the wrong columns, and gave wrong sums with exit code 0.
+
+**Cause.** An event's row is told from a later header by its time. Keys have no time, so any row that named most of the wanted columns passed for a header.
+
+**Fix.** `KeyFileRows` decides. A row is a header if it has the present header's names in any order, or names the wanted columns and has another
+number of cells. It is a record if it is the file's first, or repeats a name that an earlier record had in that column. Any other row that names the columns is refused, by
+line. The twin is mended too: in a file of one field a later header had been read as a key.
+
+**Cost.** Joined files of equal width but other columns are refused, where they were read. One case is still guessed: a file without records, joined to one of the same width
+with other columns, has that second header read as its first record.
+
+**Tests.** `MisleadingInputTest`: `aKeyFilesRecordThatSpellsColumnNamesIsARecord`, `aRowThatMayBeAKeyFilesRecordOrAnotherHeaderIsRefused` and `theLaterHeaderOfAFileOfOneFieldIsNoKey`.
