@@ -74,7 +74,8 @@ final class Calendar {
         ControllerState grown =
                 old.days().isEmpty() ? state : CounterPlanner.grow(state, Genesis.counterShardsToBalance(nodes));
         int counterShards = grown.topology().counters().size();
-        Day day = new Day(plan, settings.lateness(), settings.earliness(), counterShards, false, null);
+        Day day = new Day(
+                plan, settings.lateness(), settings.earliness(), settings.retentionDays(), counterShards, false, null);
         List<Day> days = Stream.concat(old.days().stream(), Stream.of(day)).toList();
         return grown.with(old.withDays(old.firstMinute(), days));
     }
@@ -92,7 +93,13 @@ final class Calendar {
                     Agreement.durableMinute(state, nodeReports),
                     old.testClockMillis(),
                     old.lostThroughMinute()));
-            return publication.minute() == Minutes.lastOf(day) ? closeThrough(next, day) : next;
+            if (publication.minute() == Minutes.lastOf(day)) {
+                return Retention.expire(closeThrough(next, day));
+            }
+            // The midnight that ends an abandoned day has no release of its own.
+            boolean resumes = Minutes.startMillis(old.nextMinute())
+                    == state.topology().origin().notBeforeMillis();
+            return resumes ? Retention.expire(next) : next;
         });
     }
 
@@ -179,21 +186,10 @@ final class Calendar {
 
     private static ControllerState closeThrough(ControllerState state, int lastDay) {
         Schedule old = state.schedule();
-        int retention = state.policy().settings().retentionDays();
-        int firstRetained =
-                retention == 0 ? old.firstRetainedDay() : Math.max(old.firstRetainedDay(), lastDay + 1 - retention);
         List<Day> days = old.days().stream()
-                .filter(day -> day.number() >= firstRetained)
                 .map(day -> day.closed() || day.number() > lastDay ? day : close(day, state.view()))
                 .toList();
-        return state.with(new Schedule(
-                old.version() + 1,
-                old.firstMinute(),
-                firstRetained,
-                days,
-                old.expiredBefore(firstRetained),
-                old.unrecordedDays(),
-                old.catalogue()));
+        return state.with(old.withDays(old.firstMinute(), days));
     }
 
     private static Day close(Day day, View view) {

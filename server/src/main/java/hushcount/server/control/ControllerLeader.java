@@ -95,6 +95,7 @@ final class ControllerLeader {
         } else if (lagMillis(now) < 0 && now.isPresent()) {
             lastOnTimeMillis = steadyMillis();
         }
+        log.commit(Retention.erase(state(), nodeReports));
         if (now.isPresent()) {
             log.commit(Calendar.freeze(state(), now.getAsLong(), day -> planOf(day, now.getAsLong())));
         }

@@ -30,12 +30,14 @@ import org.jspecify.annotations.Nullable;
  * The difference between two views, for the log and for the nodes. Its size follows the change, not the cluster.
  *
  * @param base the version that it applies to; 0 if it holds a whole view
+ * @param firstStoredDay earlier days are dropped. Stored formats 1 and 2 have none, and drop all that are not retained.
  */
 record ViewPatch(
         long base,
         long version,
         @Nullable TopologyPatch topology,
         @Nullable Schedule changedDays,
+        @Nullable Integer firstStoredDay,
         Progress progress) {
     record TopologyPatch(
             long version,
@@ -104,7 +106,12 @@ record ViewPatch(
     static ViewPatch between(@Nullable View old, View now) {
         if (old == null) {
             return new ViewPatch(
-                    0, now.version(), TopologyPatch.between(null, now.topology()), now.schedule(), now.progress());
+                    0,
+                    now.version(),
+                    TopologyPatch.between(null, now.topology()),
+                    now.schedule(),
+                    null,
+                    now.progress());
         }
         return new ViewPatch(
                 old.version(),
@@ -115,6 +122,7 @@ record ViewPatch(
                 old.schedule().version() == now.schedule().version()
                         ? null
                         : changedDays(old.schedule(), now.schedule()),
+                now.schedule().firstStoredDay(),
                 now.progress());
     }
 
@@ -171,16 +179,17 @@ record ViewPatch(
                 now.catalogue());
     }
 
-    private static Schedule merge(Schedule old, Schedule changes) {
+    private Schedule merge(Schedule old, Schedule changes) {
         TreeMap<Integer, Day> days = new TreeMap<>();
         Stream.concat(old.days().stream(), changes.days().stream()).forEach(day -> days.put(day.number(), day));
-        List<Day> retained =
-                List.copyOf(days.tailMap(changes.firstRetainedDay()).values());
+        List<Day> stored =
+                List.copyOf(days.tailMap(Objects.requireNonNullElse(firstStoredDay, changes.firstRetainedDay()))
+                        .values());
         return new Schedule(
                 changes.version(),
                 changes.firstMinute(),
                 changes.firstRetainedDay(),
-                retained,
+                stored,
                 changes.expired(),
                 changes.unrecordedDays(),
                 changes.catalogue());

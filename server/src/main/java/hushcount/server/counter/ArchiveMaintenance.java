@@ -77,7 +77,7 @@ final class ArchiveMaintenance implements AutoCloseable {
         if (view == null || shards.isEmpty()) {
             return REST;
         }
-        Retention due = new Retention(view.schedule().firstRetainedDay(), shards.size());
+        Retention due = new Retention(view.schedule().firstStoredDay(), shards.size());
         if (!due.equals(enforced)) {
             for (Archivist shard : shards) {
                 shard.deleteExpiredDays(view);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A day's frozen plan and rules. It holds the day's secret, which ledgers must not log.
  *
+ * @param retentionDays how many closed days stay readable when this one begins; 0 for all, as in stored formats 1 and 2
  * @param counterShards the day's keys are divided among the first so many of the topology's. Stored format 1 has 0, for
  *     which a {@link View} puts in all of them.
  * @param closed whether the day has ended, whole or abandoned
@@ -18,6 +19,7 @@ public record Day(
         DayPlan plan,
         Duration lateness,
         Duration earliness,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int retentionDays,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int counterShards,
         boolean closed,
         @Nullable Publication closing) {
@@ -25,17 +27,28 @@ public record Day(
         counterShards = closing == null ? counterShards : closing.digests().size();
     }
 
-    /** One that uses every counter shard. */
+    /** One that lets no day expire. */
+    public Day(
+            DayPlan plan,
+            Duration lateness,
+            Duration earliness,
+            int counterShards,
+            boolean closed,
+            @Nullable Publication closing) {
+        this(plan, lateness, earliness, 0, counterShards, closed, closing);
+    }
+
+    /** One that also uses every counter shard. */
     public Day(DayPlan plan, Duration lateness, Duration earliness, boolean closed, @Nullable Publication closing) {
         this(plan, lateness, earliness, 0, closed, closing);
     }
 
     public Day closedWith(@Nullable Publication last) {
-        return new Day(plan, lateness, earliness, counterShards, true, last);
+        return new Day(plan, lateness, earliness, retentionDays, counterShards, true, last);
     }
 
     Day orWith(int shards) {
-        return counterShards == 0 ? new Day(plan, lateness, earliness, shards, closed, closing) : this;
+        return counterShards == 0 ? new Day(plan, lateness, earliness, retentionDays, shards, closed, closing) : this;
     }
 
     public int number() {

@@ -8,10 +8,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The retained days and the frozen future ones, in order.
+ * The stored days and the frozen future ones, in order.
  *
  * @param firstMinute the first minute that was ever open
- * @param firstRetainedDay files of earlier days are to be deleted
+ * @param firstRetainedDay earlier days cannot be read, though they stay in {@code days} while the counters need them
  * @param expired what the days that were deleted or lost have spent, which neither gives back
  * @param unrecordedDays in order, those that a lost history may have published under plans that are lost with it; none in
  *     stored format 1
@@ -61,9 +61,26 @@ public record Schedule(
         return new Schedule(version, firstMinute, firstRetainedDay, numbered, expired, unrecordedDays, catalogue);
     }
 
+    /** Files of earlier days are to be deleted. */
+    public int firstStoredDay() {
+        return days.isEmpty()
+                ? firstRetainedDay
+                : Math.min(firstRetainedDay, days.getFirst().number());
+    }
+
     /** What all days have spent or will spend, on record or not. */
     public SpentBudget spent() {
         return SpentBudget.of(expired).union(plansBefore(Integer.MAX_VALUE));
+    }
+
+    public Schedule retainingFrom(int day) {
+        return new Schedule(version + 1, firstMinute, day, days, expired, unrecordedDays, catalogue);
+    }
+
+    public Schedule withoutDaysBefore(int end) {
+        List<Day> kept = days.stream().filter(day -> day.number() >= end).toList();
+        return new Schedule(
+                version + 1, firstMinute, firstRetainedDay, kept, expiredBefore(end), unrecordedDays, catalogue);
     }
 
     /** What {@code expired} becomes when the days before one are deleted. */

@@ -125,6 +125,7 @@ class CalendarTest {
         while (cluster.state.progress().nextMinute() < FIRST_MINUTE + 60 + 1440) {
             publishMinutes(120);
         }
+        cluster.commit(Retention.erase(cluster.state, cluster.nodeReports).orElseThrow());
         assertThat(cluster.state.schedule().days()).hasSize(2);
         assertThat(cluster.state.view().standing(FIRST_MINUTE)).isEqualTo(Unreadable.PAST_RETENTION);
         int first = Minutes.day(FIRST_MINUTE);

@@ -37,7 +37,7 @@ public final class Archivist {
     }
 
     public void deleteExpiredDays(View view) throws IOException {
-        store.deleteBefore(view.schedule().firstRetainedDay());
+        store.deleteBefore(view.schedule().firstStoredDay());
     }
 
     /** The closed days that must come from a peer, newest first. */

@@ -83,7 +83,7 @@ final class Recovery {
         NavigableSet<Integer> days = store.directory.logs();
         store.liveDays().forEach(day -> days.add(day.identity().day()));
         Optional<Commit> newest = Optional.empty();
-        for (int day : days.tailSet(view.schedule().firstRetainedDay())) {
+        for (int day : days.tailSet(view.schedule().firstStoredDay())) {
             if (store.archivedDays().contains(day) && store.live(day) == null) {
                 // A crash came between making the archive and deleting the log.
                 Files.deleteIfExists(store.directory.log(day));
@@ -112,9 +112,9 @@ final class Recovery {
 
     private static Start after(Commit commit, View view) throws IOException {
         Identity identity = commit.identity();
-        boolean retained = identity.day() >= view.schedule().firstRetainedDay();
+        boolean stored = identity.day() >= view.schedule().firstStoredDay();
         if (identity.origin() != view.topology().origin().firstMinute()
-                || (retained && ShardStore.planOf(view, identity).isEmpty())) {
+                || (stored && ShardStore.planOf(view, identity).isEmpty())) {
             throw new UnknownPlanException(identity.day());
         }
         return new Start(commit.lastSinceEpoch() + 1, commit.position());

@@ -242,7 +242,7 @@ public final class ShardCopy {
                     .filter(before -> !before.closed())
                     .isPresent();
             ordered = waits ? null : Remedy.RELOAD;
-        } else if (day < view.schedule().firstRetainedDay()
+        } else if (day < view.schedule().firstStoredDay()
                 || store.archivedDays().contains(day)) {
             ordered = faults.trimmed(next.minute());
         } else if (store.liveDays().size() < MOST_LIVE_DAYS) {
