@@ -343,11 +343,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [cluster, counter_shards, days, counter_shards_by_day]
+                required: [cluster, counter_shards, days, counter_shards_by_day, releases_by_day]
                 properties:
                   cluster: {type: string}
                   counter_shards: {description: Of the cluster's first day. No day has fewer., type: integer}
                   counter_shards_by_day: {type: object, additionalProperties: {type: integer}}
+                  releases_by_day: {description: "A fingerprint of each day's releases, to tell whether a backup holds the same.", type: object, additionalProperties: {type: string}}
                   days: {type: array, items: {type: string, format: date}}
                   controller: {description: "The file with the settings, tokens, audit log and spent budget; null while the cluster is halted.", type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}

@@ -1,90 +1,152 @@
 package hushcount.cli.admin;
 
+import hushcount.cli.admin.DayFolder.Manifest;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.PrivateFiles;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.store.Directories;
+import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 
-/** Brings a folder of backups up to date. */
+/** Brings a folder of backups up to date. If it succeeds, all that the cluster has to back up is whole in the folder. */
 record Backup(BackupFolder backups, Api api) {
     private static final String DRAFT = ".partial";
 
-    /** With no day chosen, takes every closed day. Days that are here already are left alone. */
+    /** With no day chosen, takes every closed day. */
     void run(List<LocalDate> chosen) throws IOException {
-        DayBackups.Contents contents = backups.contents(api);
-        PrivateFiles.write(backups.label(), contents.cluster() + "\n");
-        Parts parts = new Parts("backed up");
-        String controller = contents.controller();
-        // First, so that it is never older than a day here.
-        if (controller == null) {
-            System.err.println("The cluster is halted, so its settings and tokens are not backed up: they may be old.");
-        } else {
-            parts.attempt(controller, () -> download(controller, DayBackups.CONTROLLER_SUFFIX));
-        }
-        String catalogue = contents.catalogue();
-        if (catalogue != null && !Files.exists(backups.root().resolve(catalogue))) {
-            parts.attempt(catalogue, () -> replaceCatalogue(catalogue));
-        }
-        List<LocalDate> days = (chosen.isEmpty() ? contents.days() : chosen)
-                .stream().filter(day -> !Files.exists(backups.folder(day))).toList();
-        for (LocalDate day : days) {
-            parts.attempt(day, () -> download(day, contents.counterShardsOf(day)));
-        }
-        parts.requireAll();
-        if (days.isEmpty()) {
-            System.out.println(
-                    contents.days().isEmpty() ? "No day is closed yet." : backups.root() + " is up to date.");
+        try (Closeable _ = backups.lock()) {
+            DayBackups.Contents contents = backups.contents(api);
+            PrivateFiles.write(backups.label(), contents.cluster() + "\n");
+            Parts parts = new Parts("backed up");
+            // First, so that it is never older than a day here.
+            String controller = contents.controller();
+            if (controller == null) {
+                parts.fail("The controller's file", "the cluster is halted, so its settings and tokens may be old");
+            } else {
+                parts.attempt(controller, () -> replace(controller, DayBackups.CONTROLLER_SUFFIX));
+            }
+            String catalogue = contents.catalogue();
+            if (catalogue != null) {
+                parts.attempt(catalogue, () -> replaceCatalogue(catalogue));
+            }
+            boolean changed = false;
+            for (LocalDate day : chosen.isEmpty() ? contents.days() : chosen) {
+                changed |= parts.attemptIfNeeded(day, () -> update(backups.folder(day), contents));
+            }
+            parts.requireAll();
+            if (!changed) {
+                System.out.println(
+                        contents.days().isEmpty() ? "No day is closed yet." : backups.root() + " is up to date.");
+            }
         }
     }
 
     /** Only the newest is ever restored, and each may be large. */
     private void replaceCatalogue(String file) throws IOException {
-        download(file, DayBackups.CATALOGUE_SUFFIX);
+        replace(file, DayBackups.CATALOGUE_SUFFIX);
         for (Path older :
                 backups.files(DayBackups.CATALOGUE_SUFFIX).stream().skip(1).toList()) {
             Files.delete(older);
         }
     }
 
-    private void download(String file, String suffix) throws IOException {
+    private void replace(String file, String suffix) throws IOException {
         if (!file.matches("[-T\\d]+\\" + suffix)) {
             throw new Failure("that is not the name of a backup's file");
         }
-        Path draft = backups.root().resolve(file + DRAFT);
+        fetch(file, backups.root().resolve(file));
+    }
+
+    /** Returns whether the day lacked anything. */
+    private boolean update(DayFolder folder, DayBackups.Contents contents) throws IOException {
+        String releases = contents.releasesByDay().get(folder.day());
+        if (releases == null) {
+            throw new Failure("it is not a closed day of this cluster");
+        }
+        int shards = contents.counterShardsOf(folder.day());
+        if (!Files.exists(folder.path())) {
+            add(folder, shards, releases);
+            return true;
+        }
+        Optional<Manifest> manifest = folder.manifest();
+        if (manifest.isEmpty()) {
+            return fillHoles(folder, shards);
+        }
+        if (!releases.equals(manifest.get().releases())) {
+            throw new Failure(folder.path() + " holds other releases than the cluster has. Restore the day if the"
+                    + " cluster has lost its end. Otherwise move that folder elsewhere, and back up again.");
+        }
+        return mend(folder, shards, manifest.get());
+    }
+
+    private void add(DayFolder folder, int shards, String releases) throws IOException {
+        DayFolder draft = new DayFolder(folder.day(), draftOf(folder.path()));
+        Directories.deleteTree(draft.path());
+        PrivateFiles.createDirectories(draft.path());
         try {
-            fetch(file, draft);
+            mend(draft, shards, new Manifest(Manifest.VERSION, releases, Map.of()));
+            Directories.move(draft.path(), folder.path());
+        } finally {
+            Directories.deleteTree(draft.path());
+        }
+    }
+
+    private boolean mend(DayFolder folder, int shards, Manifest manifest) throws IOException {
+        List<Path> unsound = Stream.concat(Stream.of(folder.plan(), folder.sparePlan()), folder.shards(shards).stream())
+                .filter(file -> !manifest.vouchesFor(file))
+                .toList();
+        if (unsound.isEmpty()) {
+            return false;
+        }
+        Map<String, Long> checksums = new TreeMap<>(manifest.crc32c());
+        for (Path file : unsound) {
+            if (checksums.put(String.valueOf(file.getFileName()), fetch(folder.nameOf(file), file)) != null) {
+                System.err.println(file + " was damaged or missing, and is replaced.");
+            }
+        }
+        folder.write(new Manifest(Manifest.VERSION, manifest.releases(), checksums));
+        return true;
+    }
+
+    /** Without a manifest the files that are there may hold releases that the cluster has lost, so they stay. */
+    private boolean fillHoles(DayFolder folder, int shards) throws IOException {
+        List<Path> missing = Stream.concat(Stream.of(folder.plan()), folder.shards(shards).stream())
+                .filter(file -> !Files.exists(file))
+                .toList();
+        for (Path file : missing) {
+            fetch(folder.nameOf(file), file);
+        }
+        return !missing.isEmpty();
+    }
+
+    /** The file appears whole or not at all. Returns its checksum. */
+    private long fetch(String name, Path to) throws IOException {
+        Path draft = draftOf(to);
+        CRC32C checksum = new CRC32C();
+        try {
+            try (var out = new CheckedOutputStream(Files.newOutputStream(draft), checksum)) {
+                api.copy(BackupFolder.PATH + "/" + name, out);
+            }
             Directories.sync(draft);
-            Directories.move(draft, backups.root().resolve(file));
+            Directories.move(draft, to);
         } finally {
             Files.deleteIfExists(draft);
         }
+        return checksum.getValue();
     }
 
-    private void download(LocalDate day, int counterShards) throws IOException {
-        Path draft = backups.root().resolve(day + DRAFT);
-        Directories.deleteTree(draft);
-        PrivateFiles.createDirectories(draft);
-        try {
-            for (String file : BackupFolder.files(day, counterShards)) {
-                fetch(file, draft.resolve(file));
-            }
-            Directories.syncTree(draft);
-            Directories.move(draft, backups.folder(day));
-        } finally {
-            Directories.deleteTree(draft);
-        }
-    }
-
-    private void fetch(String file, Path to) throws IOException {
-        try (OutputStream out = Files.newOutputStream(to)) {
-            api.copy(BackupFolder.PATH + "/" + file, out);
-        }
+    private static Path draftOf(Path path) {
+        return path.resolveSibling(path.getFileName() + DRAFT);
     }
 }

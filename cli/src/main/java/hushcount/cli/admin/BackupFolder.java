@@ -1,16 +1,22 @@
 package hushcount.cli.admin;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
+import hushcount.cli.setup.PrivateFiles;
 import hushcount.formats.Json;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.store.Directories;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,9 +29,10 @@ record BackupFolder(Path root) {
     /** What the cluster has to back up. Fails if this folder is another cluster's. */
     DayBackups.Contents contents(Api api) throws IOException {
         var contents = Json.MAPPER.treeToValue(api.read(PATH).require(), DayBackups.Contents.class);
-        if (Files.exists(label()) && !Files.readString(label()).strip().equals(contents.cluster())) {
-            throw new Failure(
-                    root + " holds backups of another cluster than " + contents.cluster() + ", which answered");
+        if (Files.exists(label())
+                && !Files.readString(label(), ISO_8859_1).strip().equals(contents.cluster())) {
+            throw new Failure(root + " holds backups of another cluster than " + contents.cluster()
+                    + ", which answered. If " + label() + " is only damaged, delete it.");
         }
         return contents;
     }
@@ -34,8 +41,18 @@ record BackupFolder(Path root) {
         return root.resolve("cluster");
     }
 
-    Path folder(LocalDate day) {
-        return root.resolve(day.toString());
+    /** Waits until no other backup writes here. The lock ends with the process at the latest. */
+    Closeable lock() throws IOException {
+        FileChannel file = FileChannel.open(PrivateFiles.createDirectories(root).resolve("lock"), CREATE, WRITE);
+        if (file.tryLock() == null) {
+            System.err.println("Waiting for another backup into " + root + " to end.");
+            file.lock();
+        }
+        return file;
+    }
+
+    DayFolder folder(LocalDate day) {
+        return new DayFolder(day, root.resolve(day.toString()));
     }
 
     List<LocalDate> days() throws IOException {
@@ -50,14 +67,6 @@ record BackupFolder(Path root) {
                 .map(root::resolve)
                 .toList()
                 .reversed();
-    }
-
-    /** A day's files, in the order in which they are restored. */
-    static List<String> files(LocalDate day, int counterShards) {
-        return Stream.concat(
-                        Stream.of(day + ".plan"),
-                        IntStream.range(0, counterShards).mapToObj(shard -> day + "." + shard))
-                .toList();
     }
 
     private Stream<String> names() throws IOException {

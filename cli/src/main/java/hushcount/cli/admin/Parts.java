@@ -9,6 +9,11 @@ final class Parts {
         void run() throws IOException;
     }
 
+    interface WorkIfNeeded {
+        /** Returns whether there was anything to do. */
+        boolean run() throws IOException;
+    }
+
     private final String done;
     private int tried;
     private int failed;
@@ -18,15 +23,32 @@ final class Parts {
         this.done = done;
     }
 
-    void attempt(Object name, Work work) throws IOException {
-        tried++;
-        try {
+    void attempt(Object name, Work work) {
+        attemptIfNeeded(name, () -> {
             work.run();
-            System.out.println(name + " is " + done + ".");
-        } catch (Failure e) {
-            System.err.println(name + " is not " + done + ": " + e.getMessage());
-            failed++;
+            return true;
+        });
+    }
+
+    /** Returns whether the part was needed, and is done. */
+    boolean attemptIfNeeded(Object name, WorkIfNeeded work) {
+        try {
+            boolean needed = work.run();
+            tried++;
+            if (needed) {
+                System.out.println(name + " is " + done + ".");
+            }
+            return needed;
+        } catch (Failure | IOException e) {
+            fail(name, Failure.describe(e));
+            return false;
         }
+    }
+
+    void fail(Object name, String reason) {
+        System.err.println(name + " is not " + done + ": " + reason);
+        tried++;
+        failed++;
     }
 
     void requireAll() {

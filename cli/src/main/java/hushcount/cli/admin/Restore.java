@@ -28,11 +28,14 @@ import tools.jackson.databind.JsonNode;
  * @param keyFile the authority's; backups of stored format 1 need none
  */
 record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
+    private static final int DAMAGED = 400;
+    private static final int PAST_RETENTION = 410;
+
     private record Merged(Path file, RestoredController answer) {}
 
     /** With no day chosen, takes every day that is here. */
     void run(List<LocalDate> chosen) throws IOException {
-        DayBackups.Contents contents = backups.contents(api);
+        var _ = backups.contents(api);
         List<LocalDate> days = chosen.isEmpty() ? backups.days() : chosen;
         List<Path> controllerFiles = backups.files(DayBackups.CONTROLLER_SUFFIX);
         if (days.isEmpty() && controllerFiles.isEmpty()) {
@@ -45,10 +48,12 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
             parts.attempt(String.valueOf(file.getFileName()), () -> merged.add(merge(file, true)));
         }
         for (Path file : backups.files(DayBackups.CATALOGUE_SUFFIX)) {
-            parts.attempt(String.valueOf(file.getFileName()), () -> upload(file, Map.of()));
+            parts.attempt(
+                    String.valueOf(file.getFileName()),
+                    () -> upload(file, Map.of()).require());
         }
         for (LocalDate day : days) {
-            parts.attempt(day, () -> upload(day, contents.counterShardsOf(day)));
+            parts.attemptIfNeeded(day, () -> restore(backups.folder(day), !chosen.isEmpty()));
         }
         finish(merged);
         parts.requireAll();
@@ -80,38 +85,73 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
     }
 
     private Merged merge(Path file, boolean keepOwnToken) throws IOException {
-        JsonNode answer = upload(file, Map.of(DayBackups.KEEP_TOKEN_HEADER, Boolean.toString(keepOwnToken)));
+        JsonNode answer = upload(file, Map.of(DayBackups.KEEP_TOKEN_HEADER, Boolean.toString(keepOwnToken)))
+                .require();
         return new Merged(file, Json.MAPPER.treeToValue(answer, RestoredController.class));
     }
 
-    private void upload(LocalDate day, int fewestShards) throws IOException {
-        upload(filesOf(day, fewestShards).getFirst(), Map.of());
-        // Only the cluster can read from the plan how many shards the day has.
-        List<Path> files = filesOf(day, backups.contents(api).counterShardsOf(day));
-        for (Path file : files.subList(1, files.size())) {
-            upload(file, Map.of());
+    /** Sends every sound file of a day. Returns false if the day has expired, which fails only one that was named. */
+    private boolean restore(DayFolder folder, boolean named) throws IOException {
+        List<String> failures = new ArrayList<>();
+        Optional<Api.Response> plan = sendPlan(folder, failures);
+        if (plan.isPresent() && plan.get().status() == PAST_RETENTION && !named) {
+            System.out.println(folder.day() + " is past the retention, and left out.");
+            return false;
         }
-    }
-
-    /** Fails if one is missing. */
-    private List<Path> filesOf(LocalDate day, int counterShards) {
-        List<Path> files = BackupFolder.files(day, counterShards).stream()
-                .map(backups.folder(day)::resolve)
-                .toList();
-        for (Path file : files) {
-            if (!Files.isRegularFile(file)) {
-                throw new Failure(file + " is missing");
+        plan.ifPresent(Api.Response::require);
+        // Only the cluster can read from the plan how many shards the day has. It may have the plan without the
+        // backup's.
+        Integer shards = backups.contents(api).counterShardsByDay().get(folder.day());
+        if (shards == null) {
+            throw new Failure(plan.isEmpty() ? String.join("; ", failures) : "it has just passed the retention");
+        }
+        failures.forEach(System.err::println);
+        int failed = 0;
+        for (Path file : folder.shards(shards)) {
+            try {
+                upload(file, Map.of()).require();
+            } catch (Failure | IOException e) {
+                System.err.println(file.getFileName() + ": " + Failure.describe(e));
+                failed++;
             }
         }
-        return files;
+        if (failed > 0) {
+            throw new Failure(failed + " of its " + shards + " counter shards failed, and the others are restored");
+        }
+        return true;
     }
 
-    private JsonNode upload(Path file, Map<String, String> options) throws IOException {
+    /** The cluster's answer to the first copy of the plan that is sound. Notes what is wrong with the others. */
+    private Optional<Api.Response> sendPlan(DayFolder folder, List<String> failures) {
+        for (Path file : Files.exists(folder.sparePlan())
+                ? List.of(folder.plan(), folder.sparePlan())
+                : List.of(folder.plan())) {
+            try {
+                Api.Response answer = upload(folder.nameOf(file), file, Map.of());
+                if (answer.status() != DAMAGED) {
+                    return Optional.of(answer);
+                }
+                failures.add(answer.refusal().getMessage());
+            } catch (Failure | IOException e) {
+                failures.add(Failure.describe(e));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Api.Response upload(Path file, Map<String, String> options) throws IOException {
+        return upload(String.valueOf(file.getFileName()), file, options);
+    }
+
+    private Api.Response upload(String name, Path file, Map<String, String> options) throws IOException {
+        if (!Files.isRegularFile(file)) {
+            throw new Failure(file + " is missing");
+        }
         Map<String, String> headers = new HashMap<>(options);
         fileKey(file)
                 .ifPresent(
                         key -> headers.put(DayBackups.KEY_HEADER, HexFormat.of().formatHex(key)));
-        return api.upload(BackupFolder.PATH + "/" + file.getFileName(), file, headers);
+        return api.offer(BackupFolder.PATH + "/" + name, file, headers);
     }
 
     private Optional<byte[]> fileKey(Path file) throws IOException {

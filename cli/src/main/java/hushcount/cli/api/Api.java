@@ -70,7 +70,7 @@ public final class Api {
             return Json.MAPPER.readTree(text());
         }
 
-        Failure refusal() {
+        public Failure refusal() {
             boolean problem = headers.firstValue("Content-Type").orElse("").contains("json");
             String detail = problem ? json().path("detail").asString("refused") : "this is not a hushcount answer";
             String hint = status == 401 || status == 403 ? "; check HUSHCOUNT_TOKEN" : "";
@@ -198,11 +198,16 @@ public final class Api {
 
     /** Posts a file, and waits out a failover like {@link #admin}. */
     public JsonNode upload(String path, Path file, Map<String, String> headers) throws IOException {
+        return offer(path, file, headers).require();
+    }
+
+    /** An {@link #upload} whose refusal is the caller's to judge. */
+    public Response offer(String path, Path file, Map<String, String> headers) throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder()
                 .header("Content-Type", "application/octet-stream")
                 .POST(BodyPublishers.ofFile(file));
         headers.forEach(request::header);
-        return whole(patiently(path, request, ADMIN_PATIENCE)).require();
+        return whole(patiently(path, request, ADMIN_PATIENCE));
     }
 
     public Set<String> removedNodes() {

@@ -123,8 +123,9 @@ class TotalLossIT {
             drill.assertUnchanged();
             drill.publishUntil(midnight.plus(ofDays(1)));
             drill.run("admin", "backup", backups).ok();
-            assertThat(Directories.list(backups.resolve("2026-03-06"))).hasSize(1 + 5);
-            assertThat(Directories.list(backups.resolve("2026-03-07"))).hasSize(1 + 12);
+            int besideShards = 3;
+            assertThat(Directories.list(backups.resolve("2026-03-06"))).hasSize(besideShards + 5);
+            assertThat(Directories.list(backups.resolve("2026-03-07"))).hasSize(besideShards + 12);
 
             drill.running().forEach(LocalNode::kill);
             drill.restart(List.of(drill.node("n1")), TotalLossIT::makeUnusedAtRestart);

@@ -30,6 +30,7 @@ public interface DayBackups {
      *
      * @param counterShards of the first day; no day has fewer
      * @param days the closed ones that have a release, oldest first
+     * @param releasesByDay a fingerprint that differs if another history published the day, or it ended at another minute
      * @param controller the name of the controller's file; null while the cluster is halted. A cluster that is created
      *     again or abandons a day takes a new name, so a backup of it replaces no record of what it has lost.
      * @param catalogue the name of the catalogue's file; null if none was ever stored
@@ -40,6 +41,7 @@ public interface DayBackups {
             int counterShards,
             List<LocalDate> days,
             Map<LocalDate, Integer> counterShardsByDay,
+            Map<LocalDate, String> releasesByDay,
             @Nullable String controller,
             @Nullable String catalogue) {
         /** For a day that is not listed, the fewest that it can have. */

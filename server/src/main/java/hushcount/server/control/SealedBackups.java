@@ -8,9 +8,11 @@ import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.counter.copy.Backups;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.identity.Genesis;
+import hushcount.server.identity.Token;
 import hushcount.server.store.AuthenticatedStream;
 import hushcount.server.store.BackupCipher;
 import hushcount.server.view.Day;
+import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -76,14 +78,22 @@ public final class SealedBackups implements DayBackups {
     public Contents contents() {
         View view = await(controller.freshView());
         Map<LocalDate, Integer> shardsByDay = new TreeMap<>();
-        view.schedule().days().stream()
-                .filter(day -> day.closing() != null)
-                .forEach(day -> shardsByDay.put(LocalDate.ofEpochDay(day.number()), day.counterShards()));
+        Map<LocalDate, String> releasesByDay = new TreeMap<>();
+        for (Day day : view.schedule().days()) {
+            Publication closing = day.closing();
+            if (closing != null) {
+                LocalDate date = LocalDate.ofEpochDay(day.number());
+                shardsByDay.put(date, day.counterShards());
+                // Backups keep this, so it must stay the same in later releases.
+                releasesByDay.put(date, Token.hash(closing.minute() + " " + closing.digests()));
+            }
+        }
         return new Contents(
                 genesis.clusterId(),
                 genesis.counterShards(),
                 List.copyOf(shardsByDay.keySet()),
                 shardsByDay,
+                releasesByDay,
                 view.progress().halted()
                         ? null
                         : controllerFile(view.topology().origin().firstMinute()),

@@ -14,7 +14,8 @@ final class StagedBackups implements DayBackups {
     @Override
     public Contents contents() {
         LocalDate day = LocalDate.of(2026, 3, 5);
-        return new Contents("staged", 1, List.of(day), Map.of(day, 1), "2026-03-05T0000.controller", null);
+        return new Contents(
+                "staged", 1, List.of(day), Map.of(day, 1), Map.of(day, "staged"), "2026-03-05T0000.controller", null);
     }
 
     @Override

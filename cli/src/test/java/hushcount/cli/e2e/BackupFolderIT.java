@@ -1,0 +1,194 @@
+package hushcount.cli.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import hushcount.formats.Json;
+import hushcount.server.admin.DayBackups;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands' care of their folder, against a stand-in cluster whose files hold their own names. */
+class BackupFolderIT {
+    private static final LocalDate DAY = LocalDate.parse("2026-03-05");
+    private static final String CONTROLLER = "2026-03-05T0000.controller";
+    private static final String CATALOGUE = "2026-03-05T000000-000.catalogue";
+    private static final String PLAN = DAY + ".plan";
+    private static final List<String> SHARDS = List.of(DAY + ".0", DAY + ".1", DAY + ".2");
+
+    @TempDir
+    Path work;
+
+    private final Set<String> restored = ConcurrentHashMap.newKeySet();
+    private final CompletableFuture<Void> askedForLastShard = new CompletableFuture<>();
+    private volatile CompletableFuture<Void> lastShard = CompletableFuture.completedFuture(null);
+    private volatile String releases = "first";
+    private volatile boolean emptied;
+    private volatile boolean halted;
+    private volatile boolean expired;
+    private HttpServer server;
+
+    @BeforeEach
+    void serve() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.setExecutor(Thread::startVirtualThread);
+        server.createContext("/v1/backups", exchange -> reply(exchange, 200, Json.write(contents())));
+        server.createContext("/v1/backups/", this::transfer);
+        server.start();
+    }
+
+    @AfterEach
+    void stop() {
+        lastShard.complete(null);
+        server.stop(0);
+    }
+
+    @Test
+    void aSecondBackupWaitsForTheFirst() {
+        lastShard = new CompletableFuture<>();
+        try (Cli.Run first = start("backup")) {
+            first.await(askedForLastShard::isDone);
+            try (Cli.Run second = start("backup")) {
+                second.await(() -> second.err().contains("Waiting for another backup"));
+                lastShard.complete(null);
+                assertThat(first.finish().ok()).contains(DAY + " is backed up");
+                assertThat(second.finish().ok()).contains("is up to date");
+            }
+        }
+        assertRestoresWhole();
+    }
+
+    @Test
+    void aBackupMendsWhatWasDamagedOrDeletedSince() throws IOException {
+        run("backup").ok();
+        Files.writeString(file(SHARDS.get(0)), "rot");
+        Files.delete(file(SHARDS.get(1)));
+        Files.writeString(work.resolve("backups").resolve(CATALOGUE), "rot");
+        assertThat(run("backup").ok()).contains(DAY + " is backed up");
+        assertThat(run("backup").ok()).contains("is up to date");
+        assertRestoresWhole();
+    }
+
+    @Test
+    void aBackupFillsTheHolesInADayWithoutAManifest() throws IOException {
+        run("backup").ok();
+        for (String name : List.of("manifest.json", PLAN + ".spare", PLAN, SHARDS.get(1))) {
+            Files.deleteIfExists(file(name));
+        }
+        run("backup").ok();
+        assertRestoresWhole();
+    }
+
+    @Test
+    void aDayWithOtherReleasesIsNeitherReplacedNorCalledUpToDate() throws IOException {
+        run("backup").ok();
+        Files.writeString(file(SHARDS.get(0)), "kept");
+        releases = "second";
+        run("backup").failsWith("holds other releases");
+        assertThat(file(SHARDS.get(0))).hasContent("kept");
+    }
+
+    @Test
+    void aBackupWithoutTheControllersFileFails() {
+        halted = true;
+        run("backup").failsWith("halted");
+        assertThat(file(PLAN)).exists();
+    }
+
+    @Test
+    void aRestoreTakesEverySoundFile() throws IOException {
+        run("backup").ok();
+        Files.writeString(file(PLAN), "rot");
+        Files.writeString(file(SHARDS.get(0)), "rot");
+        Files.delete(file(SHARDS.get(1)));
+        emptied = true;
+        run("restore").failsWith(SHARDS.get(0), SHARDS.get(1) + " is missing", "2 of its 3 counter shards");
+        assertThat(restored).containsExactlyInAnyOrder(CONTROLLER, CATALOGUE, PLAN, SHARDS.get(2));
+    }
+
+    @Test
+    void anExpiredDayFailsARestoreOnlyIfItWasNamed() {
+        run("backup").ok();
+        expired = true;
+        assertThat(run("restore").ok()).contains(DAY + " is past the retention");
+        run("restore", "--day=" + DAY).failsWith("HTTP 410");
+    }
+
+    private void assertRestoresWhole() {
+        emptied = true;
+        run("restore").ok();
+        assertThat(restored).contains(CONTROLLER, CATALOGUE, PLAN).containsAll(SHARDS);
+    }
+
+    private Path file(String name) {
+        return work.resolve("backups").resolve(DAY.toString()).resolve(name);
+    }
+
+    private Cli.Run run(String... command) {
+        return start(command).finish();
+    }
+
+    private Cli.Run start(String... command) {
+        return Cli.in(work)
+                .with("HUSHCOUNT_URL", "http://127.0.0.1:" + server.getAddress().getPort())
+                .with("HUSHCOUNT_TOKEN", "token")
+                .start(Stream.concat(Stream.of("admin"), Stream.concat(Stream.of(command), Stream.of("backups")))
+                        .toArray());
+    }
+
+    private DayBackups.Contents contents() {
+        boolean listed = !emptied || restored.contains(PLAN);
+        return new DayBackups.Contents(
+                "staged",
+                SHARDS.size(),
+                listed ? List.of(DAY) : List.of(),
+                listed ? Map.of(DAY, SHARDS.size()) : Map.of(),
+                listed ? Map.of(DAY, releases) : Map.of(),
+                halted ? null : CONTROLLER,
+                CATALOGUE);
+    }
+
+    private void transfer(HttpExchange exchange) throws IOException {
+        String name = exchange.getRequestURI().getPath().replace("/v1/backups/", "");
+        String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+        if (exchange.getRequestMethod().equals("GET")) {
+            if (name.equals(SHARDS.getLast())) {
+                askedForLastShard.complete(null);
+                lastShard.join();
+            }
+            reply(exchange, 200, name.getBytes(UTF_8));
+        } else if (!body.equals(name)) {
+            reply(exchange, 400, Json.write(Map.of("detail", "It is damaged.")));
+        } else if (expired && name.equals(PLAN)) {
+            reply(exchange, 410, Json.write(Map.of("detail", "It has expired.")));
+        } else {
+            restored.add(name);
+            reply(exchange, 200, Json.write(new DayBackups.RestoredController(Instant.EPOCH, false, false)));
+        }
+    }
+
+    private static void reply(HttpExchange exchange, int status, byte[] body) throws IOException {
+        try (exchange) {
+            exchange.getResponseHeaders().set("Content-Type", "application/json");
+            exchange.sendResponseHeaders(status, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+}
