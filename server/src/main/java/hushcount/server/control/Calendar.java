@@ -75,7 +75,14 @@ final class Calendar {
                 old.days().isEmpty() ? state : CounterPlanner.grow(state, Genesis.counterShardsToBalance(nodes));
         int counterShards = grown.topology().counters().size();
         Day day = new Day(
-                plan, settings.lateness(), settings.earliness(), settings.retentionDays(), counterShards, false, null);
+                plan,
+                settings.lateness(),
+                settings.earliness(),
+                settings.retentionDays(),
+                counterShards,
+                0,
+                false,
+                null);
         List<Day> days = Stream.concat(old.days().stream(), Stream.of(day)).toList();
         return grown.with(old.withDays(old.firstMinute(), days));
     }
@@ -97,10 +104,14 @@ final class Calendar {
                 return Retention.expire(closeThrough(next, day));
             }
             // The midnight that ends an abandoned day has no release of its own.
-            boolean resumes = Minutes.startMillis(old.nextMinute())
-                    == state.topology().origin().notBeforeMillis();
-            return resumes ? Retention.expire(next) : next;
+            return awaitsResumption(state) ? Retention.expire(next) : next;
         });
+    }
+
+    /** Whether nothing has been published since a day was abandoned. */
+    static boolean awaitsResumption(ControllerState state) {
+        return Minutes.startMillis(state.progress().nextMinute())
+                == state.topology().origin().notBeforeMillis();
     }
 
     /** Halts the cluster if a node has seen a release or a view that this state knows nothing of. */

@@ -69,7 +69,7 @@ final class CapPlanner {
                     LOG.warn("The activity of {} cannot be read, so its caps stay", Minutes.formatDay(day.number()));
                 }
             }
-            boolean whole = state.schedule().firstMinute() <= Minutes.firstOf(day.number()) + LATEST_START_OF_WHOLE_DAY;
+            boolean whole = Minutes.ofDay(day.firstMinute()) <= LATEST_START_OF_WHOLE_DAY;
             yesterday = new Yesterday(capsOf(day), activity, whole);
         }
         patience.noteUnplanned(Calendar.firstUnfrozenDay(state), nowMillis);

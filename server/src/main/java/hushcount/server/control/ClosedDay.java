@@ -14,9 +14,17 @@ import java.util.stream.Stream;
 /**
  * The controller's part of a day's backup: the plan with its secret, and the last publication.
  *
- * @param firstMinute of the day's releases
+ * @param firstMinute of the day's releases, which stored formats 1 and 2 have only here
  */
 record ClosedDay(Day day, int firstMinute) {
+    ClosedDay {
+        day = day.orWith(day.counterShards(), firstMinute);
+    }
+
+    ClosedDay(Day day) {
+        this(day, day.firstMinute());
+    }
+
     /**
      * Puts the day back on record. It is closed and behind the open day, so nothing is ever counted under its secret
      * again, and counters take only archives that match its publication. Throws {@link Refusal}.
@@ -31,12 +39,14 @@ record ClosedDay(Day day, int firstMinute) {
                     "A backup of " + name
                             + " can be restored only once that day is over and the cluster is not halted. `hushcount status` says whether a day must be abandoned first.");
         }
-        if (day.number() < old.firstRetainedDay()) {
+        if (!Retention.admits(state, day.number())) {
             throw new Refusal(410, name + " is past the retention.");
         }
         Optional<Day> known = old.day(day.number()).filter(listed -> listed.closing() != null);
-        if (known.isPresent() && known.get().equals(day)) {
-            return state;
+        ControllerState retaining =
+                day.number() < old.firstRetainedDay() ? state.with(old.retainingFrom(day.number())) : state;
+        if (known.isPresent() && hasReleasesOf(known.get())) {
+            return retaining;
         }
         if (known.isPresent() && !holdsLostEndOf(known.get(), state.progress())) {
             throw new Refusal(409, "The cluster has other releases of " + name + " than this backup, and they stand.");
@@ -45,16 +55,26 @@ record ClosedDay(Day day, int firstMinute) {
                         old.days().stream().filter(other -> other.number() != day.number()), Stream.of(day))
                 .sorted(Comparator.comparingInt(Day::number))
                 .toList();
-        int first = days.getFirst().number() == day.number() ? firstMinute : old.firstMinute();
+        // Emptied disks do not know when they began.
+        boolean startsHistory = old.firstMinute() == 0 && days.getFirst().number() == day.number();
+        int first = startsHistory ? firstMinute : Math.min(firstMinute, old.firstMinute());
         // A cluster that was created again has only the shards that it began with.
-        return CounterPlanner.grow(state, day.counterShards()).with(old.withDays(first, days));
+        return CounterPlanner.grow(retaining, day.counterShards())
+                .with(retaining.schedule().withDays(first, days));
     }
 
-    /** Whether the cluster was rolled back into this day, which the backup has from before that. */
+    private boolean hasReleasesOf(Day known) {
+        return known.plan().equals(day.plan()) && Objects.equals(known.closing(), day.closing());
+    }
+
+    /**
+     * Whether the cluster lost what came after its last release of this day, and the backup has more. It cannot know how much: the
+     * survivor of a lost controller has seen none of it.
+     */
     private boolean holdsLostEndOf(Day known, Progress progress) {
-        int last = Objects.requireNonNull(day.closing()).minute();
+        int kept = Objects.requireNonNull(known.closing()).minute();
         return known.plan().equals(day.plan())
-                && Objects.requireNonNull(known.closing()).minute() < last
-                && last <= progress.lostThroughMinute();
+                && kept < Objects.requireNonNull(day.closing()).minute()
+                && kept < progress.lostThroughMinute();
     }
 }

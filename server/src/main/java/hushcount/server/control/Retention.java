@@ -26,6 +26,20 @@ final class Retention {
                 : state.with(old.retainingFrom(firstRetained));
     }
 
+    /**
+     * Whether a day may come back from a backup. What has expired here says nothing: a cluster that was created again or rolled
+     * back has gone by other settings than the restored ones.
+     */
+    static boolean admits(ControllerState state, int day) {
+        Schedule schedule = state.schedule();
+        int today = Minutes.day(state.progress().nextMinute()) - (Calendar.awaitsResumption(state) ? 1 : 0);
+        int ordered = state.policy().settings().retentionDays();
+        return ordered == FOR_EVER
+                || day >= today - ordered
+                || (day >= schedule.firstRetainedDay()
+                        && schedule.day(day).map(Day::closing).isPresent());
+    }
+
     /** Drops the plans and secrets of expired days, upon which the counters delete their files. */
     static Optional<ControllerState> erase(ControllerState state, NodeReports nodeReports) {
         Schedule old = state.schedule();

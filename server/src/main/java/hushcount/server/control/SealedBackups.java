@@ -172,8 +172,7 @@ public final class SealedBackups implements DayBackups {
     private InputStream read(Part part, View view) {
         Day day = closedDay(part, view);
         if (part.shard() == PLAN) {
-            int firstMinute = Math.max(view.schedule().firstMinute(), Minutes.firstOf(part.day()));
-            return new ByteArrayInputStream(Json.write(new ClosedDay(day, firstMinute)));
+            return new ByteArrayInputStream(Json.write(new ClosedDay(day)));
         }
         try {
             return archives.export(view, part.day(), part.shard());

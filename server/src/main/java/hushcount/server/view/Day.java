@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param retentionDays how many closed days stay readable when this one begins; 0 for all, as in stored formats 1 and 2
  * @param counterShards the day's keys are divided among the first so many of the topology's. Stored format 1 has 0, for
  *     which a {@link View} puts in all of them.
+ * @param firstMinute of its releases: its midnight, unless the cluster was created during it. For 0, as in a new plan and in
+ *     stored formats 1 and 2, a {@link View} puts it in.
  * @param closed whether the day has ended, whole or abandoned
  * @param closing the last publication of a closed day; null while it is open, or if it was abandoned before its first
  */
@@ -21,6 +23,7 @@ public record Day(
         Duration earliness,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int retentionDays,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int counterShards,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int firstMinute,
         boolean closed,
         @Nullable Publication closing) {
     public Day {
@@ -35,7 +38,7 @@ public record Day(
             int counterShards,
             boolean closed,
             @Nullable Publication closing) {
-        this(plan, lateness, earliness, 0, counterShards, closed, closing);
+        this(plan, lateness, earliness, 0, counterShards, 0, closed, closing);
     }
 
     /** One that also uses every counter shard. */
@@ -44,11 +47,24 @@ public record Day(
     }
 
     public Day closedWith(@Nullable Publication last) {
-        return new Day(plan, lateness, earliness, retentionDays, counterShards, true, last);
+        return new Day(plan, lateness, earliness, retentionDays, counterShards, firstMinute, true, last);
     }
 
-    Day orWith(int shards) {
-        return counterShards == 0 ? new Day(plan, lateness, earliness, retentionDays, shards, closed, closing) : this;
+    boolean isComplete() {
+        return counterShards > 0 && firstMinute > 0;
+    }
+
+    /** With these in place of what it lacks. */
+    public Day orWith(int shards, int first) {
+        return new Day(
+                plan,
+                lateness,
+                earliness,
+                retentionDays,
+                counterShards == 0 ? shards : counterShards,
+                firstMinute == 0 ? first : firstMinute,
+                closed,
+                closing);
     }
 
     public int number() {

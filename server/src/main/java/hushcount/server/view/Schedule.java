@@ -1,5 +1,6 @@
 package hushcount.server.view;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import java.util.List;
 import java.util.Objects;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored days and the frozen future ones, in order.
  *
- * @param firstMinute the first minute that was ever open
+ * @param firstMinute no day begins earlier
  * @param firstRetainedDay earlier days cannot be read, though they stay in {@code days} while the counters need them
  * @param expired what the days that were deleted or lost have spent, which neither gives back
  * @param unrecordedDays in order, those that a lost history may have published under plans that are lost with it; none in
@@ -52,13 +53,22 @@ public record Schedule(
         return new Schedule(version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, stored);
     }
 
-    /** The same version, with this number for the days that have none. */
-    Schedule withCounterShards(int shards) {
-        if (days.stream().allMatch(day -> day.counterShards() > 0)) {
+    /** The same version, in which every day knows its counter shards and its first minute. */
+    Schedule completedBy(Topology topology) {
+        if (days.stream().allMatch(Day::isComplete)) {
             return this;
         }
-        List<Day> numbered = days.stream().map(day -> day.orWith(shards)).toList();
-        return new Schedule(version, firstMinute, firstRetainedDay, numbered, expired, unrecordedDays, catalogue);
+        List<Day> complete = days.stream()
+                .map(day -> day.orWith(topology.counters().size(), startOf(day.number(), topology.origin())))
+                .toList();
+        return new Schedule(version, firstMinute, firstRetainedDay, complete, expired, unrecordedDays, catalogue);
+    }
+
+    /** A restore moves {@code firstMinute} back, and an abandonment moves the origin on, so either may be the one to know. */
+    private int startOf(int day, Origin origin) {
+        return IntStream.of(firstMinute, origin.firstMinute())
+                .filter(minute -> Minutes.day(minute) == day)
+                .reduce(Minutes.firstOf(day), Math::max);
     }
 
     /** Files of earlier days are to be deleted. */

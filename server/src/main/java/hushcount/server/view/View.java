@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /** One consistent picture of the cluster. It may be old, but all that it says was once true. */
 public record View(long version, Topology topology, Schedule schedule, Progress progress) {
     public View {
-        schedule = schedule.withCounterShards(topology.counters().size());
+        schedule = schedule.completedBy(topology);
     }
 
     /** What can be said of a minute. */
@@ -25,7 +25,7 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         /** Before the cluster was created. */
         NEVER,
         PAST_RETENTION,
-        /** After the last release of an abandoned day. */
+        /** After the last release of an abandoned day, or lost with a cluster that was created again. */
         ABANDONED,
         /** It may have been published before a rollback. */
         UNKNOWN
@@ -41,8 +41,10 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         if (minute >= progress.nextMinute()) {
             return progress.halted() ? Unreadable.UNKNOWN : Unreadable.NOT_YET;
         }
-        Optional<Published> newest = newestOf(Minutes.day(minute));
-        return newest.isPresent() && minute <= newest.get().proof().minute() ? newest.get() : Unreadable.ABANDONED;
+        Optional<Published> covering = newestOf(Minutes.day(minute))
+                .filter(newest -> newest.day().firstMinute() <= minute
+                        && minute <= newest.proof().minute());
+        return covering.isPresent() ? covering.get() : Unreadable.ABANDONED;
     }
 
     /** The schedule's unrecorded days, and those up to this one that the history which a halt has cut off may have run. */

@@ -212,7 +212,7 @@ class CalendarTest {
         publishMinutes(2);
         ControllerState midDay = cluster.state;
         publishMinutes(58);
-        ClosedDay backup = new ClosedDay(cluster.state.schedule().days().getFirst(), FIRST_MINUTE);
+        ClosedDay backup = new ClosedDay(cluster.state.schedule().days().getFirst());
         assertThat(backup.restoreInto(cluster.state)).isSameAs(cluster.state);
         assertThatThrownBy(() -> backup.restoreInto(midDay)).hasMessageContaining("once that day is over");
 
@@ -274,7 +274,7 @@ class CalendarTest {
         Day last = days.getLast();
         cluster.state = Calendar.abandon(
                 created, last.number(), created.topology().roster().nodes());
-        cluster.commit(new ClosedDay(last, Minutes.firstOf(last.number())).restoreInto(cluster.state));
+        cluster.commit(new ClosedDay(last).restoreInto(cluster.state));
         assertThat(cluster.state.topology().counters()).hasSize(60);
     }
 

@@ -1,0 +1,148 @@
+package hushcount.server.control;
+
+import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.formats.Json;
+import hushcount.formats.Minutes;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
+import hushcount.server.identity.Genesis;
+import hushcount.server.settings.Settings;
+import hushcount.server.view.Roster;
+import hushcount.server.view.View;
+import hushcount.server.view.View.Unreadable;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The cluster begins on day 0 at 23:00. */
+class ClosedDayTest {
+    private static final int DAY = Minutes.day(FIRST_MINUTE);
+    private static final int LAST_OF_DAY = Minutes.lastOf(DAY);
+
+    private final PaperCluster cluster = new PaperCluster(3, 0);
+    private int now = FIRST_MINUTE;
+
+    @Test
+    void theMinutesBeforeASuccessorBeganStayUnpublishedThroughEveryRestore() {
+        ClosedDay first = backUp(DAY);
+        int start = Minutes.firstOf(DAY + 1) + 600;
+        recreateAt(start, Settings.DEFAULT);
+        publishThrough(start);
+        restore(first);
+        assertBeginsAt(FIRST_MINUTE);
+        assertBeginsAt(start);
+
+        ClosedDay second = backUp(DAY + 1);
+        recreateAt(Minutes.firstOf(DAY + 2), Settings.DEFAULT);
+        restore(first);
+        restore(second);
+        assertBeginsAt(start);
+    }
+
+    @Test
+    void aPlanOfStoredFormatTwoHasItsFirstMinuteBesideTheDay() {
+        ObjectNode file = Json.MAPPER.valueToTree(backUp(DAY));
+        ((ObjectNode) file.required("day")).remove("firstMinute");
+        recreateAt(Minutes.firstOf(DAY + 2), Settings.DEFAULT);
+        restore(Json.MAPPER.treeToValue(file, ClosedDay.class));
+        assertBeginsAt(FIRST_MINUTE);
+    }
+
+    @Test
+    void aDayThatOlderSettingsLetExpireComesBackUnderTheRestoredOnes() {
+        ClosedDay backup = backUp(DAY);
+        recreateAt(Minutes.lastOf(DAY + 3), retaining(2));
+        publishThrough(now);
+        assertThat(cluster.state.schedule().firstRetainedDay()).isGreaterThan(DAY);
+        cluster.order(new AdminRequest.ApplyConfig(retaining(4)));
+        restore(backup);
+        assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
+    }
+
+    @Test
+    void aDayThatHasPassedTheRetentionStaysOutOfASuccessor() {
+        ClosedDay backup = backUp(DAY);
+        recreateAt(Minutes.firstOf(DAY + 3), retaining(2));
+        assertThatThrownBy(() -> restore(backup))
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.status()).isEqualTo(410));
+    }
+
+    @Test
+    void anAbandonmentDoesNotAgeTheBackup() {
+        ClosedDay backup = backUp(DAY);
+        recreateAt(Minutes.firstOf(DAY + 2), retaining(2));
+        abandon();
+        restore(backup);
+        assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
+    }
+
+    @Test
+    void theSurvivorOfALostControllerTakesTheEndOfTheDayThatItMissed() {
+        publishThrough(LAST_OF_DAY - 10);
+        ControllerState survivor = cluster.state;
+        ClosedDay backup = backUp(DAY);
+
+        cluster.state = survivor;
+        Roster roster = survivor.topology().roster();
+        cluster.commit(Calendar.rescue(survivor, roster.withVersion(roster.version() + 1)));
+        abandon();
+        restore(backup);
+        assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
+    }
+
+    private void assertBeginsAt(int minute) {
+        assertThat(standing(minute - 1)).isInstanceOf(Unreadable.class);
+        assertThat(standing(minute)).isInstanceOf(View.Published.class);
+    }
+
+    private View.Standing standing(int minute) {
+        return cluster.state.view().standing(minute);
+    }
+
+    private ClosedDay backUp(int day) {
+        publishThrough(Minutes.lastOf(day));
+        return Json.read(
+                Json.write(new ClosedDay(cluster.state.schedule().day(day).orElseThrow())), ClosedDay.class);
+    }
+
+    /** Also shows that a repeat changes nothing. */
+    private void restore(ClosedDay backup) {
+        cluster.commit(backup.restoreInto(cluster.state));
+        assertThat(backup.restoreInto(cluster.state)).isSameAs(cluster.state);
+    }
+
+    private void recreateAt(int minute, Settings settings) {
+        now = minute;
+        long millis = Minutes.startMillis(minute);
+        var topology = cluster.state.topology();
+        cluster.state =
+                Calendar.create(Genesis.create(topology.roster().nodes(), settings, topology.tokens(), millis), millis);
+        cluster.freeze(millis);
+    }
+
+    private void abandon() {
+        cluster.commit(Calendar.abandon(
+                cluster.state,
+                Minutes.day(now),
+                cluster.state.topology().roster().nodes()));
+    }
+
+    private void publishThrough(int minute) {
+        now = minute + 1;
+        cluster.freeze(Minutes.startMillis(now));
+        while (cluster.state.progress().nextMinute() <= minute) {
+            int minutes = Math.min(60, now - cluster.state.progress().nextMinute());
+            cluster.report((_, shard) -> Collections.nCopies(minutes, new Agreement.Claim(shard, 0, 0)));
+            cluster.commit(Calendar.publish(cluster.state, cluster.nodeReports).orElseThrow());
+        }
+    }
+
+    private static Settings retaining(int days) {
+        Settings first = Settings.DEFAULT;
+        return new Settings(first.privacy(), first.lateness(), first.earliness(), days);
+    }
+}
