@@ -2,6 +2,7 @@ package hushcount.server.control;
 
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.view.Placement;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Topology;
 import java.util.ArrayList;
@@ -65,7 +66,9 @@ final class Agreement {
 
     /** Two copies must agree, unless the cluster has one node. */
     static int quorum(Topology topology, int shard) {
-        return Math.min(2, topology.counters().get(shard).members().size());
+        Placement placement = topology.counters().get(shard);
+        return Math.min(
+                2, Math.min(placement.members().size(), placement.target().size()));
     }
 
     static List<Claim> claims(List<CounterCopy> copies, int minute) {

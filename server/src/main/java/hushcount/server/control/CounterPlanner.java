@@ -7,10 +7,14 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Topology;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The counter shards' part of a {@link Planner}'s round. With no consensus, a move ends when its new copy reports done. */
+/**
+ * The counter shards' part of a {@link Planner}'s round. With no consensus, a new copy becomes a member when it reports done,
+ * and an old one is dropped only when it can hold nothing that its successors lack.
+ */
 record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool pool) {
     private static final Throttle MOVES = new Throttle(8, 16, 2);
 
@@ -35,15 +39,10 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
         Mover mover = pool.mover(MOVES);
         List<Placement> placements = new ArrayList<>();
         for (Placement placement : state.topology().counters()) {
-            if (placement.moving() && mayFinish(placements.size(), placement)) {
-                placements.add(Placement.on(placement.target()));
-            } else {
-                placements.add(
-                        mover.stuck(placement, cargo(placement)) ? Placement.on(placement.members()) : placement);
-            }
+            placements.add(placement.moving() ? settle(placements.size(), placement, mover) : placement);
         }
         for (int shard = 0; shard < placements.size(); shard++) {
-            Placement placement = asIfFinished(shard, placements.get(shard));
+            Placement placement = asIfFinished(placements.get(shard));
             mover.count(placement, cargo(placement));
             mover.countTraffic(placement, cargo(placement));
         }
@@ -53,7 +52,7 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
                     shard,
                     new Placement(
                             placement.members(),
-                            mover.repair(asIfFinished(shard, placement), cargo(placement))
+                            mover.repair(asIfFinished(placement), cargo(placement))
                                     .target()));
         }
         for (int shard = 0; shard < placements.size(); shard++) {
@@ -78,26 +77,43 @@ record CounterPlanner(ControllerState state, NodeReports nodeReports, NodePool p
                         .orElse(0));
     }
 
+    private Placement settle(int counterShard, Placement placement, Mover mover) {
+        List<String> successors = placement.arriving().isEmpty() ? placement.target() : placement.arriving();
+        if (complete(counterShard, successors)) {
+            return Placement.on(placement.target());
+        }
+        if (successors.stream().allMatch(node -> nodeReports.caughtUp(state.topology(), counterShard, node))) {
+            Stream<String> awaited = placement.leaving().stream().filter(node -> mayHoldMore(counterShard, node));
+            return new Placement(
+                    Stream.concat(placement.target().stream(), awaited).toList(), placement.target());
+        }
+        List<String> stuck = mover.stuckArrivals(placement, cargo(placement));
+        return stuck.isEmpty() ? placement : callOff(counterShard, placement, stuck);
+    }
+
     /** A silent node may hold the last copy of a closed day, and may be back soon, so even its drain waits. */
-    private boolean mayFinish(int counterShard, Placement placement) {
-        return complete(counterShard, placement.arriving())
-                || (hasArrived(counterShard, placement)
-                        && placement.leaving().stream()
-                                .allMatch(node -> nodeReports.up(node)
-                                        ? nodeReports
-                                                .counter(node, counterShard)
-                                                .isPresent()
-                                        : state.isGivenUp(node)));
+    private boolean mayHoldMore(int counterShard, String node) {
+        return nodeReports.up(node) ? nodeReports.counter(node, counterShard).isEmpty() : !state.isGivenUp(node);
+    }
+
+    /** Releases count on arriving copies too, so one is dropped only beside a whole copy, and else leaves as a member does. */
+    private Placement callOff(int counterShard, Placement placement, List<String> stuck) {
+        List<String> members = new ArrayList<>(placement.members());
+        if (members.stream().noneMatch(node -> complete(counterShard, List.of(node)))) {
+            members.addAll(stuck);
+        }
+        List<String> target = Stream.concat(
+                        placement.target().stream().filter(node -> !stuck.contains(node)),
+                        placement.leaving().stream().sorted(Comparator.comparing(node -> !nodeReports.up(node))))
+                .limit(placement.target().size())
+                .toList();
+        Placement calledOff = new Placement(members, target);
+        return calledOff.moving() ? calledOff : Placement.on(members);
     }
 
     /** A move that waits only for a lost day must not hold up the repairs that the open day needs. */
-    private Placement asIfFinished(int counterShard, Placement placement) {
-        return hasArrived(counterShard, placement) ? Placement.on(placement.target()) : placement;
-    }
-
-    private boolean hasArrived(int counterShard, Placement placement) {
-        return placement.arriving().stream()
-                .allMatch(node -> nodeReports.caughtUp(state.topology(), counterShard, node));
+    private static Placement asIfFinished(Placement placement) {
+        return placement.arriving().isEmpty() ? Placement.on(placement.target()) : placement;
     }
 
     private boolean complete(int counterShard, List<String> nodes) {

@@ -104,13 +104,18 @@ final class Mover {
 
     /** Whether a move is waiting for a node that will not finish it. */
     boolean stuck(Placement placement, Cargo cargo) {
+        return !stuckArrivals(placement, cargo).isEmpty();
+    }
+
+    List<String> stuckArrivals(Placement placement, Cargo cargo) {
         return placement.arriving().stream()
-                .anyMatch(node -> unwanted.test(node)
+                .filter(node -> unwanted.test(node)
                         || nodeReports
                                 .report(node)
                                 .filter(report -> report.diskNearlyFull()
                                         || (cargo.needsRoom() && report.memory().critical()))
-                                .isPresent());
+                                .isPresent())
+                .toList();
     }
 
     /** Whether only a lack of room keeps an unwanted member from being replaced. */

@@ -285,7 +285,7 @@ class PlannerTest {
         cluster.settle();
         assertThat(shards).map(cluster.state.topology().counters()::get).allSatisfy(placement -> {
             assertThat(placement.target()).hasSize(3).doesNotContainAnyElementsOf(lost);
-            assertThat(placement.members()).containsExactlyInAnyOrderElementsOf(lost);
+            assertThat(placement.leaving()).containsExactlyInAnyOrderElementsOf(lost);
         });
         assertThat(new Diagnosis(cluster.state, cluster.nodeReports).problems().getFirst())
                 .contains("admin restore", "admin give-up");
@@ -296,7 +296,7 @@ class PlannerTest {
         cluster.settle();
         assertThat(shards)
                 .map(cluster.state.topology().counters()::get)
-                .allSatisfy(placement -> assertThat(placement.members()).containsExactlyInAnyOrderElementsOf(lost));
+                .allSatisfy(placement -> assertThat(placement.leaving()).containsExactlyInAnyOrderElementsOf(lost));
 
         lost.forEach(node -> cluster.order(new AdminRequest.GiveUp(node)));
         cluster.settle();

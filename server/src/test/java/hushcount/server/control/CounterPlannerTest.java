@@ -1,0 +1,83 @@
+package hushcount.server.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.view.Placement;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A shard has lost its three nodes and a day with them, so its move waits while three others count the days since. */
+class CounterPlannerTest {
+    private final PaperCluster cluster = new PaperCluster(12, 0);
+    private List<String> lost;
+    private List<String> heirs;
+
+    @BeforeEach
+    void loseADay() {
+        cluster.settle();
+        lost = placement().members();
+        cluster.lacking.add(0);
+        cluster.down.addAll(lost);
+        cluster.waitUntilGone();
+        cluster.settle();
+        heirs = placement().target();
+        assertThat(heirs).hasSize(3).doesNotContainAnyElementsOf(lost);
+    }
+
+    @Test
+    void aNodeThatStaysAwayCostsTheOthersNoCopyAndKeepsItsOwn() {
+        cluster.down.add(heirs.getLast());
+        cluster.waitUntilGone();
+        while (cluster.plan()) {
+            assertThat(placement().holders()).containsAll(heirs).containsAll(lost);
+        }
+        assertThat(placement().target()).hasSize(3).doesNotContainAnyElementsOf(cluster.down);
+    }
+
+    @Test
+    void aDrainedNodeKeepsItsCopyUntilItsSuccessorHasArrived() {
+        cluster.order(new AdminRequest.Drain(heirs.getLast()));
+        String successor = planUntilOneArrives();
+        assertThat(placement().holders()).containsAll(heirs);
+
+        cluster.settle();
+        assertThat(placement().target()).containsExactlyInAnyOrder(heirs.get(0), heirs.get(1), successor);
+        assertThat(placement().leaving()).containsExactlyInAnyOrderElementsOf(lost);
+    }
+
+    @Test
+    void aSuccessorThatFallsSilentIsReplacedAndNobodyIsDropped() {
+        cluster.order(new AdminRequest.Drain(heirs.getLast()));
+        String successor = planUntilOneArrives();
+        cluster.down.add(successor);
+        cluster.waitUntilGone();
+        cluster.plan();
+        assertThat(placement().holders()).containsAll(heirs).containsAll(lost).contains(successor);
+
+        cluster.settle();
+        assertThat(placement().target()).hasSize(3).doesNotContain(successor, heirs.getLast());
+    }
+
+    @Test
+    void theSilentNodesAreLetGoOnceTheDayIsRestored() {
+        cluster.lacking.clear();
+        cluster.settle();
+        assertThat(placement().holders()).hasSize(3).doesNotContainAnyElementsOf(lost);
+    }
+
+    private String planUntilOneArrives() {
+        while (placement().target().contains(heirs.getLast())) {
+            assertThat(cluster.plan()).isTrue();
+        }
+        return placement().target().stream()
+                .filter(node -> !heirs.contains(node))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Placement placement() {
+        return cluster.state.topology().counters().getFirst();
+    }
+}
