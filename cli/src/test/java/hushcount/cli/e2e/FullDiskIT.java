@@ -46,14 +46,7 @@ class FullDiskIT {
         try (Drill drill = new Drill(work, 3, Drill.EXACT, START)) {
             drill.running().forEach(LocalNode::kill);
             for (LocalNode node : drill.cluster.nodes()) {
-                Path root = node.directory().root();
-                assertThat(shell(
-                                "mv \"$0\" \"$0.old\" && mkdir \"$0\" && mount -t tmpfs -o size=256m tmpfs \"$0\"",
-                                root))
-                        .isZero();
-                mounts.add(root);
-                assertThat(shell("cp -a \"$0.old/.\" \"$0\" && rm -r \"$0.old\"", root))
-                        .isZero();
+                moveOnto("-t tmpfs -o size=256m tmpfs", node);
                 node.start();
             }
             drill.awaitWithheld("are copies");
@@ -69,6 +62,28 @@ class FullDiskIT {
             drill.awaitSettled();
             drill.assertUnchanged();
         }
+    }
+
+    @Test
+    void aFileSystemThatCannotShowACopyIsRefused() throws Exception {
+        Prerequisite.require(
+                shell("mount -t ramfs ramfs \"$0\" && umount \"$0\"", work) == 0, "the right to mount a ramfs");
+        try (Drill drill = new Drill(work, 1, Drill.EXACT, START)) {
+            LocalNode node = drill.node("n1");
+            node.kill();
+            moveOnto("-t ramfs ramfs", node);
+            node.start();
+            drill.await("the node to refuse", () -> !node.isAlive());
+            assertThat(node.logTail()).contains("keeps no birth times");
+        }
+    }
+
+    private void moveOnto(String fileSystem, LocalNode node) throws Exception {
+        Path root = node.directory().root();
+        assertThat(shell("mv \"$0\" \"$0.old\" && mkdir \"$0\" && mount " + fileSystem + " \"$0\"", root))
+                .isZero();
+        mounts.add(root);
+        assertThat(shell("cp -a \"$0.old/.\" \"$0\" && rm -r \"$0.old\"", root)).isZero();
     }
 
     private static void oneIsNearlyFull(Drill drill) throws IOException {

@@ -226,7 +226,7 @@ record Administration(
     }
 
     private Decision declareMoved() {
-        Progress moved = state.progress().without(Progress.Hold.COPIED);
+        Progress moved = state.progress().without(Progress.Hold.COPIED).without(Progress.Hold.UNVOUCHED);
         return new Decision(
                 state.progress().copied() ? state.with(moved) : state,
                 "declare-moved",

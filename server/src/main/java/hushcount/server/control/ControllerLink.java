@@ -14,6 +14,7 @@ import hushcount.server.identity.NodeDirectory;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.ClusterView;
+import hushcount.server.view.Placement;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
 import java.io.IOException;
@@ -31,13 +32,16 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     private static final Duration FOR_STATUS = Duration.ofSeconds(6);
 
     private final Environment env;
+    private final String self;
     private final RosterKeeper rosters;
     private final LeaderCaller leader;
     private final HeadCaller heads;
     private final ViewFollower views;
     private final CellHead head;
     private final Witness witness;
+    private final WitnessQuorum witnesses;
     private final Worker keeper;
+    private final Worker adopter;
     private final ExecutorService witnessWriter;
 
     private volatile @Nullable Reporter reporter;
@@ -45,6 +49,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     public ControllerLink(Environment env, Peers peers, RosterKeeper rosters, NodeDirectory directory)
             throws IOException {
         this.env = env;
+        self = peers.self();
         this.rosters = rosters;
         leader = new LeaderCaller(env, peers, rosters);
         heads = new HeadCaller(env, peers, rosters);
@@ -52,7 +57,10 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         views = new ViewFollower(env, peers, rosters, heads, leader, this::reportSoon);
         head = new CellHead(env, peers, rosters, heads, leader, views);
         keeper = new Worker(env, "roster", this::keepFiles);
-        witness = new Witness(directory);
+        witness = new Witness(self, directory);
+        witnesses = new WitnessQuorum(peers);
+        adopter = new Worker(env, "witness-adopter", this::adoptWitness);
+        views.onChange(adopter::wake);
         witnessWriter = env.pool("witness", Urgency.RELEASE, 1);
         peers.register(
                 PeerMethod.WITNESS,
@@ -68,6 +76,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         reporting.start();
         views.start();
         keeper.start();
+        adopter.start();
     }
 
     @Override
@@ -139,6 +148,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         views.close();
         head.close();
         keeper.close();
+        adopter.close();
         witnessWriter.shutdown();
     }
 
@@ -152,10 +162,18 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         rosters.save();
         View seen = views.current();
         if (seen != null) {
-            // Unless a view says otherwise, most witnesses have vouched for it, so a copy can go on from it.
-            witness.record(new Witness.Request(
-                    seen.progress().accountedMinute(), !seen.progress().copied()));
+            witness.record(
+                    new Witness.Request(seen.progress().accountedMinute(), Witness.Adopt.NONE, Generations.NONE));
         }
         return rosters.heartbeat().dividedBy(rosters.confirmed() ? 2 : 5);
+    }
+
+    /** No view makes a witness vouch, since a leader that was paused hands out old ones. */
+    private Duration adoptWitness() throws InterruptedException {
+        Placement controller = rosters.current().controller();
+        if (!witness.vouches() && rosters.confirmed() && controller.heldBy(self)) {
+            witnesses.adoptOwn(witness, controller.members());
+        }
+        return rosters.heartbeat();
     }
 }

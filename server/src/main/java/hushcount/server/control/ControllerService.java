@@ -70,7 +70,9 @@ public final class ControllerService implements AutoCloseable {
     private final Worker worker;
     private volatile @Nullable Replica replica;
     private @Nullable ControllerLeader leadership;
-    private long tenureTerm;
+    /** The last term in which this node led, and had asked the witnesses. */
+    private volatile long tenureTerm;
+
     private long followedRoster;
     private long warnAtNanos;
 
@@ -151,13 +153,13 @@ public final class ControllerService implements AutoCloseable {
 
     private CompletableFuture<byte[]> watch(byte[] request) {
         long known = Json.read(request, Long.class);
-        return asLeader(_ ->
+        return asCheckedLeader(_ ->
                 env.within(rosters.heartbeat(), board.reach(known + 1), null).thenApply(_ -> board.patchFrom(known)));
     }
 
     private CompletableFuture<byte[]> freshView(byte[] request) {
         long known = Json.read(request, Long.class);
-        return asLeader(leader -> env.within(
+        return asCheckedLeader(leader -> env.within(
                         FOR_FRESH_VIEW, leader.readBarrier().thenCompose(_ -> {
                             ControllerState state = machine.state();
                             // A node that is ahead must wait until its heartbeat has halted the cluster.
@@ -232,6 +234,13 @@ public final class ControllerService implements AutoCloseable {
             worker.wake();
             return question.answer();
         });
+    }
+
+    /** Until then the board has the views of an earlier term, beyond which others may have published. */
+    private CompletableFuture<byte[]> asCheckedLeader(Function<Replica, CompletableFuture<byte[]>> action) {
+        return asLeader(leader -> leader.status().term() == tenureTerm
+                ? action.apply(leader)
+                : CompletableFuture.failedFuture(notLeading()));
     }
 
     private CompletableFuture<byte[]> asLeader(Function<Replica, CompletableFuture<byte[]>> action) {

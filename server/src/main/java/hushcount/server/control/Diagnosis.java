@@ -33,9 +33,10 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         int minute = progress.nextMinute();
         if (progress.copied() && !progress.rolledBack()) {
             return withheld(
-                    "The controller's folders are copies, so they may have been rolled back. If the originals ran on, going on would reuse their noise on other counts.",
+                    "Too many of the controller's folders are copies, new or silent to show that it was not rolled back. If the originals ran on, going on would reuse their noise on other counts.",
                     List.of(),
-                    "Run " + ABANDON + ". " + resumption()
+                    "Bring back any silent node of the controller whose folder is the original. Failing that, run "
+                            + ABANDON + ". " + resumption()
                             + " Only if you moved the folders of stopped nodes, and the originals have not run since and never will, run `hushcount admin declare-moved` instead.");
         }
         if (progress.halted() && !progress.rolledBack()) {
@@ -234,6 +235,9 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
             return Stream.of(node + " is not answering");
         }
         List<String> problems = new ArrayList<>();
+        if (state.progress().copied() && nodeReports.isDoubted(node)) {
+            problems.add(node + ": its folder is a copy, is new, or was moved away from, so it cannot vouch");
+        }
         if (heard.get().diskNearlyFull()) {
             problems.add(node + " has a nearly full disk");
         }

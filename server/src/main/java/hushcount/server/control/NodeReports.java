@@ -31,6 +31,7 @@ final class NodeReports {
     /** For each node that has a ledger copy out of service, since when it has had one. */
     private final Map<String, Long> troubledSince = new HashMap<>();
 
+    private List<String> doubted = List.of();
     private long nowMillis;
     private long silentAfterMillis;
 
@@ -77,6 +78,15 @@ final class NodeReports {
     void forgetCounters() {
         heard.replaceAll(
                 (_, last) -> new Heard(last.report().withoutCounters(), last.atMillis(), last.ledgers(), Map.of()));
+    }
+
+    /** Notes the nodes whose witnesses cannot vouch, when that leaves too few. */
+    void doubt(List<String> nodes) {
+        doubted = nodes;
+    }
+
+    boolean isDoubted(String node) {
+        return doubted.contains(node);
     }
 
     /** The node's report, if it is recent. */

@@ -45,6 +45,7 @@ final class PlanningRounds {
 
     /** @param releaseAwaitedMillis empty unless a release is due */
     void runIfDue(OptionalLong releaseAwaitedMillis) throws ExecutionException, InterruptedException, TimeoutException {
+        log.reviewHold();
         long awaitedMillis = releaseAwaitedMillis.orElse(Long.MAX_VALUE);
         boolean releasing = awaitedMillis < RELEASE_FIRST_MILLIS;
         listChildren(releasing ? awaitedMillis : Long.MAX_VALUE);
@@ -73,11 +74,11 @@ final class PlanningRounds {
 
     private void plan() throws ExecutionException, InterruptedException, TimeoutException {
         ReplicaStatus group = replica.status();
+        List<String> voters = group.membersSettled() && log.mayChangeMembers() ? group.members() : List.of();
         long start = steadyMillis();
         unplannedReport = false;
         plannedVersion = log.state().version();
-        Optional<ControllerState> next =
-                Planner.next(log.state(), nodeReports, group.membersSettled() ? group.members() : List.of());
+        Optional<ControllerState> next = Planner.next(log.state(), nodeReports, voters);
         long end = steadyMillis();
         long gap = NodeReports.heartbeat(roster().nodes().size()).toMillis() / PLANS_PER_HEARTBEAT;
         planAtMillis = end + Math.max(gap, PLANNING_TIME_DIVISOR * (end - start));

@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hushcount.formats.Json;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.store.AtomicFile;
@@ -15,75 +17,133 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The newest published minute, kept outside the data directory. Rolling back every disk looks like a power cut from
- * inside; this file is how the cluster can tell. Each write makes a new file that records its own {@link FileIdentity},
- * so a copy that is put back cannot vouch that nothing later was published.
+ * inside; this file is how the cluster can tell.
+ *
+ * <p>Every witness records, but only one that has forgotten nothing <i>vouches</i>.
+ *
+ * <ul>
+ *   <li>It begins to when it is adopted: at the cluster's birth, by a {@link WitnessQuorum}, or on the operator's word.
+ *   <li>It ceases to when its file is not the one that it wrote, which the {@link FileIdentity} shows; when the data beside
+ *       it ran with another witness; and when it hears that another folder of this node was adopted since.
+ * </ul>
  */
 final class Witness {
     private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
-    private static final FileFormat FORMAT = new FileFormat("HCWT", 2);
+    private static final FileFormat FORMAT = new FileFormat("HCWT", 3);
     private static final FileFormat WITHOUT_IDENTITY = new FileFormat("HCWT", 1);
 
-    /** @param adopt whether a copy is to count as the original from now on */
-    record Request(int minute, boolean adopt) {}
+    /** Which witnesses that do not vouch are to do so from now on. */
+    enum Adopt {
+        NONE,
+        /** Those of folders that have seen nothing, since the cluster is being created. */
+        UNUSED,
+        ALL
+    }
 
-    /** @param vouches false for a copy, whose original may have seen later minutes */
-    record Answer(int minute, boolean vouches) {}
+    record Request(int minute, Adopt adopt, Generations generations) {}
 
-    private record Content(int minute, FileIdentity identity) {}
+    /** @param vouches that no later minute was ever recorded for this node */
+    record Answer(int minute, boolean vouches, Generations generations) {}
 
-    private final Path file;
-    private volatile int minute;
-    private boolean vouches;
-
-    Witness(NodeDirectory directory) throws IOException {
-        file = directory.witness();
-        // Data with this mark has had a witness with an identity, so a missing or older one is no first start.
-        Path mark = directory.data().resolve("witnessed");
-        boolean identified = Files.exists(file) && load();
-        if (!Files.exists(mark)) {
-            if (!identified) {
-                write(minute);
-            }
-            Directories.create(directory.data());
-            Directories.syncParentOf(Files.createFile(mark));
+    /**
+     * @param identity null unless it vouches
+     * @param lineage names the adoption, here and in the data's mark; empty before format 3
+     */
+    private record Content(int minute, @Nullable FileIdentity identity, String lineage, Generations generations) {
+        Content {
+            lineage = Objects.requireNonNullElse(lineage, "");
+            generations = Objects.requireNonNullElse(generations, Generations.NONE);
         }
-        if (!vouches) {
-            LOG.warn("{} is a copy or is missing, so only other nodes can show that this folder is not old", file);
+    }
+
+    private final String self;
+    private final Path file;
+    private final Path mark;
+    private volatile Answer state = new Answer(0, false, Generations.NONE);
+    private String lineage = "";
+
+    Witness(String self, NodeDirectory directory) throws IOException {
+        this.self = self;
+        file = directory.witness();
+        mark = directory.data().resolve("witnessed");
+        if (Files.exists(file)) {
+            load();
+        }
+        if (Files.exists(mark) && !vouches()) {
+            LOG.warn(
+                    "{} is a copy, is missing or has not followed this data, so only other nodes can show that this folder is not old",
+                    file);
         }
     }
 
     int minute() {
-        return minute;
+        return state.minute();
     }
 
-    /** Makes the minute durable unless a later one is, or this is a copy that is not adopted. */
+    boolean vouches() {
+        return state.vouches();
+    }
+
+    /** Makes the minute durable unless a later one is. */
     synchronized Answer record(Request request) {
-        if (vouches ? request.minute() > minute : request.adopt()) {
-            try {
-                write(Math.max(minute, request.minute()));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+        int minute = Math.max(minute(), request.minute());
+        Generations known = state.generations().merge(request.generations());
+        boolean vouches = vouches() && known.of(self) == state.generations().of(self);
+        boolean adopted = switch (request.adopt()) {
+            case NONE -> false;
+            case UNUSED -> minute() == 0 && !Files.exists(mark);
+            case ALL -> true;
+        };
+        if (adopted && !vouches) {
+            adopt(minute, known.next(self));
+        } else {
+            save(new Answer(minute, vouches, known), false);
         }
-        return new Answer(minute, vouches);
+        return state;
     }
 
-    /** Returns whether the file records an identity. */
-    private boolean load() throws IOException {
+    /** Vouches from now on, in this node's newest generation. */
+    synchronized void adopt(int minute, Generations generations) {
+        save(new Answer(Math.max(minute(), minute), true, state.generations().merge(generations)), true);
+    }
+
+    private void save(Answer next, boolean newLineage) {
         try {
-            if (ChecksummedInput.formatOf(file, FORMAT).equals(WITHOUT_IDENTITY)) {
-                minute = Json.read(AtomicFile.read(file, WITHOUT_IDENTITY), Integer.class);
-                return false;
+            if (newLineage || !next.equals(state)) {
+                write(next, newLineage);
             }
-            Content content = Json.read(AtomicFile.read(file, FORMAT), Content.class);
-            minute = content.minute();
-            vouches = content.identity().equals(FileIdentity.of(file));
-            return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void load() throws IOException {
+        try {
+            FileFormat format = ChecksummedInput.formatOf(file, FORMAT);
+            byte[] bytes = AtomicFile.read(file, format);
+            if (format.equals(WITHOUT_IDENTITY)) {
+                // Data with a mark has had a witness with an identity, so this one is older.
+                int minute = Json.read(bytes, Integer.class);
+                write(new Answer(minute, minute > 0 && !Files.exists(mark), Generations.NONE), false);
+                return;
+            }
+            Content content = Json.read(bytes, Content.class);
+            lineage = content.lineage();
+            // Earlier releases gave every new witness an identity, whether or not it followed anything.
+            boolean original =
+                    FileIdentity.of(file).equals(content.identity()) && (content.minute() > 0 || !lineage.isEmpty());
+            if (original && !Files.exists(mark)) {
+                mark();
+            }
+            state = new Answer(content.minute(), original && isMarked(), content.generations());
         } catch (DamagedFileException e) {
             throw new IOException(
                     file + " is damaged. Copy the file of the same name from another node of this cluster, or delete it"
@@ -92,18 +152,22 @@ final class Witness {
         }
     }
 
-    private void write(int newest) throws IOException {
-        Path next = file.resolveSibling(file.getFileName() + ".next");
-        try (var output = new ChecksummedOutput(next, FORMAT)) {
+    private void write(Answer next, boolean newLineage) throws IOException {
+        Path successor = file.resolveSibling(file.getFileName() + ".next");
+        try (var output = new ChecksummedOutput(successor, FORMAT)) {
             FileIdentity identity = FileIdentity.of(output.draft());
-            output.write(Json.write(new Content(newest, identity)));
-            output.commitUnsynced();
-            identity.preserveOn(next);
+            if (newLineage) {
+                lineage = identity.inode() + "@" + identity.birth();
+            }
+            output.write(Json.write(
+                    new Content(next.minute(), next.vouches() ? identity : null, lineage, next.generations())));
+            output.commit();
         }
-        Directories.sync(next);
-        replaceWith(next);
-        minute = newest;
-        vouches = true;
+        replaceWith(successor);
+        if (newLineage || (next.vouches() && !Files.exists(mark))) {
+            mark();
+        }
+        state = next;
     }
 
     private void replaceWith(Path next) throws IOException {
@@ -116,5 +180,16 @@ final class Witness {
             Directories.move(next, file);
             old.truncate(0).force(true);
         }
+    }
+
+    private boolean isMarked() throws IOException {
+        return Arrays.equals(Files.readAllBytes(mark), lineage.getBytes(UTF_8));
+    }
+
+    private void mark() throws IOException {
+        Path draft = mark.resolveSibling(mark.getFileName() + ".next");
+        Directories.create(Objects.requireNonNull(mark.getParent()));
+        Directories.sync(Files.writeString(draft, lineage));
+        Directories.move(draft, mark);
     }
 }

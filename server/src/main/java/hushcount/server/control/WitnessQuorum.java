@@ -1,57 +1,123 @@
 package hushcount.server.control;
 
 import hushcount.formats.Json;
+import hushcount.server.control.Witness.Adopt;
 import hushcount.server.control.Witness.Answer;
+import hushcount.server.control.Witness.Request;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
-import hushcount.server.view.Placement;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Has the controller's nodes write a minute to their {@link Witness} files, and gives their answer as one. */
+/**
+ * Has the controller's nodes write a minute to their {@link Witness} files, and gives their answer as one. A majority records
+ * each release, so witnesses that vouch and meet every majority know the newest.
+ */
 final class WitnessQuorum {
-    private WitnessQuorum() {}
+    static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     /**
-     * The newest minute that was seen, and whether a majority vouches that there is no later one. While the members change,
-     * that takes a majority of the old and of the new. Fails as long as a silent node could still make one.
+     * The answer of a majority at least.
+     *
+     * @param minute the newest that any of them has seen
+     * @param vouched whether there can be no later one
+     * @param doubted those that answered and cannot vouch
      */
-    static CompletableFuture<Answer> ask(Peers peers, Placement controller, Witness.Request request, Duration timeout) {
-        Map<String, CompletableFuture<Answer>> calls = new ConcurrentHashMap<>();
-        Function<String, CompletableFuture<Answer>> answers = node -> calls.computeIfAbsent(
-                node,
-                _ -> peers.call(Peers.Lane.CONTROL, node, PeerMethod.WITNESS, Json.write(request), timeout)
-                        .thenApply(answer -> Json.read(answer, Answer.class)));
-        return majority(controller.members(), answers)
-                .thenCombine(
-                        majority(controller.target(), answers),
-                        (old, next) ->
-                                new Answer(Math.max(old.minute(), next.minute()), old.vouches() && next.vouches()));
+    record Verdict(int minute, boolean vouched, List<String> doubted) {}
+
+    private final Peers peers;
+    private Generations generations = Generations.NONE;
+
+    WitnessQuorum(Peers peers) {
+        this.peers = peers;
     }
 
-    private static CompletableFuture<Answer> majority(
-            List<String> nodes, Function<String, CompletableFuture<Answer>> answers) {
-        int majority = nodes.size() / 2 + 1;
-        return alike(nodes, answers, majority, true)
-                .exceptionallyCompose(_ -> alike(nodes, answers, nodes.size() - majority + 1, false));
+    /** Fails unless a majority has recorded the minute. */
+    synchronized CompletableFuture<Verdict> ask(List<String> nodes, int minute, Adopt adopt) {
+        return ask(nodes, new Request(minute, adopt, generations));
     }
 
-    private static CompletableFuture<Answer> alike(
-            List<String> nodes, Function<String, CompletableFuture<Answer>> answers, int needed, boolean vouching) {
-        return Quorum.of(
-                        nodes,
-                        needed,
-                        node -> answers.apply(node)
-                                .thenCompose(answer -> answer.vouches() == vouching
-                                        ? CompletableFuture.completedFuture(answer.minute())
-                                        : CompletableFuture.failedFuture(
-                                                new IOException("too few witnesses answer, apart from copies"))))
-                .thenApply(minutes -> new Answer(Collections.max(minutes), vouching));
+    /**
+     * Lets this node's witness vouch if the members can say what it may have forgotten. They first record that it has a new
+     * generation, so that no earlier folder of this node can vouch beside them again.
+     */
+    void adoptOwn(Witness own, List<String> members) throws InterruptedException {
+        CompletableFuture<Verdict> look = ask(members, 0, Adopt.NONE);
+        // One that the leader has adopted meanwhile may be needed, and a new generation would retire it.
+        if (!isVouched(look) || own.vouches()) {
+            return;
+        }
+        Generations next = nextGeneration();
+        CompletableFuture<Verdict> announced = ask(members, new Request(0, Adopt.NONE, next));
+        if (isVouched(announced)) {
+            own.adopt(announced.join().minute(), next);
+        }
+    }
+
+    private static boolean isVouched(CompletableFuture<Verdict> verdict) throws InterruptedException {
+        return LeaderCaller.succeeds(verdict) && verdict.join().vouched();
+    }
+
+    private synchronized Generations nextGeneration() {
+        generations = generations.next(peers.self());
+        return generations;
+    }
+
+    private CompletableFuture<Verdict> ask(List<String> nodes, Request request) {
+        Round round = new Round(nodes);
+        for (String node : nodes) {
+            var _ = peers.call(Peers.Lane.CONTROL, node, PeerMethod.WITNESS, Json.write(request), TIMEOUT)
+                    .thenApply(answer -> Json.read(answer, Answer.class))
+                    .whenComplete((answer, _) -> hear(round, node, answer));
+        }
+        return round.verdict;
+    }
+
+    private synchronized void hear(Round round, String node, @Nullable Answer answer) {
+        if (answer == null) {
+            round.silent.add(node);
+        } else {
+            round.answers.put(node, answer);
+            generations = generations.merge(answer.generations());
+        }
+        round.decide(generations);
+    }
+
+    private static final class Round {
+        final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+        final Map<String, Answer> answers = new HashMap<>();
+        final List<String> silent = new ArrayList<>();
+        private final List<String> nodes;
+
+        Round(List<String> nodes) {
+            this.nodes = nodes;
+        }
+
+        void decide(Generations newest) {
+            int majority = nodes.size() / 2 + 1;
+            if (nodes.size() - silent.size() < majority) {
+                verdict.completeExceptionally(new IOException("the witnesses of " + silent + " do not answer"));
+                return;
+            }
+            List<String> doubted =
+                    nodes.stream().filter(node -> isDoubted(node, newest)).toList();
+            boolean vouched = answers.size() - doubted.size() > nodes.size() - majority;
+            boolean settled = doubted.size() >= majority || answers.size() + silent.size() == nodes.size();
+            if (answers.size() >= majority && (vouched || settled)) {
+                verdict.complete(new Verdict(
+                        answers.values().stream().mapToInt(Answer::minute).max().orElseThrow(), vouched, doubted));
+            }
+        }
+
+        private boolean isDoubted(String node, Generations newest) {
+            Answer answer = answers.get(node);
+            return answer != null && (!answer.vouches() || answer.generations().of(node) < newest.of(node));
+        }
     }
 }

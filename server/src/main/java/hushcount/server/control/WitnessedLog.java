@@ -4,9 +4,13 @@ import hushcount.env.Environment;
 import hushcount.server.admin.Status;
 import hushcount.server.control.ControllerLeader.Office;
 import hushcount.server.control.ControllerState.AuditEntry;
+import hushcount.server.control.Witness.Adopt;
+import hushcount.server.control.WitnessQuorum.Verdict;
+import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,16 +22,21 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The controller's state during one leader's term. Each change is logged, witnessed and only then posted, and there is no
- * state to decide on until a majority of witnesses have shown that the log was not rolled back or copied.
+ * state to decide on until the witnesses have been asked whether the log was rolled back or copied. While too few vouch, the
+ * cluster is held.
  */
 final class WitnessedLog {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerLeader.class);
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
 
     private final Environment env;
     private final Office office;
     private final NodeReports nodeReports;
+    private final WitnessQuorum witnesses;
     private ControllerState state;
+    private @Nullable CompletableFuture<Verdict> secondLook;
+    private long lookAtNanos;
     private int witnessedMinute = -1;
 
     /** Creates the cluster if the log is empty, and adopts the roster if an operator has made a newer one. */
@@ -36,11 +45,14 @@ final class WitnessedLog {
         this.env = env;
         this.office = office;
         this.nodeReports = nodeReports;
+        witnesses = new WitnessQuorum(office.peers());
+        lookAtNanos = env.nanoTime();
         confirmLead();
         if (office.machine().state() == null) {
             long now = office.clock()
                     .agreedMillis(roster.controller().members())
                     .orElseThrow(() -> new TimeoutException("waiting for the other nodes' clocks"));
+            ask(roster.controller().members(), 0, Adopt.UNUSED);
             await(office.replica()
                     .propose(ControllerMachine.encode(
                             Change.between(null, Calendar.create(office.genesis(), now), null))));
@@ -60,13 +72,50 @@ final class WitnessedLog {
         await(office.replica().readBarrier());
     }
 
-    /** Returns whether there was a change. */
+    /** Returns whether the change was made. */
     boolean commit(Optional<ControllerState> next) throws ExecutionException, InterruptedException, TimeoutException {
-        if (next.isPresent()) {
+        if (next.isEmpty()) {
+            return false;
+        }
+        long decidedOn = state.version();
+        // A paused leader can keep its term while the other folders are put back, and a logged release will be shown.
+        if (!Objects.equals(next.get().progress().published(), state.progress().published())) {
+            heed(witness(0, Adopt.NONE));
+        }
+        boolean stands = state.version() == decidedOn;
+        if (stands) {
             append(next.get(), null);
+        }
+        reveal();
+        return stands;
+    }
+
+    /** Ends a hold once a witness that was silent makes enough that vouch. Silence does not block this. */
+    void reviewHold() throws ExecutionException, InterruptedException, TimeoutException {
+        CompletableFuture<Verdict> look = secondLook;
+        if (!isUnvouched()) {
+            secondLook = null;
+        } else if (look == null) {
+            if (env.nanoTime() - lookAtNanos >= 0) {
+                secondLook = witnesses.ask(controller().members(), 0, Adopt.NONE);
+            }
+        } else if (look.isDone()) {
+            secondLook = null;
+            lookAtNanos = env.nanoTime() + BETWEEN_LOOKS.toNanos();
+            heed(look.get());
             reveal();
         }
-        return next.isPresent();
+    }
+
+    /**
+     * Whether the controller's move may end. The new members must be able to vouch in the old ones' place, and must not end a
+     * hold by knowing less than those.
+     */
+    boolean mayChangeMembers() throws ExecutionException, InterruptedException, TimeoutException {
+        return !isChangingVoters()
+                || (!state.progress().copied()
+                        && ask(controller().target(), witnessedMinute, Adopt.NONE)
+                                .vouched());
     }
 
     /** Commits what an operator has ordered. */
@@ -74,7 +123,7 @@ final class WitnessedLog {
             throws ExecutionException, InterruptedException, TimeoutException {
         // Before the log: a leader that took over in between would find copies, and hold the cluster again.
         if (state.progress().copied() && !next.progress().copied()) {
-            witness(new Witness.Request(next.progress().accountedMinute(), true));
+            witness(next.progress().accountedMinute(), Adopt.ALL);
         }
         append(next, action);
         reveal();
@@ -98,25 +147,54 @@ final class WitnessedLog {
     }
 
     private void reveal() throws ExecutionException, InterruptedException, TimeoutException {
-        while (witnessedMinute < state.progress().accountedMinute()
-                && !state.progress().copied()) {
-            int minute = state.progress().accountedMinute();
-            Witness.Answer seen = witness(new Witness.Request(minute, false));
-            if (!seen.vouches()) {
-                append(state.with(state.progress().with(Progress.Hold.COPIED)), null);
-            }
-            witnessedMinute = minute;
-            Optional<ControllerState> halted = Calendar.noticeRollback(state, seen.minute(), 0);
-            if (halted.isPresent()) {
-                append(halted.get(), null);
-            }
+        while (witnessedMinute < state.progress().accountedMinute()) {
+            witnessedMinute = state.progress().accountedMinute();
+            heed(witness(witnessedMinute, Adopt.NONE));
         }
         office.board().post(state.view());
     }
 
-    private Witness.Answer witness(Witness.Request request)
+    private void heed(Verdict seen) throws ExecutionException, InterruptedException, TimeoutException {
+        nodeReports.doubt(seen.vouched() ? List.of() : seen.doubted());
+        if (!seen.vouched() && !isUnvouched()) {
+            append(state.with(state.progress().with(Progress.Hold.UNVOUCHED)), null);
+        }
+        Optional<ControllerState> halted = Calendar.noticeRollback(state, seen.minute(), 0);
+        if (halted.isPresent()) {
+            append(halted.get(), null);
+        }
+        if (seen.vouched() && isUnvouched() && !state.progress().rolledBack()) {
+            LOG.info("Enough witnesses vouch for the controller's log again");
+            append(state.with(state.progress().without(Progress.Hold.UNVOUCHED)), null);
+        }
+    }
+
+    /** Once the log's voters include the newcomers, most of the members to be must record the minute too. */
+    private Verdict witness(int minute, Adopt adopt) throws ExecutionException, InterruptedException, TimeoutException {
+        Verdict old = ask(controller().members(), minute, adopt);
+        if (!isChangingVoters()) {
+            return old;
+        }
+        Verdict next = ask(controller().target(), minute, adopt);
+        return new Verdict(Math.max(old.minute(), next.minute()), old.vouched(), old.doubted());
+    }
+
+    private Verdict ask(List<String> nodes, int minute, Adopt adopt)
             throws ExecutionException, InterruptedException, TimeoutException {
-        return await(WitnessQuorum.ask(office.peers(), state.topology().roster().controller(), request, STEP_TIMEOUT));
+        return env.await(witnesses.ask(nodes, minute, adopt), WitnessQuorum.TIMEOUT.plus(STEP_TIMEOUT));
+    }
+
+    private boolean isUnvouched() {
+        return state.progress().holds().contains(Progress.Hold.UNVOUCHED);
+    }
+
+    private boolean isChangingVoters() {
+        return controller().moving()
+                && office.replica().status().members().containsAll(controller().arriving());
+    }
+
+    private Placement controller() {
+        return state.topology().roster().controller();
     }
 
     private <T> T await(CompletableFuture<T> future) throws ExecutionException, InterruptedException, TimeoutException {

@@ -8,6 +8,7 @@ import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.raft.RatisHost;
+import hushcount.server.store.FileIdentity;
 import hushcount.server.tls.TlsFiles;
 import hushcount.wire.Program;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -31,6 +32,10 @@ public final class Node implements AutoCloseable {
     /** Listens on {@code bind} if that is given, and else on the host that others reach it at. */
     public static Node start(NodeDirectory directory, @Nullable String bind) throws IOException {
         DataFolder.requireReadable(directory.data());
+        FileIdentity.requireKeptIn(directory.root());
+        if (Files.exists(directory.data())) {
+            FileIdentity.requireKeptIn(directory.data());
+        }
         Node node = new Node();
         try {
             node.wire(directory, Json.read(Files.readAllBytes(directory.config()), NodeConfig.class), bind);

@@ -25,8 +25,17 @@ public record FileIdentity(long inode, Instant birth) {
         return (Integer) Files.getAttribute(file, "unix:nlink") > 1;
     }
 
-    /** To be called after the last write. Where a file system keeps no birth time, Java gives the modification time. */
-    public void preserveOn(Path file) throws IOException {
-        Files.setLastModifiedTime(file, FileTime.from(birth));
+    /** Refuses a file system that keeps no birth times: Java then gives the modification time, which a copy keeps. */
+    public static void requireKeptIn(Path directory) throws IOException {
+        Instant birth = of(directory).birth();
+        if (birth.equals(Files.getLastModifiedTime(directory).toInstant())) {
+            Files.setLastModifiedTime(directory, FileTime.from(birth.plusSeconds(2)));
+        }
+        if (birth.equals(Instant.EPOCH) || !birth.equals(of(directory).birth())) {
+            throw new IOException(directory
+                    + " is on a file system that keeps no birth times, so an old copy of it could not be told from the"
+                    + " original. Move the node's folder to one that does, such as ext4 with inodes of 256 bytes, XFS, Btrfs or"
+                    + " ZFS.");
+        }
     }
 }

@@ -26,6 +26,8 @@ public record Progress(
     public enum Hold {
         /** The controller's folders are copies, and the originals may have used any secret that they hold. */
         COPIED,
+        /** They may be: too few witnesses vouch for them. It ends by itself if one that was silent makes enough. */
+        UNVOUCHED,
         /** A restored backup shows that an open day was begun before, or that its plan has too large a budget. */
         RESTORED
     }
@@ -54,7 +56,7 @@ public record Progress(
     }
 
     public boolean copied() {
-        return holds.contains(Hold.COPIED);
+        return holds.contains(Hold.COPIED) || holds.contains(Hold.UNVOUCHED);
     }
 
     /** Whether {@code published} really is the newest minute that anyone has seen. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
+import hushcount.fixtures.Eventually;
 import hushcount.formats.Json;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.admin.AdminRequest;
@@ -35,6 +36,8 @@ import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader with real witness files: log, witness, then publish, and what it does about copies. */
 class ControllerLeaderTest implements Peers {
@@ -50,6 +53,8 @@ class ControllerLeaderTest implements Peers {
     private final Map<String, Witness> witnesses = new HashMap<>();
     private final Set<String> silent = new HashSet<>();
     private final List<Moment> moments = new ArrayList<>();
+    private String self = "n1";
+    private int silentFromMinute;
     private ViewBoard board = new ViewBoard();
     private ControllerLeader leadership;
 
@@ -58,6 +63,9 @@ class ControllerLeaderTest implements Peers {
 
     @BeforeEach
     void lead() throws Exception {
+        for (String node : NODES) {
+            new Witness(node, folder(node)).record(new Witness.Request(0, Witness.Adopt.UNUSED, Generations.NONE));
+        }
         replica.machine.apply(0, ControllerMachine.encode(Change.between(null, paper.state, null)));
         restart();
         moments.clear();
@@ -81,6 +89,7 @@ class ControllerLeaderTest implements Peers {
     @Test
     void aMinuteThatOnlyAMinorityWitnessedIsNotPostedByThisLeaderOrTheNext() throws Exception {
         silent.addAll(List.of("n2", "n3"));
+        silentFromMinute = FIRST_MINUTE;
         assertThatThrownBy(this::closeMinute).isInstanceOf(ExecutionException.class);
         assertThat(posted().published()).isNull();
         assertThatThrownBy(this::restart).isInstanceOf(ExecutionException.class);
@@ -94,11 +103,76 @@ class ControllerLeaderTest implements Peers {
     @Test
     void oneCopiedFolderOfThreeOnlyWaitsForBothOthers() throws Exception {
         silent.add("n2");
-        assertThatThrownBy(() -> restartFromCopies(List.of("n1"))).isInstanceOf(ExecutionException.class);
+        restartFromCopies(List.of("n1"));
+        closeMinute();
+        assertThat(posted().published()).isNull();
+        assertThat(adopts("n1")).isFalse();
+
         silent.clear();
-        restart();
+        Eventually.await("the release", () -> {
+            closeMinute();
+            return posted().accountedMinute() == FIRST_MINUTE;
+        });
+        assertThat(adopts("n1")).isTrue();
+    }
+
+    @Test
+    void oneCopyBesideADeadNodeIsAHoldThatTheOperatorCanEndWithoutLoss() throws Exception {
+        silent.add("n3");
+        restartFromCopies(List.of("n2"));
+        closeMinute();
+        assertThat(leadership.status().withheld().remedy()).contains("declare-moved");
+        assertThat(leadership.status().problems()).anyMatch(problem -> problem.startsWith("n2: its folder is a copy"));
+
+        order(new AdminRequest.DeclareMoved());
         closeMinute();
         assertThat(posted().accountedMinute()).isEqualTo(FIRST_MINUTE);
+    }
+
+    @Test
+    void anUnusedFolderDoesNotMakeAMajorityWithOneThatMissedARelease() throws Exception {
+        Directories.deleteTree(folder("n3").root());
+        restartFromCopies(List.of("n2"));
+        closeMinute();
+        assertThat(posted().published()).isNull();
+        assertThat(adopts("n2")).isFalse();
+        assertThat(adopts("n3")).isFalse();
+    }
+
+    @Test
+    void aWitnessThatWasAdoptedWhileItAskedKeepsVouching() throws Exception {
+        silent.add("n3");
+        assertThat(adopts("n1")).isTrue();
+    }
+
+    @Test
+    void aLeaderThatKeptItsTermLogsNoReleaseBesideCopies() throws Exception {
+        startFromCopies(List.of("n2", "n3"));
+        closeMinute();
+        assertThat(posted().halted()).isTrue();
+        assertThat(posted().published()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "n1", "n2", "n3"})
+    void foldersThatWereMovedAwayFromOneAtATimeDoNotVouchAgain(String dead) throws Exception {
+        for (String node : NODES) {
+            Path original = Files.move(folder(node).root(), work.resolve("old-" + node));
+            Files.copy(new NodeDirectory(original).witness(), folder(node).witness());
+            restart();
+            assertThat(adopts(node)).isTrue();
+        }
+        restart();
+        assertThat(posted().halted()).isFalse();
+
+        for (String node : NODES) {
+            Directories.deleteTree(folder(node).root());
+            Files.move(work.resolve("old-" + node), work.resolve(node));
+        }
+        silent.add(dead);
+        restart();
+        closeMinute();
+        assertThat(posted().published()).isNull();
     }
 
     @Test
@@ -131,23 +205,39 @@ class ControllerLeaderTest implements Peers {
 
     @Test
     void aDeclaredMoveDoesNotExcuseARollback() throws Exception {
-        witnesses.values().forEach(witness -> witness.record(new Witness.Request(FIRST_MINUTE + 5, false)));
+        witnesses
+                .values()
+                .forEach(witness ->
+                        witness.record(new Witness.Request(FIRST_MINUTE + 5, Witness.Adopt.NONE, Generations.NONE)));
         restartFromCopies(NODES);
         order(new AdminRequest.DeclareMoved());
         assertThat(posted().halted()).isTrue();
     }
 
     private void restartFromCopies(List<String> nodes) throws Exception {
+        startFromCopies(nodes);
+        restart();
+    }
+
+    private void startFromCopies(List<String> nodes) throws Exception {
         for (String node : nodes) {
             Path file = folder(node).witness();
             Files.move(Files.copy(file, work.resolve("copy")), file, StandardCopyOption.REPLACE_EXISTING);
+            witnesses.put(node, new Witness(node, folder(node)));
         }
-        restart();
+    }
+
+    /** What a node whose witness does not vouch keeps trying. */
+    private boolean adopts(String node) throws InterruptedException {
+        self = node;
+        new WitnessQuorum(this).adoptOwn(witnesses.get(node), NODES);
+        self = "n1";
+        return witnesses.get(node).vouches();
     }
 
     private void restart() throws Exception {
         for (String node : NODES) {
-            witnesses.put(node, new Witness(folder(node)));
+            witnesses.put(node, new Witness(node, folder(node)));
         }
         board = new ViewBoard();
         var roster = replica.machine.state().topology().roster();
@@ -196,18 +286,20 @@ class ControllerLeaderTest implements Peers {
 
     @Override
     public String self() {
-        return "n1";
+        return self;
     }
 
     @Override
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
         assertThat(method).isEqualTo(PeerMethod.WITNESS);
         Witness.Request asked = Json.read(request, Witness.Request.class);
-        moments.add(new Moment(
-                asked.minute(),
-                replica.machine.state().progress().accountedMinute(),
-                board.patchFrom(0).length == 0 ? 0 : posted().accountedMinute()));
-        return silent.contains(node)
+        if (asked.minute() > 0) {
+            moments.add(new Moment(
+                    asked.minute(),
+                    replica.machine.state().progress().accountedMinute(),
+                    board.patchFrom(0).length == 0 ? 0 : posted().accountedMinute()));
+        }
+        return silent.contains(node) && asked.minute() >= silentFromMinute
                 ? CompletableFuture.failedFuture(new IOException(node + " is down"))
                 : CompletableFuture.completedFuture(
                         Json.write(witnesses.get(node).record(asked)));
