@@ -19,7 +19,10 @@ const period = choice("over", "windows", [
   { value: "6h", label: "6 hours", since: "6h" },
 ]);
 
-/** @typedef {{key: Key, row: Row, figure: Figure, before: Row | undefined}} Entry */
+/**
+ * A riser has no figure if it was listed only within the period, and look-ups are for listed keys only.
+ * @typedef {{key: Key, row: Row, figure: Figure | undefined, before: Row | undefined}} Entry
+ */
 
 const isRising = () => Boolean(list.current().value);
 
@@ -58,7 +61,7 @@ export async function loadRanking(scene) {
   return rows.map((row, place) => ({
     key: group ? new Map([[group, String(row[group])]]) : keyOf(row, view),
     row,
-    figure: /** @type {Figure} */ (figureOf(row, rising ? "change" : "count")),
+    figure: figureOf(row, rising ? "change" : "count"),
     before: dayBefore?.[place],
   }));
 }
@@ -90,7 +93,7 @@ export function showRanking(scene, entries, charted) {
     "ranking-note",
     missing ? `without ${formatLength(missing)} that have no release` : compared ? "against the day before" : "",
   );
-  const largest = entries[0]?.figure.value ?? 0;
+  const largest = entries.find(({ figure }) => figure)?.figure?.value ?? 0;
   showLinks(
     byId("ranking"),
     entries.map((entry) => ({
@@ -99,7 +102,7 @@ export function showRanking(scene, entries, charted) {
         ? linkTo({ by: "", [FILTER + scene.group]: entry.key.get(scene.group) ?? "" }, new Map())
         : linkTo({}, entry.key),
       current: charted !== undefined && idOfKey(entry.key) === idOfKey(charted),
-      content: [...describe(scene, entry, rising), bar(entry.figure.value / largest)],
+      content: [...describe(scene, entry, rising), bar((entry.figure?.value ?? 0) / largest)],
     })),
   );
   say("no-rows", entries.length > 0 ? "" : explainEmpty(scene));
@@ -114,13 +117,14 @@ export function showRanking(scene, entries, charted) {
 function describe(scene, { key, row, figure, before }, rising) {
   const { group } = scene;
   const [subject, ...others] = labelsOf(key, group ? (row[group] ? "" : `No ${group}`) : detailOf(scene, row, "title"));
-  const clear = standsClear(figure);
+  const clear = !figure || standsClear(figure);
   const comparison = compareDays(row, before);
   const raw = estimateOf(row, rising ? "change" : "count");
   const estimate = raw ? ` · est. ${raw.saturated ? "saturated" : formatNumber(raw.value)}` : "";
+  const amount = figure ? (rising ? formatChange : formatNumber)(figure.value) : "Newly listed";
   return [
     el("span", { className: "subject" }, subject, ...(group ? [] : detailsOf(scene, row, ["artist"]))),
-    el("span", { className: clear ? "amount" : "amount muted" }, (rising ? formatChange : formatNumber)(figure.value)),
+    el("span", { className: clear ? "amount" : "amount muted" }, amount),
     el(
       "span",
       { className: "about" },
@@ -130,7 +134,7 @@ function describe(scene, { key, row, figure, before }, rising) {
       rising && clear && el("span", {}, `${formatNumber(Number(row.count))} in the day`),
       !clear && el("span", { className: "unclear" }, "Cannot be told from zero"),
     ),
-    el("span", { className: "margin" }, formatMargin(figure) + estimate),
+    el("span", { className: "margin" }, figure ? formatMargin(figure) + estimate : ""),
   ];
 }
 

@@ -10,6 +10,7 @@ import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.Period;
 import hushcount.server.read.Release;
+import hushcount.server.read.Room;
 import hushcount.server.read.Selection;
 import hushcount.server.read.Table;
 import hushcount.server.read.Timeline;
@@ -66,17 +67,18 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
         int first = Math.max(release.firstOfDay(), release.view().schedule().firstMinute());
         Period period = Period.ofLength(PERIOD_MINUTES, release);
         return switch (kind) {
-            case LOOK_UP -> new LookUps(api.env(), counters, Catalogue.EMPTY).one(release, period, key);
+            case LOOK_UP -> new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED).one(release, period, key);
             case CATALOGUE ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY).many(release, null, catalogue(fields, Map.of()));
+                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
+                        .many(release, null, catalogue(fields, Map.of()));
             case SUM ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY)
+                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
                         .many(release, period, catalogue(fields, Map.of("group_by", fields.subList(1, fields.size()))));
             case SERIES ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY)
+                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
                         .series(Timeline.stepping(release.view(), Math.max(first, minute - 20), minute, 1), key);
             case PERIODS ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY)
+                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
                         .series(
                                 Timeline.per(
                                         release.view(),
@@ -84,16 +86,18 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
                                         minute,
                                         new Cadence(1, Cadence.Unit.MINUTES)),
                                 key);
-            case DOWNLOAD -> new Listings(api.env(), counters, Catalogue.EMPTY).all(release, all, false);
+            case DOWNLOAD ->
+                new Listings(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED).all(release, all, false);
             case SEARCH ->
-                new Listings(api.env(), counters, Catalogue.EMPTY)
+                new Listings(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
                         .all(
                                 release,
                                 new Selection(
                                         Set.copyOf(fields), keyIndex == 0 ? Map.of("region", region) : Map.of(), "t"),
                                 true);
-            case TOP -> new Listings(api.env(), counters, Catalogue.EMPTY).top(release, all, 3);
-            case RISERS -> new Listings(api.env(), counters, Catalogue.EMPTY).risers(release, period, all, 3);
+            case TOP -> new Listings(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED).top(release, all, 3);
+            case RISERS ->
+                new Listings(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED).risers(release, period, all, 3);
         };
     }
 

@@ -125,7 +125,10 @@ public final class Catalogue {
         // Listed rows come in the order of their keys, so an item's regions follow each other.
         List<Row> rows = lastFound;
         if (rows.isEmpty() || !rows.getFirst().item.equals(item)) {
-            rows = find(0, item).filter(row -> row.item.equals(item)).toList();
+            rows = find(0, item)
+                    .mapToObj(this::rowAt)
+                    .filter(row -> row.item.equals(item))
+                    .toList();
             lastFound = rows;
         }
         return rows;
@@ -140,9 +143,18 @@ public final class Catalogue {
         String column =
                 columns().stream().filter(wanted::containsKey).findFirst().orElseThrow();
         return find(1 + columns().indexOf(column), Objects.requireNonNull(wanted.get(column)))
-                .filter(row -> row.has(wanted))
-                .map(Row::item)
-                .distinct();
+                .filter(offset -> isFirstOfItem(offset, wanted))
+                .mapToObj(offset -> rowAt(offset).item);
+    }
+
+    /** Among the rows with these details. A set of the items seen so far could outgrow the heap. */
+    private boolean isFirstOfItem(int offset, Map<String, String> wanted) {
+        Row row = rowAt(offset);
+        return row.has(wanted)
+                && find(0, row.item)
+                        .takeWhile(earlier -> earlier < offset)
+                        .mapToObj(this::rowAt)
+                        .noneMatch(earlier -> earlier.item.equals(row.item) && earlier.has(wanted));
     }
 
     public Stream<String> items() {
@@ -151,12 +163,12 @@ public final class Catalogue {
                 .distinct();
     }
 
-    /** The rows whose cell in an index's column has this value's hash. */
-    private Stream<Row> find(int index, String value) {
+    /** The offsets of the rows whose cell in an index's column has this value's hash, in rising order. */
+    private IntStream find(int index, String value) {
         int hash = hash(value.getBytes(UTF_8));
         int low = firstAtLeast(index, hash);
         return IntStream.iterate(low, place -> place < rows() && hashAt(index, place) == hash, place -> place + 1)
-                .mapToObj(place -> rowAt((int) entry(index, place)));
+                .map(place -> (int) entry(index, place));
     }
 
     /** Hashes are spread evenly, so the search starts where this one should lie, and touches few pages. */

@@ -68,6 +68,12 @@ final class Admission {
             }
             beyondBudget = !overdrawn;
             overdrawn = true;
+            if (beyondBudget) {
+                // Otherwise one request that grew in steps would hold the whole budget too.
+                usedBytes -= budgetedBytes;
+                budgetedBytes = 0;
+                Admission.this.notifyAll();
+            }
             return beyondBudget;
         }
 

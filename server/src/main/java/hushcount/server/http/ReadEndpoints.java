@@ -21,6 +21,7 @@ import hushcount.server.read.Timeline;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,14 +35,8 @@ final class ReadEndpoints {
     static final long DOWNLOAD_HEAP_BYTES = 12 << 20;
 
     private static final int MOST_BODY_MEBIBYTES = 32;
-    private static final int HEAP_PER_BODY_BYTE = 3;
-    private static final int HEAP_PER_KEY = 420;
-    private static final int HEAP_PER_POINT = 320;
-    /** Smaller reads never queue behind large ones. */
-    private static final int BULK_ROWS = 2000;
-
-    /** What a ranking of groups is taken to hold, since the number of listed keys is not known before. */
-    private static final int GROUPED_KEYS = 100_000;
+    /** It is read in blocks, which are then joined. */
+    private static final int HEAP_PER_BODY_BYTE = 2;
 
     private static final int BULK_TOP_ROWS = 100;
     private static final int USUAL_TOP_ROWS = 10;
@@ -87,26 +82,27 @@ final class ReadEndpoints {
         boolean withMinute = query.flag("with_minute");
         Release release = release(exchange, exchange.segment());
         exchange.reply().requireChunks();
-        exchange.reserve(DOWNLOAD_HEAP_BYTES);
-        exchange.reply().takeTurn();
-        send(exchange, listings().all(release, query.selection(), withMinute), format);
+        makeRoomForPages(exchange);
+        send(exchange, listings(exchange).all(release, query.selection(), withMinute), format);
     }
 
-    private void lookUpOne(Exchange exchange) throws IOException, InterruptedException {
+    private void lookUpOne(Exchange exchange) throws IOException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
         Integer minute = minute(query.option("minute"));
         String since = query.option("since");
         Catalogue catalogue = catalogues.current();
-        Table row;
-        if (asksForSum(query, catalogue)) {
-            Release release = named(exchange, minute == null ? releases.latest() : releases.at(minute));
-            row = many(exchange, release, Query.since(since, release), KeyListBody.ofSum(query.fields()));
-        } else {
-            Function<Release, Table> lookUp = release ->
-                    lookUps(catalogue).one(named(exchange, release), Query.since(since, release), query.fields());
-            row = minute == null ? releases.ofLatest(lookUp) : lookUp.apply(releases.at(minute));
-        }
+        Function<Release, Table> lookUp = release -> asksForSum(query, catalogue, release)
+                ? lookUps(exchange, catalogue)
+                        .many(named(exchange, release), Query.since(since, release), KeyListBody.ofSum(query.fields()))
+                : lookUps(exchange, catalogue)
+                        .one(named(exchange, release), Query.since(since, release), query.fields());
+        // A sum may be too large to read on a guess at the latest release.
+        Table row = minute != null
+                ? lookUp.apply(releases.at(minute))
+                : Collections.disjoint(query.fields().keySet(), catalogue.columns())
+                        ? releases.ofLatest(lookUp)
+                        : lookUp.apply(releases.latest());
         exchange.reply().header(Counted.HEADER, row.counted().word());
         // In JSON the one row stands by itself, which is one line of NDJSON.
         row.writeTo(
@@ -118,18 +114,12 @@ final class ReadEndpoints {
         KeyListBody body = keyList(exchange, List.of("minute", "since"));
         Release release = release(exchange, body.options().get("minute"));
         Period period = Query.since(body.options().get("since"), release);
-        send(exchange, many(exchange, release, period, body), format);
+        send(exchange, lookUps(exchange, catalogues.current()).many(release, period, body), format);
     }
 
-    private Table many(Exchange exchange, Release release, @Nullable Period period, KeyListBody body)
-            throws InterruptedException {
-        Catalogue catalogue = catalogues.current();
-        makeRoom(exchange, body.size(releases.keyFields(), catalogue), 0);
-        return lookUps(catalogue).many(release, period, body);
-    }
-
-    private boolean asksForSum(Query query, Catalogue catalogue) {
-        return !catalogue.chosenBy(query.fields(), releases.keyFields()).isEmpty();
+    /** By the fields of the day that is read: a column's name may be a key field on other days. */
+    private static boolean asksForSum(Query query, Catalogue catalogue, Release release) {
+        return !catalogue.chosenBy(query.fields(), release.fields()).isEmpty();
     }
 
     private void movers(Exchange exchange) throws IOException, InterruptedException {
@@ -142,42 +132,30 @@ final class ReadEndpoints {
         }
         String against = body.options().get("against");
         Period earlier = period.shiftedBack(against == null ? period.length() : Query.against(against, release));
-        Catalogue catalogue = catalogues.current();
-        int keys = body.size(releases.keyFields(), catalogue);
-        makeRoom(exchange, keys, keys);
-        send(exchange, lookUps(catalogue).movers(earlier, period, body), format);
+        send(exchange, lookUps(exchange, catalogues.current()).movers(earlier, period, body), format);
     }
 
-    private void series(Exchange exchange) throws IOException, InterruptedException {
+    private void series(Exchange exchange) throws IOException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
         Timeline timeline = timeline(query);
         Catalogue catalogue = catalogues.current();
-        if (asksForSum(query, catalogue)) {
-            send(exchange, seriesOfMany(exchange, timeline, KeyListBody.ofSum(query.fields())), format);
-            return;
-        }
-        makeRoom(exchange, 1, timeline.values());
-        send(exchange, lookUps(catalogue).series(timeline, query.fields()), format);
+        LookUps lookUps = lookUps(exchange, catalogue);
+        send(
+                exchange,
+                asksForSum(query, catalogue, timeline.first())
+                        ? lookUps.series(timeline, KeyListBody.ofSum(query.fields()))
+                        : lookUps.series(timeline, query.fields()),
+                format);
     }
 
     private void seriesOfMany(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
         KeyListBody body = keyList(exchange, List.of("day", "from", "to", "step", "per"));
-        send(exchange, seriesOfMany(exchange, timeline(new Query(body.options())), body), format);
-    }
-
-    private Table seriesOfMany(Exchange exchange, Timeline timeline, KeyListBody body) throws InterruptedException {
-        Catalogue catalogue = catalogues.current();
-        int keys = body.size(releases.keyFields(), catalogue);
-        long values = (long) keys * timeline.values();
-        if (values > KeyListBody.MOST_KEYS) {
-            throw new Refusal(
-                    413,
-                    "A series has at most 250,000 points over all of its keys. Ask for fewer keys or longer periods.");
-        }
-        makeRoom(exchange, keys, (int) values);
-        return lookUps(catalogue).series(timeline, body);
+        send(
+                exchange,
+                lookUps(exchange, catalogues.current()).series(timeline(new Query(body.options())), body),
+                format);
     }
 
     private Timeline timeline(Query query) {
@@ -215,11 +193,10 @@ final class ReadEndpoints {
                 exchange.body(MOST_BODY_MEBIBYTES, HEAP_PER_BODY_BYTE).readAllBytes(), options);
     }
 
-    private static void makeRoom(Exchange exchange, int keys, int points) throws InterruptedException {
-        if (Math.max(keys, points) > BULK_ROWS) {
-            exchange.reserve((long) keys * HEAP_PER_KEY + (long) points * HEAP_PER_POINT);
-            exchange.reply().takeTurn();
-        }
+    /** For a read that goes through the listed rows, page by page. */
+    private static void makeRoomForPages(Exchange exchange) throws InterruptedException {
+        exchange.reserve(DOWNLOAD_HEAP_BYTES);
+        exchange.reply().takeTurn();
     }
 
     private void top(Exchange exchange) throws IOException, InterruptedException {
@@ -229,14 +206,14 @@ final class ReadEndpoints {
         Release release = release(exchange, query.option("minute"));
         List<String> groupBy = query.names("group_by");
         if (groupBy != null) {
-            makeRoom(exchange, GROUPED_KEYS, 0);
-            send(exchange, listings().topGroups(release, null, query.selection(), groupBy, n), format);
+            makeRoomForPages(exchange);
+            send(exchange, listings(exchange).topGroups(release, null, query.selection(), groupBy, n), format);
             return;
         }
         if (n > BULK_TOP_ROWS) {
             exchange.reply().takeTurn();
         }
-        send(exchange, listings().top(release, query.selection(), n), format);
+        send(exchange, listings(exchange).top(release, query.selection(), n), format);
     }
 
     private void risers(Exchange exchange) throws IOException, InterruptedException {
@@ -251,20 +228,20 @@ final class ReadEndpoints {
         Period period = Objects.requireNonNull(Query.since(given, release));
         List<String> groupBy = query.names("group_by");
         if (groupBy != null) {
-            makeRoom(exchange, GROUPED_KEYS, 0);
-            send(exchange, listings().topGroups(release, period, query.selection(), groupBy, n), format);
+            makeRoomForPages(exchange);
+            send(exchange, listings(exchange).topGroups(release, period, query.selection(), groupBy, n), format);
             return;
         }
         exchange.reply().takeTurn();
-        send(exchange, listings().risers(release, period, query.selection(), n), format);
+        send(exchange, listings(exchange).risers(release, period, query.selection(), n), format);
     }
 
-    private LookUps lookUps(Catalogue catalogue) {
-        return new LookUps(Environment.SYSTEM, counters, catalogue);
+    private LookUps lookUps(Exchange exchange, Catalogue catalogue) {
+        return new LookUps(Environment.SYSTEM, counters, catalogue, new ReadRoom(exchange));
     }
 
-    private Listings listings() {
-        return new Listings(Environment.SYSTEM, counters, catalogues.current());
+    private Listings listings(Exchange exchange) {
+        return new Listings(Environment.SYSTEM, counters, catalogues.current(), new ReadRoom(exchange));
     }
 
     private void privacy(Exchange exchange) {

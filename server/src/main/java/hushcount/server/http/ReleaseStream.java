@@ -95,7 +95,7 @@ final class ReleaseStream {
             throws IOException, InterruptedException {
         exchange.reserve(ReadEndpoints.DOWNLOAD_HEAP_BYTES);
         exchange.reply().takeTurn();
-        long rows = new Listings(Environment.SYSTEM, counters, catalogues.current())
+        long rows = new Listings(Environment.SYSTEM, counters, catalogues.current(), new ReadRoom(exchange))
                 .all(release, selection, true)
                 .writeTo(exchange.reply(), RowFormat.NDJSON);
         exchange.reply().endTurn();

@@ -105,7 +105,7 @@ final class Reply extends OutputStream {
 
     /** Waits for a turn at bulk work. It is given up whenever the reader's connection is waited for. */
     void takeTurn() throws InterruptedException {
-        hasTurn = turns.tryAcquire(FOR_TURN.toNanos(), TimeUnit.NANOSECONDS);
+        hasTurn = hasTurn || turns.tryAcquire(FOR_TURN.toNanos(), TimeUnit.NANOSECONDS);
         if (!hasTurn) {
             throw Admission.busy();
         }

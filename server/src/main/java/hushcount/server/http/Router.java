@@ -35,6 +35,8 @@ final class Router extends Handler.Abstract {
 
     private static final Set<String> ABOUT_THIS_NODE = Set.of("/metrics", "/v1/status");
 
+    static final String STOPPING = "This node is stopping. Ask another node.";
+
     private final List<Route> routes;
     private final Tokens tokens;
     private final boolean testCluster;
@@ -81,7 +83,7 @@ final class Router extends Handler.Abstract {
             reply.problem(400, "The request broke off or is damaged: " + e.getMessage());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            reply.problem(503, "This node is stopping. Ask another node.");
+            reply.problem(503, STOPPING);
         } catch (RuntimeException e) {
             LOG.error("{} failed", name, e);
             reply.problem(500, "The node failed to answer. Its log has the cause.");

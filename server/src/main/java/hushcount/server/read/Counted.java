@@ -1,8 +1,8 @@
 package hushcount.server.read;
 
-import hushcount.privacy.Parameters;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What one unit of a count is. */
 public enum Counted {
@@ -12,8 +12,13 @@ public enum Counted {
 
     public static final String HEADER = "Hushcount-Counts";
 
-    static Counted by(Parameters parameters, Set<Integer> keyIndexes) {
-        return keyIndexes.stream().allMatch(index -> parameters.capsOf(index).perKey() == 1) ? LISTENERS : EVENTS;
+    /** Listeners only if that holds on every day that is read. The key indexes are those of {@code shown}. */
+    static Counted by(Release shown, Set<Integer> keyIndexes, Stream<Release> days) {
+        return days.allMatch(day -> keyIndexes.stream()
+                        .map(index -> day.parameters().capsOf(day.keys().keyIndex(index, shown.keys())))
+                        .allMatch(caps -> caps.perKey() == 1))
+                ? LISTENERS
+                : EVENTS;
     }
 
     public String word() {

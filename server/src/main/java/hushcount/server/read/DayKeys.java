@@ -6,8 +6,10 @@ import hushcount.privacy.KeySpec;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.view.Day;
+import java.util.AbstractList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +44,41 @@ record DayKeys(Day day) {
                                 Collections.disjoint(fields, Catalogue.DETAILS)
                                         ? ""
                                         : " A catalogue's column can stand for a track only if the operator has stored it."));
+    }
+
+    /** The index here of a key or rollup of another day, which settings may have moved. */
+    int keyIndex(int index, DayKeys other) {
+        return keyIndex(Set.copyOf(other.specs().get(index).fields()));
+    }
+
+    /** Another day's keys in this day's encoding, each worked out when it is asked for. */
+    List<byte[]> recode(List<byte[]> keys, DayKeys from) {
+        if (fieldsByIndex().equals(from.fieldsByIndex())) {
+            return keys;
+        }
+        return new AbstractList<>() {
+            @Override
+            public byte[] get(int position) {
+                return encode(from.decode(keys.get(position)));
+            }
+
+            @Override
+            public int size() {
+                return keys.size();
+            }
+        };
+    }
+
+    List<List<String>> fieldsByIndex() {
+        return specs().stream().map(KeySpec::fields).toList();
+    }
+
+    /** A key's values by their fields. */
+    Map<String, String> decode(byte[] key) {
+        List<String> fields = specs().get(KeyCodec.keyIndex(key, 0)).fields();
+        Map<String, String> values = new HashMap<>();
+        KeyCodec.decode(key).forEach(value -> values.put(fields.get(values.size()), value));
+        return values;
     }
 
     byte[] encode(Map<String, String> values) {

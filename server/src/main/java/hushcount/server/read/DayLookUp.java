@@ -2,6 +2,7 @@ package hushcount.server.read;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,16 @@ final class DayLookUp {
         return count == null
                 ? null
                 : figures.total(key, minute, figures.waypoints(minute, at -> counts.count(key, at)), count);
+    }
+
+    /** As {@link Reading#rise}. */
+    long rise(int key, Span span) {
+        Integer since = span.since();
+        return shownCount(key, span.end().minute()) - (since == null ? 0 : shownCount(key, since));
+    }
+
+    private long shownCount(int key, int minute) {
+        return Objects.requireNonNullElse(counts.count(key, minute), 0L);
     }
 
     @Nullable

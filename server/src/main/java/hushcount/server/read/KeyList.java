@@ -5,6 +5,7 @@ import hushcount.server.catalogue.Catalogue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,17 +14,34 @@ import java.util.stream.Stream;
 
 /** The distinct keys that a request names, in one day's encoding, and the groups that each counts in. */
 final class KeyList {
+    /** Its array, and its places in the list and the map. */
+    private static final int BYTES_PER_KEY = 124;
+
+    /** What only the work of finding repeats needs: a key's place in the map. */
+    private static final int BYTES_PER_POSITION = 96;
+
+    private static final int BYTES_PER_MEMBERSHIP = 32;
+    private static final int BYTES_PER_MAP_ENTRY = 36;
+
+    private final Room room;
     private final Release release;
     private final Catalogue catalogue;
     private final Details details;
     private final List<String> fields;
     private final List<String> groupBy;
     private final List<byte[]> encoded = new ArrayList<>();
-    private final List<List<List<String>>> groups = new ArrayList<>();
+    /** By key. */
+    private final List<List<Group>> memberships = new ArrayList<>();
+
+    private final List<Group> groups = new ArrayList<>();
+    private final Map<List<String>, Group> byLabels = new HashMap<>();
     private final Map<ByteBuffer, Integer> positions = new HashMap<>();
     private final Map<Set<String>, Integer> keyIndexes = new HashMap<>();
+    /** Before repeats are merged, so that a body cannot ask for the same large label without end. */
+    private int named;
 
-    KeyList(Release release, Catalogue catalogue, List<String> groupBy) {
+    KeyList(Release release, Catalogue catalogue, List<String> groupBy, Room room) {
+        this.room = room;
         this.release = release;
         this.catalogue = catalogue;
         this.groupBy = groupBy;
@@ -35,9 +53,25 @@ final class KeyList {
         return encoded;
     }
 
-    /** Each is its values of {@code group_by}. */
-    List<List<String>> groupsOf(int key) {
-        return groups.get(key);
+    /** In the order of their first keys. */
+    List<Group> groups() {
+        return groups;
+    }
+
+    /** To be called after the last key. */
+    void finish() {
+        for (int key = 0; key < memberships.size(); key++) {
+            for (Group group : memberships.get(key)) {
+                if (group.isEmpty()) {
+                    groups.add(group);
+                }
+                group.add(key);
+            }
+        }
+        room.reuse((long) positions.size() * BYTES_PER_POSITION + (long) byLabels.size() * BYTES_PER_MAP_ENTRY);
+        positions.clear();
+        byLabels.clear();
+        memberships.clear();
     }
 
     /** Takes a key's fields and labels. Details in place of its item stand for every item that has them. */
@@ -49,9 +83,8 @@ final class KeyList {
             }
             return;
         }
-        List<String> items =
-                catalogue.itemsWith(wanted).limit(KeyListBody.MOST_KEYS + 1).toList();
-        if (items.isEmpty()) {
+        Iterator<String> items = catalogue.itemsWith(wanted).iterator();
+        if (!items.hasNext()) {
             throw new Refusal(
                     404,
                     "The catalogue has no %s with %s. Names must match exactly."
@@ -61,13 +94,20 @@ final class KeyList {
                                             .map(detail -> detail.getKey() + " \"" + detail.getValue() + "\"")
                                             .collect(Collectors.joining(" and "))));
         }
-        for (String item : items) {
+        while (items.hasNext()) {
             Map<String, String> one = new HashMap<>(given);
             one.keySet().removeAll(wanted.keySet());
-            one.put(catalogue.field(), item);
+            one.put(catalogue.field(), items.next());
             // Two artists that are both asked for may share a track.
             var _ = addOne(one, wanted);
         }
+    }
+
+    private Group groupOf(List<String> labels) {
+        return byLabels.computeIfAbsent(List.copyOf(labels), shared -> {
+            room.reserve(BYTES_PER_MAP_ENTRY + Group.heapBytes(shared));
+            return new Group(shared);
+        });
     }
 
     /** False if the key was in all of these groups already. */
@@ -78,19 +118,23 @@ final class KeyList {
                 throw new Refusal(400, "It lacks \"" + name + "\", which group_by names.");
             }
         }
-        List<List<String>> own = details.groupsOf(given, wanted, groupBy);
+        List<Group> own = List.copyOf(details.groupsOf(given, wanted, groupBy).stream()
+                .map(this::groupOf)
+                .toList());
+        room.reserve((long) BYTES_PER_MEMBERSHIP * own.size());
+        KeyListBody.requireRoom(++named);
         given.keySet().removeIf(name -> groupBy.contains(name) && !fields.contains(name));
         byte[] key = release.keys().encode(keyIndexes.computeIfAbsent(given.keySet(), release.keys()::keyIndex), given);
         Integer earlier = positions.putIfAbsent(ByteBuffer.wrap(key), encoded.size());
         if (earlier == null) {
-            KeyListBody.requireRoom(encoded.size() + 1);
+            room.reserve(BYTES_PER_KEY + key.length);
             encoded.add(key);
-            groups.add(own);
+            memberships.add(own);
             return true;
         }
-        List<List<String>> before = groups.get(earlier);
-        groups.set(
+        List<Group> before = memberships.get(earlier);
+        memberships.set(
                 earlier, Stream.concat(before.stream(), own.stream()).distinct().toList());
-        return groups.get(earlier).size() > before.size();
+        return memberships.get(earlier).size() > before.size();
     }
 }

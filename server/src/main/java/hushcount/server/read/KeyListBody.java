@@ -70,21 +70,9 @@ public final class KeyListBody {
         return options;
     }
 
-    /** The number of keys, with each item that the catalogue adds, and before repeats are merged. */
-    public int size(Set<String> keyFields, Catalogue catalogue) {
-        if (catalogue.columns().isEmpty()) {
-            return size;
-        }
-        int[] keys = {0};
-        forEachKey(given -> {
-            Map<String, String> wanted = catalogue.chosenBy(given, keyFields);
-            keys[0] += wanted.isEmpty()
-                    ? 1
-                    : Math.toIntExact(
-                            catalogue.itemsWith(wanted).limit(MOST_KEYS + 1).count());
-            requireRoom(keys[0]);
-        });
-        return keys[0];
+    /** Its keys as they are given. One may stand for many of the catalogue's items. */
+    int size() {
+        return size;
     }
 
     @Nullable
@@ -154,9 +142,10 @@ public final class KeyListBody {
         }
     }
 
-    KeyList keysOf(Release release, Catalogue catalogue) {
-        KeyList keys = new KeyList(release, catalogue, groupBy == null ? List.of() : groupBy);
+    KeyList keysOf(Release release, Catalogue catalogue, Room room) {
+        KeyList keys = new KeyList(release, catalogue, groupBy == null ? List.of() : groupBy, room);
         forEachKey(keys::add);
+        keys.finish();
         return keys;
     }
 

@@ -2,7 +2,6 @@ package hushcount.server.read;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
-import hushcount.privacy.KeyCodec;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
@@ -12,18 +11,17 @@ import hushcount.server.counter.query.Row;
 import hushcount.server.read.RowLayout.Extra;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -36,12 +34,16 @@ import org.jspecify.annotations.Nullable;
 public final class Listings {
     private static final int CANDIDATES_PER_ROW = 4;
     private static final int LEAST_CANDIDATES = 200;
+    /** Beside its bytes: its array, and its places in a sorted set and a list. */
+    private static final int BYTES_PER_CANDIDATE = 72;
 
     private final Environment env;
     private final CounterReader counters;
     private final Catalogue catalogue;
+    private final Room room;
 
-    public Listings(Environment env, CounterReader counters, Catalogue catalogue) {
+    public Listings(Environment env, CounterReader counters, Catalogue catalogue, Room room) {
+        this.room = room;
         this.catalogue = catalogue;
         this.env = env;
         this.counters = counters;
@@ -55,21 +57,24 @@ public final class Listings {
         KeyFilter filter = selection.in(release.keys(), catalogue);
         Pages pages = new Pages(release, null, filter);
         return table(
-                release, filter, minuteInRows ? Set.of(Extra.MINUTE) : Set.of(), StreamSupport.stream(pages, false));
+                new Stop(release, null),
+                filter,
+                minuteInRows ? Set.of(Extra.MINUTE) : Set.of(),
+                StreamSupport.stream(pages, false));
     }
 
     public Table top(Release release, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys(), catalogue);
         List<Reading> readings = readings(release, null, () -> largest(new Span(null, release), filter, n, n));
-        return table(release, filter, Set.of(), readings.stream());
+        return table(new Stop(release, null), filter, Set.of(), readings.stream());
     }
 
     public Table risers(Release release, Period period, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys(), catalogue);
         Stream<Reading> readings = period.spans().size() > 1
-                ? risersOverDays(period, filter, n)
+                ? risersOverDays(new Stop(period), selection, filter, n)
                 : readings(release, period, () -> largest(period.spans().getFirst(), filter, n, n)).stream();
-        return table(release, filter, Set.of(Extra.CHANGE), readings);
+        return table(new Stop(period), filter, Set.of(Extra.CHANGE), readings);
     }
 
     /** The groups whose listed keys add up to most or, with a period, rose most. Keys that are not listed are left out. */
@@ -90,14 +95,15 @@ public final class Listings {
                             + ".");
         }
         Stop stop = new Stop(release, period);
-        RowLayout layout = layout(release, filter, period == null ? Set.of() : Set.of(Extra.CHANGE));
+        RowLayout layout = layout(stop, filter, period == null ? Set.of() : Set.of(Extra.CHANGE));
         FigureColumns figures = layout.figures();
         Map<List<String>, Sum> sums = new LinkedHashMap<>();
-        everyListed(stop, filter).forEachOrdered(reading -> {
-            Map<String, String> own = new HashMap<>();
-            KeyCodec.decode(reading.key()).forEach(value -> own.put(fields.get(own.size()), value));
-            details.groupsOf(own, filter.details(), groupBy)
-                    .forEach(group -> sums.computeIfAbsent(group, _ -> new Sum(figures, stop))
+        everyListed(stop, selection, filter).forEachOrdered(reading -> {
+            details.groupsOf(release.keys().decode(reading.key()), filter.details(), groupBy)
+                    .forEach(group -> sums.computeIfAbsent(group, _ -> {
+                                room.reserve(Sum.HEAP_BYTES + Group.heapBytes(group));
+                                return new Sum(figures, stop);
+                            })
                             .add(reading));
             KeyListBody.requireRoom(sums.size());
         });
@@ -113,36 +119,49 @@ public final class Listings {
     }
 
     /** The keys that are listed at the end of a stop, or of any of its days. */
-    private Stream<Reading> everyListed(Stop stop, KeyFilter filter) {
+    private Stream<Reading> everyListed(Stop stop, Selection selection, KeyFilter filter) {
         if (stop.spans().size() == 1) {
             return StreamSupport.stream(new Pages(stop.release(), stop.period(), filter), false);
         }
-        SortedSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-        for (Span span : stop.spans()) {
-            StreamSupport.stream(new Pages(span.end(), null, filter), false).forEach(reading -> {
-                keys.add(reading.key());
-                Readings.requireRoom(keys.size(), stop.values());
-            });
-        }
-        return new Readings(new SteadyLookUp(env, counters), List.of(stop), _ -> List.copyOf(keys)).at(stop);
+        return overDays(
+                stop,
+                selection,
+                filter,
+                (span, ofDay) -> StreamSupport.stream(new Pages(span.end(), null, ofDay), false)
+                        .map(Reading::key));
     }
 
     /** Keys are listed by the day, so each day names its own risers, and these are ranked by their whole change. */
-    private Stream<Reading> risersOverDays(Period period, KeyFilter filter, int n) {
+    private Stream<Reading> risersOverDays(Stop stop, Selection selection, KeyFilter filter, int n) {
         int each = Math.clamp(CANDIDATES_PER_ROW * (long) n, LEAST_CANDIDATES, CounterReader.MOST_TOP_ROWS);
-        SteadyLookUp lookUp = new SteadyLookUp(env, counters);
-        Stop stop = new Stop(period);
-        SortedSet<byte[]> candidates = new TreeSet<>(Arrays::compareUnsigned);
-        for (Span span : period.spans()) {
-            largest(span, filter, n, each).forEach(row -> candidates.add(row.key()));
-            Readings.requireRoom(candidates.size(), stop.values());
-        }
-        return new Readings(lookUp, List.of(stop), _ -> List.copyOf(candidates))
-                .at(stop)
-                .filter(reading -> reading.change() != null)
-                .sorted(Comparator.comparingLong(reading ->
-                        -Objects.requireNonNull(reading.change()).count().count()))
+        return overDays(
+                        stop,
+                        selection,
+                        filter,
+                        (span, ofDay) -> largest(span, ofDay, n, each).stream().map(Row::key))
+                .sorted(Comparator.comparingLong(reading -> -reading.rise()))
                 .limit(n);
+    }
+
+    /** Reads the keys that any of a stop's days names. A day's filter is for its own index of the same key or rollup. */
+    private Stream<Reading> overDays(
+            Stop stop, Selection selection, KeyFilter filter, BiFunction<Span, KeyFilter, Stream<byte[]>> keysOfDay) {
+        SteadyLookUp lookUp = new SteadyLookUp(env, counters);
+        Release shown = stop.release();
+        Selection ofSameKey = new Selection(
+                Set.copyOf(shown.keyFields().get(filter.keyIndex())), selection.filters(), selection.search());
+        SortedSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        int values = stop.values();
+        for (Span span : stop.spans()) {
+            DayKeys day = span.end().keys();
+            keysOfDay.apply(span, ofSameKey.in(day, catalogue)).forEach(key -> {
+                if (keys.add(shown.keys().encode(filter.keyIndex(), day.decode(key)))) {
+                    Readings.requireRoom(keys.size(), values);
+                    room.reserve(BYTES_PER_CANDIDATE + key.length);
+                }
+            });
+        }
+        return new Readings(lookUp, room, List.of(stop), shown, List.copyOf(keys), true).at(0);
     }
 
     /** The keys that rose most in a span. Any n will do, as long as the answer stays within the limit. */
@@ -160,12 +179,16 @@ public final class Listings {
         return rows;
     }
 
-    private Table table(Release release, KeyFilter filter, Set<Extra> extras, Stream<Reading> readings) {
-        return new Details(catalogue).addTo(layout(release, filter, extras).table(summary(release), readings));
+    private Table table(Stop stop, KeyFilter filter, Set<Extra> extras, Stream<Reading> readings) {
+        return new Details(catalogue).addTo(layout(stop, filter, extras).table(summary(stop.release()), readings));
     }
 
-    private static RowLayout layout(Release release, KeyFilter filter, Set<Extra> extras) {
-        return new RowLayout(release.parameters(), Set.of(filter.keyIndex()), extras);
+    private static RowLayout layout(Stop stop, KeyFilter filter, Set<Extra> extras) {
+        return new RowLayout(
+                stop.release(),
+                Set.of(filter.keyIndex()),
+                extras,
+                stop.spans().stream().map(Span::end));
     }
 
     private static Map<String, String> summary(Release release) {
@@ -191,10 +214,13 @@ public final class Listings {
                     Figure total = figures.total(i, release.minute(), row.waypoints(), row.count());
                     Figure change = since == null
                             ? total
-                            : figures.change(i, since, release.minute(), row.earlier(), row.count());
+                            : row.hiddenEarlier()
+                                    ? null
+                                    : figures.change(i, since, release.minute(), row.earlier(), row.count());
                     return period == null
-                            ? new Reading(row.key(), release.minute(), true, total, null, null)
-                            : new Reading(row.key(), release.minute(), true, total, change, period.coverage());
+                            ? new Reading(row.key(), release.minute(), true, total, null, 0, null)
+                            : new Reading(
+                                    row.key(), release.minute(), true, total, change, row.rise(), period.coverage());
                 })
                 .toList();
     }

@@ -3,13 +3,13 @@ package hushcount.server.read;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.Column;
 import hushcount.privacy.Interval;
-import hushcount.privacy.KeyCodec;
 import hushcount.server.admin.Refusal;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +32,36 @@ final class Movers {
     /** Of those that are said to have moved, at most this share is expected not to have. */
     private static final double FALSE_DISCOVERY_RATE = 0.05;
 
-    /** @param movement null if no key of it has counts in both periods */
-    private record Mover(
-            List<@Nullable String> labels, @Nullable Movement movement, double pValue) {}
+    /** A row's movement, and its places in the lists that rank it. */
+    static final int HEAP_BYTES_PER_ROW = 100;
 
-    private record Sums(FigureSum earlier, FigureSum later) {}
+    /** @param movement null unless it has a change in both periods */
+    private record Mover(
+            Supplier<List<? extends @Nullable String>> labels,
+            @Nullable Movement movement,
+            double pValue) {}
+
+    /** Like a {@link Sum}, it leaves out keys that are hidden, and is unknown if a listed one lacks a change. */
+    private static final class Sums {
+        final FigureSum earlier = new FigureSum();
+        final FigureSum later = new FigureSum();
+        boolean lacksChange;
+
+        Sums(Readings readings, IntStream keys) {
+            keys.forEach(key -> add(readings, key));
+        }
+
+        private void add(Readings readings, int key) {
+            Reading before = readings.at(0, key);
+            Reading after = readings.at(1, key);
+            if (before.change() != null && after.change() != null) {
+                earlier.add(before.change());
+                later.add(after.change());
+            } else {
+                lacksChange |= before.listed() || after.listed() || before.rise() != 0 || after.rise() != 0;
+            }
+        }
+    }
 
     private final Period earlier;
     private final Period later;
@@ -53,7 +78,6 @@ final class Movers {
                                         period.coverage().missingMinutes()));
             }
         }
-        Period.requireSameKeys(earlier.end(), later.end());
         this.earlier = earlier;
         this.later = later;
         since = later.coverage().since();
@@ -66,26 +90,7 @@ final class Movers {
     /** Those that moved come first, and the larger movements first among them and among the rest. */
     Table rank(Readings readings, KeyList keys, @Nullable List<String> groupBy) {
         List<String> labels = groupBy != null ? groupBy : fieldsOf(readings);
-        Map<List<@Nullable String>, Sums> sums = new LinkedHashMap<>();
-        for (int key = 0; key < readings.keys(); key++) {
-            Figure before = readings.at(new Stop(earlier), key).change();
-            Figure after = readings.at(new Stop(later), key).change();
-            List<? extends List<? extends @Nullable String>> groups = groupBy != null
-                    ? keys.groupsOf(key)
-                    : List.of(valuesOf(keys.encoded().get(key), labels));
-            for (List<? extends @Nullable String> group : groups) {
-                Sums sum =
-                        sums.computeIfAbsent(new ArrayList<>(group), _ -> new Sums(new FigureSum(), new FigureSum()));
-                if (before != null && after != null) {
-                    sum.earlier.add(before);
-                    sum.later.add(after);
-                }
-            }
-        }
-        double correlation = correlation();
-        List<Mover> movers = sums.entrySet().stream()
-                .map(entry -> mover(entry.getKey(), entry.getValue(), correlation))
-                .toList();
+        List<Mover> movers = groupBy != null ? ofGroups(readings, keys) : ofKeys(readings, keys, labels);
         double cut = largestPValueOfAMover(
                 movers.stream().mapToDouble(Mover::pValue).sorted().toArray());
         return new Table(
@@ -100,8 +105,25 @@ final class Movers {
                 readings.layout().counted());
     }
 
-    private static Mover mover(List<@Nullable String> labels, Sums sums, double correlation) {
-        if (sums.later.figures() == 0) {
+    private List<Mover> ofKeys(Readings readings, KeyList keys, List<String> fields) {
+        double correlation = correlation();
+        return IntStream.range(0, readings.keys())
+                .mapToObj(key -> mover(
+                        () -> valuesOf(keys.encoded().get(key), fields),
+                        new Sums(readings, IntStream.of(key)),
+                        correlation))
+                .toList();
+    }
+
+    private List<Mover> ofGroups(Readings readings, KeyList keys) {
+        double correlation = correlation();
+        return keys.groups().stream()
+                .map(group -> mover(group::labels, new Sums(readings, group.keys()), correlation))
+                .toList();
+    }
+
+    private static Mover mover(Supplier<List<? extends @Nullable String>> labels, Sums sums, double correlation) {
+        if (sums.lacksChange || sums.later.figures() == 0) {
             return new Mover(labels, null, 1);
         }
         Movement movement = Movement.between(sums.earlier.total(0), sums.later.total(0), correlation);
@@ -138,17 +160,16 @@ final class Movers {
     }
 
     private List<@Nullable String> valuesOf(byte[] key, List<String> labels) {
-        List<String> fields =
-                later.end().parameters().keys().get(KeyCodec.keyIndex(key, 0)).fields();
-        List<String> values = KeyCodec.decode(key);
+        Map<String, String> values = later.end().keys().decode(key);
         List<@Nullable String> placed = new ArrayList<>();
-        labels.forEach(label -> placed.add(fields.contains(label) ? values.get(fields.indexOf(label)) : null));
+        labels.forEach(label -> placed.add(values.get(label)));
         return placed;
     }
 
     private @Nullable Object[] cells(Mover mover, boolean moved) {
-        int at = mover.labels.size();
-        @Nullable Object[] cells = mover.labels.toArray(new Object[at + COLUMNS.size()]);
+        List<? extends @Nullable String> labels = mover.labels.get();
+        int at = labels.size();
+        @Nullable Object[] cells = labels.toArray(new Object[at + COLUMNS.size()]);
         Movement movement = mover.movement;
         if (movement != null) {
             cells[at] = movement.size();

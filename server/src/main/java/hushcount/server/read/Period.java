@@ -54,20 +54,8 @@ public final class Period {
     }
 
     private Period(List<Span> spans, int length) {
-        for (int span = 1; span < spans.size(); span++) {
-            requireSameKeys(spans.get(span - 1).end(), spans.get(span).end());
-        }
         this.spans = spans;
         this.length = length;
-    }
-
-    static void requireSameKeys(Release earlier, Release later) {
-        if (!earlier.keyFields().equals(later.keyFields())) {
-            throw new Refusal(
-                    400,
-                    "The cluster's keys changed by " + Minutes.formatDay(Minutes.day(later.minute()))
-                            + ", so a change cannot reach across that day.");
-        }
     }
 
     /** A period of the same length that ends so many minutes earlier. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param total null only for an unlisted key under {@code lookups = "listed"}
  * @param change null if none was asked for, or if a count that it needs is null
+ * @param rise what it is ranked by: its change, in which a count that is hidden is taken for 0
  * @param coverage null if no change was asked for
  */
 @SuppressWarnings("ArrayRecordComponent") // Readings are written out, never compared.
@@ -16,4 +17,5 @@ record Reading(
         boolean listed,
         @Nullable Figure total,
         @Nullable Figure change,
+        long rise,
         @Nullable Coverage coverage) {}

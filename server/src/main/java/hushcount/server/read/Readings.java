@@ -7,46 +7,63 @@ import hushcount.server.read.RowLayout.Extra;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Named keys at some stops, from one look-up. The counters' answers become readings one at a time, so that a large
- * catalogue stays small. Keys are given by their positions.
- */
+/** Named keys at some stops. They are read in {@link Piece}s, and only their figures are kept. Stops and keys are given by their positions. */
 final class Readings {
     /** Keys times the published counts that each needs. */
     private static final int MOST_VALUES = 3 * KeyListBody.MOST_KEYS;
 
-    private final Stop first;
-    private final List<byte[]> shownKeys;
-    private final NavigableMap<Integer, DayLookUp> days = new TreeMap<>();
+    /** Smaller reads never queue behind large ones. */
+    private static final int BULK_VALUES = 2000;
 
-    /** @param keysOf encodes the same keys, in the same order, for each day */
-    Readings(SteadyLookUp lookUp, List<Stop> stops, Function<Release, List<byte[]>> keysOf) {
-        first = stops.getFirst();
-        shownKeys = keysOf.apply(first.release());
-        NavigableMap<Integer, List<Span>> byDay = stops.stream()
-                .flatMap(stop -> stop.spans().stream())
-                .collect(Collectors.groupingBy(Readings::dayOf, TreeMap::new, Collectors.toList()));
-        requireRoom(
-                shownKeys.size(),
-                byDay.values().stream()
-                        .mapToLong(spans -> minutes(spans).length)
-                        .sum());
-        byDay.forEach((day, spans) -> {
-            Release last = spans.getLast().end();
-            List<byte[]> keys = last.keyFields().equals(first.release().keyFields()) ? shownKeys : keysOf.apply(last);
-            days.put(day, new DayLookUp(lookUp, last, keys, minutes(spans)));
-        });
-        lookUp.finish();
+    private static final long BULK_BYTES = 8 << 20;
+
+    private record Part(StopFigures figures, Span span) {}
+
+    private final Release shown;
+    private final List<byte[]> keys;
+    private final List<StopFigures> stops;
+    private final Map<Integer, List<Part>> partsByDay;
+
+    /**
+     * @param shown a release whose day gives the keys their encoding, and the rows their columns
+     * @param withTotals false if only changes will be read
+     */
+    Readings(SteadyLookUp lookUp, Room room, List<Stop> stops, Release shown, List<byte[]> keys, boolean withTotals) {
+        this.shown = shown;
+        this.keys = keys;
+        this.stops = stops.stream()
+                .map(stop -> new StopFigures(stop, keys.size(), withTotals))
+                .toList();
+        partsByDay = this.stops.stream()
+                .flatMap(figures -> figures.stop().spans().stream().map(span -> new Part(figures, span)))
+                .collect(Collectors.groupingBy(part -> dayOf(part.span.end()), TreeMap::new, Collectors.toList()));
+        long values = partsByDay.values().stream()
+                .mapToLong(parts -> minutes(parts).length)
+                .sum();
+        requireRoom(keys.size(), values);
+        List<Piece> pieces = partsByDay.values().stream()
+                .flatMap(parts -> {
+                    Release day = parts.getLast().span.end();
+                    return Piece.cut(day, minutes(parts), keysOn(day)).stream();
+                })
+                .toList();
+        List<List<Piece>> batches = Piece.batches(pieces);
+        room.reserve(StopFigures.heapBytesOf(this.stops)
+                + batches.stream().mapToLong(Piece::heapBytesOf).max().orElse(0));
+        if (keys.size() * values > BULK_VALUES || Piece.heapBytesOf(pieces) > BULK_BYTES) {
+            room.takeTurn();
+        }
+        for (int batch = 0; batch < batches.size(); batch++) {
+            read(lookUp, batches.get(batch), batch == batches.size() - 1 ? lookUp::finish : lookUp::await);
+        }
     }
 
     static void requireRoom(int keys, long valuesPerKey) {
@@ -55,58 +72,73 @@ final class Readings {
         }
     }
 
-    private static int dayOf(Span span) {
-        return Minutes.day(span.end().minute());
+    private void read(SteadyLookUp lookUp, List<Piece> batch, Runnable await) {
+        List<DayLookUp> asked = batch.stream()
+                .map(piece -> new DayLookUp(
+                        lookUp,
+                        piece.day(),
+                        List.copyOf(keysOn(piece.day()).subList(piece.from(), piece.to())),
+                        piece.minutes()))
+                .toList();
+        await.run();
+        for (int i = 0; i < batch.size(); i++) {
+            Piece piece = batch.get(i);
+            for (Part part : Objects.requireNonNull(partsByDay.get(dayOf(piece.day())))) {
+                part.figures.take(part.span, piece, asked.get(i));
+            }
+        }
     }
 
-    private static int[] minutes(List<Span> spans) {
-        return spans.stream()
-                .flatMapToInt(span -> Arrays.stream(span.minutes()))
+    private List<byte[]> keysOn(Release day) {
+        return day.keys().recode(keys, shown.keys());
+    }
+
+    private static int dayOf(Release release) {
+        return Minutes.day(release.minute());
+    }
+
+    private static int[] minutes(List<Part> parts) {
+        return parts.stream()
+                .flatMapToInt(part -> Arrays.stream(part.span.minutes()))
                 .distinct()
                 .toArray();
     }
 
+    Stop stop(int position) {
+        return stops.get(position).stop();
+    }
+
     int keys() {
-        return shownKeys.size();
+        return keys.size();
     }
 
     Set<Integer> keyIndexes() {
-        return shownKeys.isEmpty()
+        return keys.isEmpty()
                 ? Set.of(0)
-                : shownKeys.stream().map(key -> KeyCodec.keyIndex(key, 0)).collect(Collectors.toSet());
+                : keys.stream().map(key -> KeyCodec.keyIndex(key, 0)).collect(Collectors.toSet());
     }
 
     RowLayout layout() {
-        Set<Extra> extras =
-                first.period() != null ? EnumSet.allOf(Extra.class) : EnumSet.of(Extra.MINUTE, Extra.LISTED);
-        return new RowLayout(first.release().parameters(), keyIndexes(), extras);
+        Set<Extra> extras = stops.getFirst().stop().period() != null
+                ? EnumSet.allOf(Extra.class)
+                : EnumSet.of(Extra.MINUTE, Extra.LISTED);
+        return new RowLayout(
+                shown,
+                keyIndexes(),
+                extras,
+                partsByDay.values().stream().map(parts -> parts.getLast().span.end()));
     }
 
-    /** Stops must come in order: the days before this one's are let go, with all that their estimates worked out. */
-    Stream<Reading> at(Stop stop) {
-        days.headMap(dayOf(stop.spans().getFirst())).clear();
+    Stream<Reading> at(int stop) {
         return IntStream.range(0, keys()).mapToObj(key -> at(stop, key));
     }
 
-    Reading at(Stop stop, int key) {
-        int minute = stop.release().minute();
-        DayLookUp last = day(stop.spans().getLast());
-        return new Reading(
-                shownKeys.get(key),
-                minute,
-                last.listed(key, minute),
-                last.total(key, minute),
-                stop.period() == null ? null : change(stop, key),
-                stop.coverage());
+    Reading at(int stop, int key) {
+        return stops.get(stop).reading(key, keys.get(key));
     }
 
-    private @Nullable Figure change(Stop stop, int key) {
-        FigureSum sum = new FigureSum();
-        stop.spans().forEach(span -> sum.add(day(span).change(key, span)));
-        return sum.figures() < stop.spans().size() ? null : sum.total(stop.values());
-    }
-
-    private DayLookUp day(Span span) {
-        return Objects.requireNonNull(days.get(dayOf(span)));
+    /** Each stop's in turn. */
+    Stream<Reading> all() {
+        return IntStream.range(0, stops.size() * keys()).mapToObj(row -> at(row / keys(), row % keys()));
     }
 }

@@ -2,7 +2,6 @@ package hushcount.server.read;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
-import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
@@ -36,9 +35,14 @@ public record Release(View view, View.Published day, int minute) {
         return calibration().parameters();
     }
 
+    /** Of all its day's keys and rollups. */
+    public List<String> fields() {
+        return parameters().fields();
+    }
+
     /** By key index. */
     List<List<String>> keyFields() {
-        return parameters().keys().stream().map(KeySpec::fields).toList();
+        return keys().fieldsByIndex();
     }
 
     DayKeys keys() {

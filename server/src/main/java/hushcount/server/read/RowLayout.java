@@ -36,9 +36,13 @@ final class RowLayout {
     private final int listedColumn;
     private final Counted counted;
 
-    /** @param keyIndexes the keys and rollups that rows may have */
-    RowLayout(Parameters parameters, Set<Integer> keyIndexes, Set<Extra> extras) {
-        counted = Counted.by(parameters, keyIndexes);
+    /**
+     * @param keyIndexes the keys and rollups of {@code shown} that rows may have
+     * @param days a release of each day that is read
+     */
+    RowLayout(Release shown, Set<Integer> keyIndexes, Set<Extra> extras, Stream<Release> days) {
+        Parameters parameters = shown.parameters();
+        counted = Counted.by(shown, keyIndexes, days);
         minuteColumn = add(extras.contains(Extra.MINUTE), List.of(MINUTE));
         fieldColumns = new int[parameters.keys().size()][];
         keyIndexes.stream()

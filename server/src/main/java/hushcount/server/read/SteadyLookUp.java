@@ -34,15 +34,26 @@ final class SteadyLookUp {
         return fetch;
     }
 
-    /** Waits for all that was asked. A failure, too, waits for the deadline. */
-    void finish() {
+    /** Waits for what was asked so far, when more is to be asked. A failure, too, waits for the deadline. */
+    void await() {
         try {
             asked.forEach(Fetch::await);
-        } finally {
-            long deadline = startNanos + Math.ceilDiv(env.nanoTime() - startNanos, stepNanos) * stepNanos;
-            while (deadline - env.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
-                env.parkNanos(deadline - env.nanoTime());
-            }
+            asked.clear();
+        } catch (RuntimeException e) {
+            awaitDeadline();
+            throw e;
+        }
+    }
+
+    void finish() {
+        await();
+        awaitDeadline();
+    }
+
+    private void awaitDeadline() {
+        long deadline = startNanos + Math.ceilDiv(env.nanoTime() - startNanos, stepNanos) * stepNanos;
+        while (deadline - env.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
+            env.parkNanos(deadline - env.nanoTime());
         }
     }
 }

@@ -7,12 +7,20 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A row that adds up distinct keys. A key whose count or change is null adds nothing to it. */
+/**
+ * A row that adds up distinct keys. It leaves out those without a count. It has no change unless each of the others has one, and no
+ * figures if it leaves out all.
+ */
 final class Sum {
+    /** With its place in a map. */
+    static final int HEAP_BYTES = 360;
+
     private final FigureColumns figures;
     private final Stop stop;
     private final FigureSum totals = new FigureSum();
     private final FigureSum changes = new FigureSum();
+    private boolean hasKeys;
+    private long rise;
 
     Sum(FigureColumns figures, Stop stop) {
         this.figures = figures;
@@ -22,11 +30,13 @@ final class Sum {
     void add(Reading reading) {
         totals.add(reading.total());
         changes.add(reading.change());
+        hasKeys = true;
+        rise += reading.rise();
     }
 
-    /** What it is ranked by: its change if it has one, or else its count. */
+    /** What it is ranked by: its keys' rises if it has a period, or else its count. */
     long size() {
-        return (stop.period() == null ? totals : changes).total(0).count().count();
+        return stop.period() == null ? totals.total(0).count().count() : rise;
     }
 
     static List<Column> columns(FigureColumns figures, List<String> labels) {
@@ -42,11 +52,14 @@ final class Sum {
         @Nullable
         Object[] cells =
                 labels.toArray(new Object[labels.size() + figures.columns().size() + 1]);
+        boolean isHidden = hasKeys && totals.figures() == 0;
         figures.put(
                 cells,
                 labels.size(),
-                totals.total(totals.figures()),
-                changes.total(changes.figures() * stop.values()),
+                isHidden ? null : totals.total(totals.figures()),
+                isHidden || changes.figures() < totals.figures()
+                        ? null
+                        : changes.total(changes.figures() * stop.values()),
                 stop.coverage());
         cells[cells.length - 1] = totals.figures();
         return cells;

@@ -67,9 +67,17 @@ public final class Timeline {
         }
     }
 
-    /** About how many published counts each key needs. */
-    public int values() {
-        return stops.stream().mapToInt(stop -> stop.spans().size()).sum();
+    void requireRoomFor(int keys) {
+        if (keys * stops.stream().mapToLong(stop -> stop.spans().size()).sum() > KeyListBody.MOST_KEYS) {
+            throw new Refusal(
+                    413,
+                    "A series has at most 250,000 points over all of its keys. Ask for fewer keys or longer periods.");
+        }
+    }
+
+    /** Its day's fields tell what a key names. */
+    public Release first() {
+        return stops.getFirst().release();
     }
 
     List<Stop> stops() {

@@ -93,13 +93,18 @@ final class Expect {
     private List<Row> listed(int since, int minute, KeyFilter filter, boolean rising) {
         return reference.keys().stream()
                 .filter(key -> filter.matches(key, 0, key.length, Catalogue.EMPTY))
-                .filter(key -> reference.firstListed(key) <= Minutes.ofDay(anyKey ? minute : since))
+                .filter(key -> reference.firstListed(key) <= Minutes.ofDay(minute))
                 .map(key -> new Row(
                         key,
                         reference.published(key, minute),
-                        rising ? reference.published(key, since) : 0,
+                        rising && !isHidden(key, since) ? reference.published(key, since) : 0,
+                        rising && isHidden(key, since),
                         Waypoints.of(Minutes.ofDay(minute), at -> shownAt(key, at))))
                 .toList();
+    }
+
+    private boolean isHidden(byte[] key, int minute) {
+        return !anyKey && reference.firstListed(key) > Minutes.ofDay(minute);
     }
 
     private Long shownAt(byte[] key, int minuteOfDay) {
@@ -120,6 +125,7 @@ final class Expect {
     }
 
     private static String text(Row row) {
-        return KeyCodec.decode(row.key()) + " " + row.earlier() + " to " + row.count() + " by " + row.waypoints();
+        return KeyCodec.decode(row.key()) + " " + row.earlier() + (row.hiddenEarlier() ? "?" : "") + " to "
+                + row.count() + " by " + row.waypoints();
     }
 }

@@ -1,12 +1,22 @@
 package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
+    @Test
+    void aRequestThatGrowsPastTheBudgetLeavesItToOthers() throws Exception {
+        Admission admission = new Admission(2, 100, 300);
+        Admission.Ticket growing = admission.enter();
+        growing.reserve(100);
+        growing.reserve(100);
+        assertThatCode(() -> admission.enter().reserve(100)).doesNotThrowAnyException();
+    }
+
     @Test
     void oneRequestMayExceedTheBudgetAndTheNextWaitsForIt() throws Exception {
         Admission admission = new Admission(2, 100, 300);

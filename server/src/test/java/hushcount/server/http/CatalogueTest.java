@@ -1,8 +1,10 @@
 package hushcount.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.net.URLEncoder;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,6 +45,15 @@ class CatalogueTest extends WithStagedNode {
             assertThat(cells(node.ask(path, "{" + since + ",'keys':[{'track':'hit'}]}"), "artist"))
                     .containsOnly("Ada; Bo");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ΟΔΥΣΣΕΑΣ,ΟΔΥΣ", "ΟΔΥΣΣΕΑΣ,σεασ", "İstanbul,istanbul", "Işık,IŞIK", "Straße,STRASSE"})
+    void aSearchFindsATitleInAnyCase(String title, String sought) throws Exception {
+        store("", "track,title\nb-side," + title + "\n");
+
+        assertThat(cells(node.get("/v1/top?search=" + URLEncoder.encode(sought, UTF_8)), "track"))
+                .containsExactly("b-side");
     }
 
     @Test

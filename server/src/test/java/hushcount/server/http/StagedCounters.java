@@ -22,16 +22,19 @@ import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Keys that are played at a steady rate and always listed, under the real noise. */
+/** Keys that are played at a steady rate and listed from the start unless a test says otherwise, under the real noise. */
 final class StagedCounters implements CounterReader {
     private static final int PAGE_ROWS = 1000;
 
     final AtomicInteger callsUntilFailure = new AtomicInteger(Integer.MAX_VALUE);
     private final NavigableMap<byte[], Long> playsAMinute = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
+    private final NavigableMap<byte[], Integer> listings = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+    final LongAccumulator mostBytesAsked = new LongAccumulator(Math::max, 0);
     private final LocalFiles files;
 
     StagedCounters(LocalFiles files) {
@@ -51,6 +54,18 @@ final class StagedCounters implements CounterReader {
         surges.put(KeyCodec.encode(0, List.of(values)), new Surge(from, perMinute));
     }
 
+    void listFrom(int minute, String... values) {
+        listings.put(KeyCodec.encode(0, List.of(values)), minute);
+    }
+
+    private boolean isListed(byte[] key, int minute) {
+        return playsAMinute.containsKey(key) && minute >= listings.getOrDefault(key, 0);
+    }
+
+    private boolean isHidden(Published day, byte[] key, int minute) {
+        return day.day().plan().calibration().parameters().lookups() == Lookups.LISTED && !isListed(key, minute);
+    }
+
     private <T> CompletableFuture<T> answer(Supplier<T> answer) {
         return callsUntilFailure.getAndDecrement() > 0
                 ? CompletableFuture.completedFuture(answer.get())
@@ -68,14 +83,21 @@ final class StagedCounters implements CounterReader {
     public CompletableFuture<List<KeyCounts>> lookUp(
             Topology topology, Published day, List<byte[]> keys, int[] minutes) {
         Publisher publisher = new Publisher(day.day().plan());
+        mostBytesAsked.accumulate(keys.stream()
+                .mapToLong(key -> key.length + (long) Long.BYTES * minutes.length)
+                .sum());
         boolean any = day.day().plan().calibration().parameters().lookups() == Lookups.ANY;
         return answer(() -> keys.stream()
                 .map(key -> {
-                    int firstListed = playsAMinute.containsKey(key) ? 0 : minutes.length;
+                    int firstListed = (int) Arrays.stream(minutes)
+                            .filter(minute -> !isListed(key, minute))
+                            .count();
+                    int firstValue = any || Tallies.isTally(KeyCodec.keyIndex(key, 0)) ? 0 : firstListed;
                     return new KeyCounts(
                             firstListed,
-                            any || Tallies.isTally(KeyCodec.keyIndex(key, 0)) ? 0 : firstListed,
+                            firstValue,
                             Arrays.stream(minutes)
+                                    .skip(firstValue)
                                     .mapToLong(minute -> count(publisher, key, minute))
                                     .toArray());
                 })
@@ -86,6 +108,7 @@ final class StagedCounters implements CounterReader {
         Publisher publisher = new Publisher(day.day().plan());
         int midnight = minute - Minutes.ofDay(minute);
         return playsAMinute.tailMap(after, false).keySet().stream()
+                .filter(key -> isListed(key, minute))
                 .filter(key -> filter.matches(
                         key,
                         0,
@@ -94,7 +117,8 @@ final class StagedCounters implements CounterReader {
                 .map(key -> new Row(
                         key,
                         count(publisher, key, minute),
-                        since == null ? 0 : count(publisher, key, since),
+                        since == null || isHidden(day, key, since) ? 0 : count(publisher, key, since),
+                        since != null && isHidden(day, key, since),
                         Waypoints.of(minute - midnight, at -> count(publisher, key, midnight + at))));
     }
 

@@ -45,7 +45,7 @@ public interface CounterReader {
 
     /**
      * The keys listed at {@code minute} whose counts rose most after the earlier minute {@code since}. With {@code
-     * lookups = "listed"}, keys that were not listed by then are left out.
+     * lookups = "listed"}, a key that was not listed by then is ranked by its whole count.
      */
     CompletableFuture<List<Row>> risers(
             Topology topology, Published day, int since, int minute, KeyFilter filter, int n);

@@ -3,7 +3,6 @@ package hushcount.server.counter.query;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.catalogue.Catalogue;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -26,7 +25,7 @@ public record KeyFilter(
     public KeyFilter {
         details = Map.copyOf(details);
         fields = Map.copyOf(fields);
-        search = search.toLowerCase(Locale.ROOT);
+        search = folded(search);
     }
 
     public KeyFilter(int keyIndex, Map<Integer, String> fields, String search) {
@@ -63,6 +62,15 @@ public record KeyFilter(
     }
 
     private boolean isSought(String text) {
-        return text.toLowerCase(Locale.ROOT).contains(search);
+        return folded(text).contains(search);
+    }
+
+    /** Letter by letter, since a text's lower case depends on where it ends (Σ), and may gain a letter (İ). */
+    private static String folded(String text) {
+        StringBuilder folded = new StringBuilder(text.length());
+        text.codePoints()
+                .map(letter -> Character.toLowerCase(Character.toUpperCase(letter)))
+                .forEach(letter -> folded.append(letter == 'ß' ? "ss" : Character.toString(letter)));
+        return folded.toString();
     }
 }

@@ -88,7 +88,10 @@ record Scan(
     }
 
     private static void writeRow(ByteWriter out, Row row) {
-        out.writeBytes(row.key()).writeSignedVarint(row.count()).writeSignedVarint(row.earlier());
+        out.writeBytes(row.key())
+                .writeSignedVarint(row.count())
+                .writeSignedVarint(row.earlier())
+                .writeBoolean(row.hiddenEarlier());
         writeOptional(out, row.waypoints().halfway());
         writeOptional(out, row.waypoints().anchor());
     }
@@ -109,6 +112,7 @@ record Scan(
                 in.readBytes(),
                 in.readSignedVarint(),
                 in.readSignedVarint(),
+                in.readBoolean(),
                 new Waypoints(readOptional(in), readOptional(in)));
     }
 }

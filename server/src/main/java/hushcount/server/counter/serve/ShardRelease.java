@@ -30,7 +30,7 @@ final class ShardRelease {
     private final int[] starts;
     private final long[] counts;
 
-    /** Empty unless this is for risers. */
+    /** Empty unless this is for risers. A count that may not be shown is 0, so that the order does not tell it. */
     private final long[] earlier;
 
     /** By minute; none on a day without estimates. Not published yet, since few rows are sent and noise is most of the cost. */
@@ -43,8 +43,7 @@ final class ShardRelease {
         plan = history.plan();
         Parameters parameters = plan.calibration().parameters();
         boolean anyKey = parameters.lookups() == Lookups.ANY;
-        int listedBy = anyKey || scan.since() == Scan.NO_MINUTE ? scan.minute() : scan.since();
-        ListedKeys listed = new ListedKeys(shard, history, scan.filter().keyIndex(), listedBy, totals);
+        ListedKeys listed = new ListedKeys(shard, history, scan.filter().keyIndex(), scan.minute(), totals);
         ByteWriter bytes = new ByteWriter();
         starts = new int[listed.size() + 1];
         for (int row = 0; row < listed.size(); row++) {
@@ -52,12 +51,13 @@ final class ShardRelease {
         }
         keys = bytes.toByteArray();
         counts = published(listed, scan.minute());
-        earlier = scan.since() == Scan.NO_MINUTE ? new long[0] : published(listed, scan.since());
         if (parameters.estimation().enabled()) {
             Waypoints.minutes(scan.minute()).forEach(minute -> atWaypoints.computeIfAbsent(minute, listed::countsAt));
         }
         shownFrom = new int[listed.size()];
         Arrays.setAll(shownFrom, row -> anyKey ? 0 : listed.listedAt(row));
+        earlier = scan.since() == Scan.NO_MINUTE ? new long[0] : published(listed, scan.since());
+        Arrays.setAll(earlier, row -> scan.since() < shownFrom[row] ? 0 : earlier[row]);
     }
 
     long heapBytes() {
@@ -75,18 +75,15 @@ final class ShardRelease {
             room -= rows.get(size++).key().length;
         }
         return new Scan.Answer(
-                rows.stream()
-                        .limit(size)
-                        .map(row -> withWaypoints(row, scan.minute()))
-                        .toList(),
-                size < rows.size());
+                rows.stream().limit(size).map(row -> completed(row, scan)).toList(), size < rows.size());
     }
 
-    /** It spares the asker a second round of questions, for the estimates. */
-    private Row withWaypoints(Row row, int minute) {
+    /** The waypoints spare the asker a second round of questions, for the estimates. */
+    private Row completed(Row row, Scan scan) {
         byte[] key = row.key();
         int index = firstAfter(key) - 1;
-        return new Row(key, row.count(), row.earlier(), Waypoints.of(minute, at -> {
+        boolean hiddenEarlier = scan.since() != Scan.NO_MINUTE && scan.since() < shownFrom[index];
+        return new Row(key, row.count(), row.earlier(), hiddenEarlier, Waypoints.of(scan.minute(), at -> {
             ExactCounts exact = atWaypoints.get(at);
             return exact == null || at < shownFrom[index]
                     ? null

@@ -1,0 +1,123 @@
+package hushcount.cli.e2e;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.local.LocalCluster;
+import hushcount.cli.local.LocalNode;
+import hushcount.fixtures.Lengthy;
+import hushcount.server.identity.Role;
+import hushcount.server.settings.SettingsToml;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Reads at the documented limits, on a node with the least documented heap. */
+@Lengthy
+class LargeReadIT {
+    private static final int DAYS = 70;
+    private static final int MOST_KEYS = 250_000;
+    private static final Instant START = Instant.parse("2026-03-06T05:00:00Z");
+
+    @TempDir
+    static Path work;
+
+    private static LocalCluster cluster;
+    private static Api analyst;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = LocalCluster.builder(work.resolve("cluster"))
+                .nodes(1)
+                .settings(SettingsToml.parse("privacy.epsilon = 1e7"))
+                .testClock(START)
+                .javaOptions("-Xmx640m", "-Xmn213m", "-XX:ActiveProcessorCount=2")
+                .patience(ofMinutes(10))
+                .start();
+        new Tally().post(cluster.api(Role.INGEST), Play.crowd(100, "t0", "US", START));
+        Instant now = START.plus(ofDays(DAYS));
+        cluster.setClock(now);
+        cluster.awaitPublished(now.minus(ofMinutes(1)));
+        analyst = cluster.api(Role.ANALYST);
+    }
+
+    @AfterEach
+    void theNodeLives() {
+        assertThat(cluster.nodes()).allMatch(LocalNode::isAlive);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aLookUpOverManyDaysIsAnswered() {
+        JsonNode sum = sum(Map.of("since", (DAYS + 1) + "d", "keys", keys(2000, key -> "t" + key, _ -> "US")));
+
+        assertThat(sum.required("change").asLong()).isEqualTo(100);
+    }
+
+    @Test
+    void soIsOneWhoseKeysEachNeedTalliesOfTheirOwn() {
+        JsonNode sum = sum(Map.of("since", "9d", "keys", keys(20_000, _ -> "t", key -> "r" + key)));
+
+        assertThat(sum.required("keys").asInt()).isEqualTo(20_000);
+    }
+
+    @Test
+    void theLeastHeapTakesTheMostKeys() {
+        List<Map<String, String>> keys = keys(MOST_KEYS, "%022d"::formatted, _ -> "US");
+
+        assertThat(analyst.query("/v1/movers", Map.of("since", "2m", "keys", keys))
+                        .status())
+                .isEqualTo(200);
+        assertThat(analyst.query("/v1/series", Map.of("per", "1d", "keys", keys))
+                        .status())
+                .isEqualTo(200);
+        assertThat(sum(Map.of("keys", keys(MOST_KEYS, "%0107d"::formatted, _ -> "US")))
+                        .required("keys")
+                        .asInt())
+                .isEqualTo(MOST_KEYS);
+    }
+
+    @Test
+    void aLabelWhoseIdsOutgrowTheHeapIsRefused() throws IOException {
+        Path file = work.resolve("catalogue.csv");
+        try (Writer out = Files.newBufferedWriter(file)) {
+            out.write("track,label\n");
+            for (int track = 0; track < MOST_KEYS; track++) {
+                out.write("%01000d,L\n".formatted(track));
+            }
+        }
+        Cli.in(work)
+                .run("admin", "catalogue", "store", file, "--dir", cluster.directory())
+                .ok();
+
+        assertThat(analyst.read("/v1/counts?label=L&region=US").status()).isEqualTo(413);
+    }
+
+    private static JsonNode sum(Map<String, ?> body) {
+        return analyst.query("/v1/counts", body).require().required("sum");
+    }
+
+    private static List<Map<String, String>> keys(int count, IntFunction<String> track, IntFunction<String> region) {
+        return IntStream.range(0, count)
+                .mapToObj(key -> Map.of("track", track.apply(key), "region", region.apply(key)))
+                .toList();
+    }
+}

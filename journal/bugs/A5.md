@@ -1,0 +1,15 @@
+# A5: risers missed the key that rose most
+
+**Found by** a model that tested the analysts' reads and had not written them.
+
+
+**How it showed.** With `lookups = "listed"`, a track that became listed within the hour, with 5,000 plays, was not among the risers. Its artist's change was 0, with an interval of 0 to 0.
+
+**Cause.** Such a key has no count at the period's start. The counters left it out of risers, and a sum added nothing for it while `keys` still counted it.
+
+**Fix.** It has a row with a null change, and is ranked as if its hidden counts were 0, which uses published values only. A sum that holds it has a null change. Two twins are mended
+too: a sum of hidden keys alone was a sure 0, and a group's movement left such a key out and was called level.
+
+**Cost.** A program that reads risers or sums under that setting must expect a null change.
+
+**Tests.** `HiddenKeysTest`. The counters' reference, `Expect`, had the old omission built in, and now demands the row.

@@ -1,0 +1,49 @@
+package hushcount.server.http;
+
+import hushcount.server.admin.Refusal;
+import hushcount.server.read.Room;
+
+/** Takes a read's heap from its lane, in steps. The first step is free, so that small reads never wait for large ones. */
+final class ReadRoom implements Room {
+    private static final long STEP_BYTES = 512 << 10;
+
+    private final Exchange exchange;
+    private long spareBytes = STEP_BYTES;
+
+    private interface Wait {
+        void run() throws InterruptedException;
+    }
+
+    ReadRoom(Exchange exchange) {
+        this.exchange = exchange;
+    }
+
+    @Override
+    public void reserve(long bytes) {
+        spareBytes -= bytes;
+        if (spareBytes < 0) {
+            long more = STEP_BYTES - spareBytes;
+            await(() -> exchange.reserve(more));
+            spareBytes += more;
+        }
+    }
+
+    @Override
+    public void reuse(long bytes) {
+        spareBytes += bytes;
+    }
+
+    @Override
+    public void takeTurn() {
+        await(exchange.reply()::takeTurn);
+    }
+
+    private static void await(Wait wait) {
+        try {
+            wait.run();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new Refusal(503, Router.STOPPING);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package hushcount.server.read;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers the figures of a read's keys at one stop, from its pieces in the order of their days. It allocates at the first. */
+final class StopFigures {
+    private static final int BYTES_WHEN_EMPTY = 400;
+    private static final int BYTES_PER_OPEN_SUM = 140;
+
+    private final Stop stop;
+    private final int keys;
+    private final boolean withTotals;
+    private final BitSet listed = new BitSet(0);
+    private @Nullable PackedFigures totals;
+    private @Nullable PackedFigures changes;
+    private long[] rises = {};
+    /** By key, while some of the period's days are still to come. */
+    private @Nullable FigureSum[] openSums = {};
+
+    StopFigures(Stop stop, int keys, boolean withTotals) {
+        this.stop = stop;
+        this.keys = keys;
+        this.withTotals = withTotals;
+    }
+
+    /** Stops are in order, so only one at a time has open sums. */
+    static long heapBytesOf(List<StopFigures> all) {
+        boolean spansDays = all.stream().anyMatch(each -> each.stop.spans().size() > 1);
+        return all.stream().mapToLong(StopFigures::heapBytes).sum()
+                + (spansDays ? (long) all.getFirst().keys * BYTES_PER_OPEN_SUM : 0);
+    }
+
+    private long heapBytes() {
+        int ofTotal = withTotals ? PackedFigures.BYTES_EACH : 0;
+        int ofChange = stop.period() == null ? 0 : PackedFigures.BYTES_EACH + Long.BYTES + Integer.BYTES;
+        return BYTES_WHEN_EMPTY + (long) keys * (ofTotal + ofChange);
+    }
+
+    Stop stop() {
+        return stop;
+    }
+
+    void take(Span span, Piece piece, DayLookUp day) {
+        int minute = stop.release().minute();
+        boolean isLast = span.end().minute() == minute;
+        if (withTotals && totals == null) {
+            totals = new PackedFigures(keys);
+        }
+        for (int key = piece.from(); key < piece.to(); key++) {
+            int ofPiece = key - piece.from();
+            if (isLast) {
+                listed.set(key, day.listed(ofPiece, minute));
+            }
+            if (isLast && totals != null) {
+                totals.put(key, day.total(ofPiece, minute));
+            }
+            if (stop.period() != null) {
+                addChange(key, day.change(ofPiece, span), day.rise(ofPiece, span), isLast);
+            }
+        }
+    }
+
+    private void addChange(int key, @Nullable Figure change, long rise, boolean isLast) {
+        if (changes == null) {
+            changes = new PackedFigures(keys);
+            rises = new long[keys];
+            openSums = new FigureSum[keys];
+        }
+        FigureSum sum = Objects.requireNonNullElseGet(openSums[key], FigureSum::new);
+        sum.add(change);
+        rises[key] += rise;
+        openSums[key] = isLast ? null : sum;
+        if (isLast && sum.figures() == stop.spans().size()) {
+            changes.put(key, sum.total(stop.values()));
+        }
+    }
+
+    Reading reading(int key, byte[] bytes) {
+        return new Reading(
+                bytes,
+                stop.release().minute(),
+                listed.get(key),
+                totals == null ? null : totals.get(key),
+                changes == null ? null : changes.get(key),
+                changes == null ? 0 : rises[key],
+                stop.coverage());
+    }
+}

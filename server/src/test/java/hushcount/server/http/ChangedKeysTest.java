@@ -1,0 +1,91 @@
+package hushcount.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Reads that reach across a midnight at which the settings changed. */
+class ChangedKeysTest extends WithStagedNode {
+    private static final List<String> KEY = List.of("track", "region");
+    private static final int YESTERDAY = 0;
+    private static final int TODAY = 1;
+
+    @Test
+    void aNewRollupEndsNoChangeOfTheMainKey() throws Exception {
+        plan(YESTERDAY, StagedNode.parameters(KEY, List.of()));
+
+        JsonNode row = node.get("/v1/counts?since=330m&" + HIT).json();
+        assertThat(row.required("change").asDouble()).isBetween(320_000.0, 340_000.0);
+        assertThat(node.get("/v1/risers?since=330m").json().at("/rows/0/change"))
+                .isEqualTo(row.get("change"));
+        assertThat(node.get("/v1/series?from=2026-03-05&per=1w&" + HIT).status())
+                .isEqualTo(200);
+        assertThat(node.ask("/v1/movers", "{'since':'3h','keys':[{'track':'hit','region':'US'}]}")
+                        .status())
+                .isEqualTo(200);
+        assertThat(node.get("/v1/counts?since=330m&track=hit").refusal())
+                .startsWith("400")
+                .contains("2026-03-05");
+    }
+
+    @Test
+    void aRollupIsFollowedToItsPlaceOnEachDay() throws Exception {
+        plan(
+                YESTERDAY,
+                StagedNode.parameters(
+                        KEY, List.of(new KeySpec(List.of("region"), 0.2), new KeySpec(List.of("track"), 0.2))));
+        node.counters.play(4000, 2, "hit");
+
+        JsonNode row = node.get("/v1/counts?since=330m&track=hit").json();
+        assertThat(row.required("change").asDouble()).isBetween(557_500.0, 577_500.0);
+        assertThat(node.get("/v1/risers?since=330m&key=track").json().at("/rows/0/change"))
+                .isEqualTo(row.get("change"));
+    }
+
+    @Test
+    void countsAreOfListenersOnlyIfTheyAreOnEveryDayThatIsRead() throws Exception {
+        Parameters usual = Parameters.DEFAULT;
+        Parameters ofListeners =
+                Parameters.of(usual.epsilon(), usual.delta(), usual.lookups(), new Caps(120, 1, 0), KEY, List.of());
+        plan(YESTERDAY, ofListeners);
+        plan(TODAY, StagedNode.parameters(KEY, List.of()));
+        assertThat(counted("/v1/series?day=2026-03-05&" + HIT)).isEqualTo("listeners");
+        assertThat(counted("/v1/series?from=2026-03-05&" + HIT)).isEqualTo("events");
+
+        plan(YESTERDAY, StagedNode.parameters(KEY, List.of()));
+        plan(TODAY, ofListeners);
+        assertThat(counted("/v1/risers?since=1h")).isEqualTo("listeners");
+        assertThat(counted("/v1/risers?since=330m")).isEqualTo("events");
+    }
+
+    @Test
+    void anArtistRollupLeavesEarlierDaysToTheCatalogue() throws Exception {
+        node.post("operator", "/v1/catalogue", "text/csv", "track,artist\nhit,Ada\n");
+        plan(TODAY, StagedNode.parameters(KEY, List.of(new KeySpec(List.of("artist"), 0.2))));
+
+        String minute = "minute=2026-03-05T23:30:00Z&";
+        assertThat(node.get("/v1/counts?" + minute + "artist=Ada&region=US")
+                        .json()
+                        .required("count"))
+                .isEqualTo(node.get("/v1/counts?" + minute + HIT).json().required("count"));
+        assertThat(node.get("/v1/series?day=2026-03-05&artist=Ada&region=US").status())
+                .isEqualTo(200);
+    }
+
+    private String counted(String path) throws Exception {
+        return node.get(path).header("Hushcount-Counts");
+    }
+
+    private void plan(int position, Parameters parameters) {
+        DayPlan old = node.controller.plans.get(position);
+        node.controller.plans.set(position, new DayPlan(old.day(), Calibration.of(parameters), old.secret()));
+        node.controller.announce();
+    }
+}
