@@ -1,5 +1,8 @@
 package hushcount.cli.admin;
 
+import static hushcount.cli.admin.DayFolder.nameOf;
+
+import hushcount.cli.admin.DayFolder.Checksum;
 import hushcount.cli.admin.DayFolder.Manifest;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
@@ -8,6 +11,7 @@ import hushcount.server.admin.DayBackups;
 import hushcount.server.store.Directories;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -15,13 +19,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
 /** Brings a folder of backups up to date. If it succeeds, all that the cluster has to back up is whole in the folder. */
 record Backup(BackupFolder backups, Api api) {
     private static final String DRAFT = ".partial";
+
+    private interface Content {
+        void writeTo(OutputStream out) throws IOException;
+    }
 
     /** With no day chosen, takes every closed day. */
     void run(List<LocalDate> chosen) throws IOException {
@@ -65,7 +72,7 @@ record Backup(BackupFolder backups, Api api) {
         if (!file.matches("[-T\\d]+\\" + suffix)) {
             throw new Failure("that is not the name of a backup's file");
         }
-        fetch(file, backups.root().resolve(file));
+        fetch(backups.root().resolve(file));
     }
 
     /** Returns whether the day lacked anything. */
@@ -103,47 +110,57 @@ record Backup(BackupFolder backups, Api api) {
     }
 
     private boolean mend(DayFolder folder, int shards, Manifest manifest) throws IOException {
-        List<Path> unsound = Stream.concat(Stream.of(folder.plan(), folder.sparePlan()), folder.shards(shards).stream())
-                .filter(file -> !manifest.vouchesFor(file))
-                .toList();
-        if (unsound.isEmpty()) {
+        List<Path> files = folder.planAndShards(shards);
+        List<Path> unsound =
+                files.stream().filter(file -> !manifest.vouchesFor(file)).toList();
+        if (unsound.isEmpty() && manifest.vouchesFor(folder.parity())) {
             return false;
         }
-        Map<String, Long> checksums = new TreeMap<>(manifest.crc32c());
+        Map<String, Checksum> checksums = new TreeMap<>(manifest.files());
         for (Path file : unsound) {
-            if (checksums.put(String.valueOf(file.getFileName()), fetch(folder.nameOf(file), file)) != null) {
+            if (checksums.put(nameOf(file), fetch(file)) != null) {
                 System.err.println(file + " was damaged or missing, and is replaced.");
             }
         }
+        long longest = 0;
+        for (Path file : files) {
+            longest = Math.max(longest, Files.size(file));
+        }
+        long parityBytes = longest;
+        checksums.put(nameOf(folder.parity()), write(folder.parity(), out -> Parity.write(files, parityBytes, out)));
         folder.write(new Manifest(Manifest.VERSION, manifest.releases(), checksums));
         return true;
     }
 
     /** Without a manifest the files that are there may hold releases that the cluster has lost, so they stay. */
     private boolean fillHoles(DayFolder folder, int shards) throws IOException {
-        List<Path> missing = Stream.concat(Stream.of(folder.plan()), folder.shards(shards).stream())
+        List<Path> missing = folder.planAndShards(shards).stream()
                 .filter(file -> !Files.exists(file))
                 .toList();
         for (Path file : missing) {
-            fetch(folder.nameOf(file), file);
+            fetch(file);
         }
         return !missing.isEmpty();
     }
 
-    /** The file appears whole or not at all. Returns its checksum. */
-    private long fetch(String name, Path to) throws IOException {
+    private Checksum fetch(Path file) throws IOException {
+        return write(file, out -> api.copy(BackupFolder.PATH + "/" + nameOf(file), out));
+    }
+
+    /** The file appears whole or not at all. */
+    private static Checksum write(Path to, Content content) throws IOException {
         Path draft = draftOf(to);
         CRC32C checksum = new CRC32C();
         try {
             try (var out = new CheckedOutputStream(Files.newOutputStream(draft), checksum)) {
-                api.copy(BackupFolder.PATH + "/" + name, out);
+                content.writeTo(out);
             }
             Directories.sync(draft);
             Directories.move(draft, to);
         } finally {
             Files.deleteIfExists(draft);
         }
-        return checksum.getValue();
+        return new Checksum(Files.size(to), checksum.getValue());
     }
 
     private static Path draftOf(Path path) {

@@ -12,38 +12,40 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import tools.jackson.core.JacksonException;
 
 /** One day in a folder of backups. */
 record DayFolder(LocalDate day, Path path) {
+    record Checksum(long bytes, long crc32c) {}
+
     /**
      * Lets a backup find damage without the key that opens the files. Days of stored formats 1 and 2 have none.
      *
      * @param releases the cluster's fingerprint of the day
-     * @param crc32c by file name, of the bytes as they came from the cluster
+     * @param files by name, of the bytes as they came from the cluster, and of their parity
      */
-    record Manifest(int version, String releases, Map<String, Long> crc32c) {
+    record Manifest(int version, String releases, Map<String, Checksum> files) {
         static final int VERSION = 1;
 
         boolean vouchesFor(Path file) {
             try (var in = new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
-                in.transferTo(OutputStream.nullOutputStream());
-                return Long.valueOf(in.getChecksum().getValue()).equals(crc32c.get(String.valueOf(file.getFileName())));
+                long bytes = in.transferTo(OutputStream.nullOutputStream());
+                return new Checksum(bytes, in.getChecksum().getValue()).equals(files.get(nameOf(file)));
             } catch (IOException missingOrUnreadable) {
                 return false;
             }
         }
     }
 
-    Path plan() {
-        return path.resolve(day + ".plan");
+    static String nameOf(Path file) {
+        return String.valueOf(file.getFileName());
     }
 
-    /** No shard is of use without the plan, so it is kept twice. */
-    Path sparePlan() {
-        return path.resolve(day + ".plan.spare");
+    Path plan() {
+        return path.resolve(day + ".plan");
     }
 
     List<Path> shards(int count) {
@@ -52,9 +54,30 @@ record DayFolder(LocalDate day, Path path) {
                 .toList();
     }
 
-    /** The name under which the cluster knows one of the files. */
-    String nameOf(Path file) {
-        return String.valueOf((file.equals(sparePlan()) ? plan() : file).getFileName());
+    List<Path> planAndShards(int count) {
+        return Stream.concat(Stream.of(plan()), shards(count).stream()).toList();
+    }
+
+    /** Rankings need every shard, and estimates nearly all, so the loss of one file would cost most of the day's reads. */
+    Path parity() {
+        return path.resolve(day + ".parity");
+    }
+
+    /** Writes a file anew from the others and their parity, if the day has one. Only its seal can tell whether they were sound. */
+    boolean rebuild(Path file, Path into) throws IOException {
+        Map<String, Checksum> files = manifest().map(Manifest::files).orElse(Map.of());
+        Checksum wanted = files.get(nameOf(file));
+        if (wanted == null) {
+            return false;
+        }
+        List<Path> others = files.keySet().stream()
+                .map(path::resolve)
+                .filter(other -> !other.equals(file))
+                .toList();
+        try (OutputStream out = Files.newOutputStream(into)) {
+            Parity.write(others, wanted.bytes(), out);
+        }
+        return true;
     }
 
     Optional<Manifest> manifest() throws IOException {
@@ -63,7 +86,7 @@ record DayFolder(LocalDate day, Path path) {
         }
         try {
             Manifest manifest = Json.read(Files.readAllBytes(manifestFile()), Manifest.class);
-            if (manifest.version() == Manifest.VERSION && manifest.crc32c() != null) {
+            if (manifest.version() == Manifest.VERSION && manifest.files() != null) {
                 return Optional.of(manifest);
             }
         } catch (JacksonException e) {

@@ -1,5 +1,7 @@
 package hushcount.cli.admin;
 
+import static hushcount.cli.admin.DayFolder.nameOf;
+
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.formats.Json;
@@ -45,12 +47,10 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
         // Revoked tokens and a larger budget must end first, since days take long.
         List<Merged> merged = new ArrayList<>();
         for (Path file : controllerFiles) {
-            parts.attempt(String.valueOf(file.getFileName()), () -> merged.add(merge(file, true)));
+            parts.attempt(nameOf(file), () -> merged.add(merge(file, true)));
         }
         for (Path file : backups.files(DayBackups.CATALOGUE_SUFFIX)) {
-            parts.attempt(
-                    String.valueOf(file.getFileName()),
-                    () -> upload(file, Map.of()).require());
+            parts.attempt(nameOf(file), () -> upload(file, Map.of()).require());
         }
         for (LocalDate day : days) {
             parts.attemptIfNeeded(day, () -> restore(backups.folder(day), !chosen.isEmpty()));
@@ -92,26 +92,31 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
 
     /** Sends every sound file of a day. Returns false if the day has expired, which fails only one that was named. */
     private boolean restore(DayFolder folder, boolean named) throws IOException {
-        List<String> failures = new ArrayList<>();
-        Optional<Api.Response> plan = sendPlan(folder, failures);
-        if (plan.isPresent() && plan.get().status() == PAST_RETENTION && !named) {
+        Api.Response plan = null;
+        try {
+            plan = send(folder, folder.plan());
+        } catch (Failure e) {
+            // A cluster that has kept the plan can still take the shards.
+            if (!backups.contents(api).days().contains(folder.day())) {
+                throw e;
+            }
+            System.err.println(e.getMessage());
+        }
+        if (plan != null && plan.status() == PAST_RETENTION && !named) {
             System.out.println(folder.day() + " is past the retention, and left out.");
             return false;
         }
-        plan.ifPresent(Api.Response::require);
-        // Only the cluster can read from the plan how many shards the day has. It may have the plan without the
-        // backup's.
-        Integer shards = backups.contents(api).counterShardsByDay().get(folder.day());
-        if (shards == null) {
-            throw new Failure(plan.isEmpty() ? String.join("; ", failures) : "it has just passed the retention");
+        if (plan != null) {
+            plan.require();
         }
-        failures.forEach(System.err::println);
+        // Only the cluster can read from the plan how many shards the day has.
+        int shards = backups.contents(api).counterShardsOf(folder.day());
         int failed = 0;
         for (Path file : folder.shards(shards)) {
             try {
-                upload(file, Map.of()).require();
-            } catch (Failure | IOException e) {
-                System.err.println(file.getFileName() + ": " + Failure.describe(e));
+                send(folder, file).require();
+            } catch (Failure e) {
+                System.err.println(e.getMessage());
                 failed++;
             }
         }
@@ -121,26 +126,44 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
         return true;
     }
 
-    /** The cluster's answer to the first copy of the plan that is sound. Notes what is wrong with the others. */
-    private Optional<Api.Response> sendPlan(DayFolder folder, List<String> failures) {
-        for (Path file : Files.exists(folder.sparePlan())
-                ? List.of(folder.plan(), folder.sparePlan())
-                : List.of(folder.plan())) {
-            try {
-                Api.Response answer = upload(folder.nameOf(file), file, Map.of());
-                if (answer.status() != DAMAGED) {
-                    return Optional.of(answer);
-                }
-                failures.add(answer.refusal().getMessage());
-            } catch (Failure | IOException e) {
-                failures.add(Failure.describe(e));
+    /** The cluster's answer to a file of a day, which is rebuilt if it is damaged. Fails if that does not help. */
+    private Api.Response send(DayFolder folder, Path file) throws IOException {
+        try {
+            return sendSound(nameOf(file), file);
+        } catch (Failure damage) {
+            if (damage.mayPass()) {
+                throw damage;
             }
+            Path rebuilt = Files.createTempFile("hushcount-restore", "");
+            try {
+                if (folder.rebuild(file, rebuilt)) {
+                    Api.Response answer = sendSound(nameOf(file), rebuilt);
+                    System.err.println(file + " is damaged or missing, and was rebuilt. Back up again to replace it.");
+                    return answer;
+                }
+            } catch (Failure | IOException othersToo) {
+                damage.addSuppressed(othersToo);
+            } finally {
+                Files.delete(rebuilt);
+            }
+            throw damage;
         }
-        return Optional.empty();
+    }
+
+    private Api.Response sendSound(String name, Path file) {
+        try {
+            Api.Response answer = upload(name, file, Map.of());
+            if (answer.status() == DAMAGED) {
+                throw answer.refusal();
+            }
+            return answer;
+        } catch (IOException e) {
+            throw new Failure(file + " cannot be read", e);
+        }
     }
 
     private Api.Response upload(Path file, Map<String, String> options) throws IOException {
-        return upload(String.valueOf(file.getFileName()), file, options);
+        return upload(nameOf(file), file, options);
     }
 
     private Api.Response upload(String name, Path file, Map<String, String> options) throws IOException {

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands' care of their folder, against a stand-in cluster whose files hold their own names. */
 class BackupFolderIT {
@@ -89,7 +91,7 @@ class BackupFolderIT {
     @Test
     void aBackupFillsTheHolesInADayWithoutAManifest() throws IOException {
         run("backup").ok();
-        for (String name : List.of("manifest.json", PLAN + ".spare", PLAN, SHARDS.get(1))) {
+        for (String name : List.of("manifest.json", DAY + ".parity", PLAN, SHARDS.get(1))) {
             Files.deleteIfExists(file(name));
         }
         run("backup").ok();
@@ -112,10 +114,26 @@ class BackupFolderIT {
         assertThat(file(PLAN)).exists();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"2026-03-05.plan", "2026-03-05.1", "2026-03-05.parity", "manifest.json"})
+    void noSingleFileOfADayIsNeeded(String name) throws IOException {
+        run("backup").ok();
+        Files.writeString(file(name), "rot");
+        assertRestoresWhole();
+    }
+
+    @Test
+    void aClusterThatHasThePlanTakesTheShardsWithoutIt() throws IOException {
+        run("backup").ok();
+        Files.delete(file(PLAN));
+        Files.delete(file(DAY + ".parity"));
+        run("restore").ok();
+        assertThat(restored).containsAll(SHARDS);
+    }
+
     @Test
     void aRestoreTakesEverySoundFile() throws IOException {
         run("backup").ok();
-        Files.writeString(file(PLAN), "rot");
         Files.writeString(file(SHARDS.get(0)), "rot");
         Files.delete(file(SHARDS.get(1)));
         emptied = true;
@@ -175,7 +193,7 @@ class BackupFolderIT {
             }
             reply(exchange, 200, name.getBytes(UTF_8));
         } else if (!body.equals(name)) {
-            reply(exchange, 400, Json.write(Map.of("detail", "It is damaged.")));
+            reply(exchange, 400, Json.write(Map.of("detail", name + " is damaged.")));
         } else if (expired && name.equals(PLAN)) {
             reply(exchange, 410, Json.write(Map.of("detail", "It has expired.")));
         } else {

@@ -132,6 +132,8 @@ class TotalLossIT {
             drill.awaitSettled();
             Path lastShard = backups.resolve("2026-03-07/2026-03-07.11");
             Files.move(lastShard, work.resolve("aside"));
+            Files.delete(backups.resolve("2026-03-07/2026-03-07.parity"));
+            Files.writeString(backups.resolve("2026-03-06/2026-03-06.2"), "Its parity makes up for this one.");
             drill.run("admin", "restore", backups).failsWith("2026-03-07.11 is missing");
             Files.move(work.resolve("aside"), lastShard);
             drill.run("admin", "restore", backups).ok();
