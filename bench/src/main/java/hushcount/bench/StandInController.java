@@ -38,6 +38,11 @@ public final class StandInController implements ClusterView {
     }
 
     @Override
+    public Duration age() {
+        return Duration.ZERO;
+    }
+
+    @Override
     public void reportSoon() {
         reports.release();
     }

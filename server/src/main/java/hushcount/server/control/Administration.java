@@ -205,6 +205,7 @@ record Administration(
         if (nodeReports.isLed(shard)) {
             throw new Refusal(409, "Ledger " + id + " has a leader, so it is not lost.");
         }
+        requireLeasesOut(List.of(shard));
         LedgerShard rescued = new LedgerShard(
                 id,
                 shard.range(),
@@ -223,6 +224,18 @@ record Administration(
                 state.with(old.withLedgers(ledgers)),
                 "declare-lost ledger " + id + ", going on from " + survivor,
                 answer);
+    }
+
+    /** Nodes that are cut off, and not dead, must have stopped acknowledging before their copies are written off. */
+    private void requireLeasesOut(List<LedgerShard> shards) {
+        for (LedgerShard shard : shards) {
+            if (nodeReports.mayAcknowledgeUnheard(shard)) {
+                throw new Refusal(
+                        503,
+                        "The silent nodes of ledger " + shard.id()
+                                + " may still be acknowledging events, for under a minute. Ask again.");
+            }
+        }
     }
 
     private Decision declareMoved() {
@@ -260,6 +273,7 @@ record Administration(
             throw new Refusal(
                     503, "The counters are still saving the last release, which needs the old ledgers. Ask again.");
         }
+        requireLeasesOut(state.topology().ledgers());
         return new Decision(Calendar.abandon(state, last, usable), "abandon-day " + named, answer);
     }
 

@@ -85,6 +85,11 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     }
 
     @Override
+    public Duration age() {
+        return views.age();
+    }
+
+    @Override
     public void onChange(Runnable listener) {
         views.onChange(listener);
     }

@@ -3,7 +3,9 @@ package hushcount.server.control;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
+import hushcount.server.view.ClusterView;
 import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Topology;
 import java.time.Duration;
@@ -21,6 +23,9 @@ final class NodeReports {
 
     /** Long enough for restarted nodes to report, and for their ledgers to pass the gate and elect leaders. */
     private static final long RESTART_MILLIS = 20_000;
+
+    /** A node may have renewed its lease until its next heartbeat was due, and clocks differ in pace. */
+    private static final long LEASE_OUT_AFTER_MILLIS = ClusterView.LEASE.toMillis() + 5000;
 
     private record Heard(
             NodeReport report, long atMillis, Map<Integer, LedgerCopy> ledgers, Map<Integer, CounterCopy> counters) {}
@@ -110,10 +115,18 @@ final class NodeReports {
     }
 
     boolean gone(String node) {
-        Heard last = heard.get(node);
-        Long awaited = awaitedSince.get(node);
-        // After a rollback, placements may name a node that has left the roster.
-        return awaited == null || nowMillis - (last != null ? last.atMillis() : awaited) > GONE_AFTER_MILLIS;
+        return silentMillis(node) > GONE_AFTER_MILLIS;
+    }
+
+    /** Whether enough of a shard's nodes to commit by themselves are silent, and one may still hold its lease. */
+    boolean mayAcknowledgeUnheard(LedgerShard shard) {
+        Placement placement = shard.placement();
+        List<String> silent =
+                placement.holders().stream().filter(node -> !up(node)).toList();
+        return 2 * silent.size()
+                        > Math.min(
+                                placement.members().size(), placement.target().size())
+                && silent.stream().anyMatch(node -> silentMillis(node) <= LEASE_OUT_AFTER_MILLIS);
     }
 
     Optional<LedgerCopy> ledger(String node, int shard) {
@@ -185,6 +198,13 @@ final class NodeReports {
 
     private static boolean isOutOfService(LedgerCopy copy) {
         return !copy.ready() && copy.trouble() != null;
+    }
+
+    private long silentMillis(String node) {
+        Heard last = heard.get(node);
+        Long awaited = awaitedSince.get(node);
+        // After a rollback, placements may name a node that has left the roster.
+        return awaited == null ? Long.MAX_VALUE : nowMillis - (last != null ? last.atMillis() : awaited);
     }
 
     private boolean hasLasted(long sinceMillis) {

@@ -5,6 +5,7 @@ import hushcount.env.Urgency;
 import hushcount.formats.Json;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
 import java.time.Duration;
@@ -23,6 +24,9 @@ final class ViewFollower implements AutoCloseable {
     /** What a head may take beyond the leader's own wait, while it looks for the leader. */
     private static final Duration HEAD_PATIENCE = Duration.ofSeconds(4);
 
+    private static final Duration RENEWAL = ClusterView.LEASE.dividedBy(3);
+
+    private final Environment env;
     private final RosterKeeper rosters;
     private final HeadCaller heads;
     private final LeaderCaller leader;
@@ -31,6 +35,7 @@ final class ViewFollower implements AutoCloseable {
     private final Worker worker;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile @Nullable View view;
+    private volatile long confirmedAtNanos;
 
     /** @param leaderLost is run while the controller has no leader */
     ViewFollower(
@@ -40,6 +45,8 @@ final class ViewFollower implements AutoCloseable {
             HeadCaller heads,
             LeaderCaller leader,
             Runnable leaderLost) {
+        this.env = env;
+        confirmedAtNanos = env.nanoTime();
         this.rosters = rosters;
         this.heads = heads;
         this.leader = leader;
@@ -56,6 +63,11 @@ final class ViewFollower implements AutoCloseable {
     @Nullable
     View current() {
         return view;
+    }
+
+    /** See {@link ClusterView#age}. */
+    Duration age() {
+        return Duration.ofNanos(env.nanoTime() - confirmedAtNanos);
     }
 
     void onChange(Runnable listener) {
@@ -78,17 +90,24 @@ final class ViewFollower implements AutoCloseable {
 
     private Duration watch(Runnable leaderLost) throws InterruptedException {
         // The first view must be fresh: a node deletes the copies that its view does not give it.
-        CompletableFuture<?> next;
-        if (view == null) {
-            next = heads.inUse() ? fromHeads.read() : fetch(leader::freshView);
-        } else {
-            next = fetch(this::awaitPatch);
-        }
-        if (LeaderCaller.succeeds(next)) {
+        if (view == null ? confirm() : LeaderCaller.succeeds(fetch(this::awaitPatch))) {
+            // A watch does not do, since a deposed leader answers it too.
+            if (age().compareTo(RENEWAL) > 0) {
+                confirm();
+            }
             return Duration.ZERO;
         }
         leaderLost.run();
         return leader.pause();
+    }
+
+    private boolean confirm() throws InterruptedException {
+        long askedAtNanos = env.nanoTime();
+        boolean fresh = LeaderCaller.succeeds(heads.inUse() ? fromHeads.read() : fetch(leader::freshView));
+        if (fresh) {
+            confirmedAtNanos = askedAtNanos;
+        }
+        return fresh;
     }
 
     private CompletableFuture<byte[]> awaitPatch(long known) {

@@ -40,8 +40,11 @@ final class Tokens {
         }
         String secret = authorization.substring(SCHEME.length()).strip();
         Token token = (aboutThisNode ? lastKnown(secret) : Optional.<Token>empty())
-                .or(() -> releases.view().topology().authenticate(secret, Environment.SYSTEM.currentTimeMillis()))
-                .or(() -> justCreated(secret))
+                .or(() -> releases.view()
+                        .topology()
+                        .authenticate(secret, Environment.SYSTEM.currentTimeMillis())
+                        .filter(_ -> aboutThisNode || views.knowsTokens()))
+                .or(() -> inNewestView(secret))
                 .orElseThrow(() ->
                         new Refusal(401, "The token is not one of this cluster's, or it was revoked or has expired."));
         if (!lane.admits(token.role())) {
@@ -62,10 +65,10 @@ final class Tokens {
     }
 
     /**
-     * A token made through another node may not be in this node's view yet. Clients give up on a 401, so only the
-     * newest view may cause one.
+     * A token made through another node may not be in this node's view yet, and a revoked one may still be. Clients give
+     * up on a 401, so only the newest view may cause one.
      */
-    private Optional<Token> justCreated(String secret) {
+    private Optional<Token> inNewestView(String secret) {
         if (!secondLooks.tryAcquire()) {
             throw new Refusal(503, UNSURE);
         }

@@ -14,6 +14,7 @@ final class Intake {
     private final ClusterView cluster;
     private final Map<Integer, Copy> copies;
     private final LedgerReplicas replicas;
+    private final Lease lease;
     private final Predicate<Copy> hasRoom;
     private final LedgerMetrics metrics;
 
@@ -22,11 +23,13 @@ final class Intake {
             ClusterView cluster,
             Map<Integer, Copy> copies,
             LedgerReplicas replicas,
+            Lease lease,
             Predicate<Copy> hasRoom,
             LedgerMetrics metrics) {
         this.cluster = cluster;
         this.copies = copies;
         this.replicas = replicas;
+        this.lease = lease;
         this.hasRoom = hasRoom;
         this.metrics = metrics;
     }
@@ -40,18 +43,24 @@ final class Intake {
         }
         return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> {
-                    List<Ingest.Outcome> all =
-                            outcomes.stream().map(CompletableFuture::join).toList();
+                    List<Ingest.Outcome> all = outcomes.stream()
+                            .map(outcome -> withinLease(outcome.join()))
+                            .toList();
                     all.forEach(metrics::count);
                     return Ingest.encodeAnswer(all);
                 });
+    }
+
+    /** The lease may have run out while the batch was logged. */
+    private Ingest.Outcome withinLease(Ingest.Outcome outcome) {
+        return outcome instanceof Ingest.Judged && !lease.holds() ? new Ingest.Busy() : outcome;
     }
 
     private CompletableFuture<Ingest.Outcome> answer(Ingest.Part part) {
         Copy copy = copies.get(part.shard());
         View view = cluster.current();
         if (copy != null) {
-            return copy.ingest(part.batch(), copy.mayLog(view) && hasRoom.test(copy));
+            return copy.ingest(part.batch(), lease.holds() && copy.mayLog(view) && hasRoom.test(copy));
         }
         boolean starting = view == null || replicas.gives(view, part.shard());
         return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());

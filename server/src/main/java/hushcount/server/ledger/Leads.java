@@ -28,6 +28,7 @@ final class Leads implements AutoCloseable {
     private final Map<Integer, Copy> copies;
     private final Splits splits;
     private final Capacity capacity;
+    private final Lease lease;
     private final Worker worker;
     final TimeBarrier barrier;
 
@@ -41,12 +42,14 @@ final class Leads implements AutoCloseable {
             ClusterClock clock,
             Map<Integer, Copy> copies,
             Splits splits,
-            Capacity capacity) {
+            Capacity capacity,
+            Lease lease) {
         this.cluster = cluster;
         this.clock = clock;
         this.copies = copies;
         this.splits = splits;
         this.capacity = capacity;
+        this.lease = lease;
         worker = new Worker(env, "ledger-leader", Urgency.VERDICT, this::lead);
         barrier = new TimeBarrier(env, peers, cluster, copies, worker::wake);
         cluster.onChange(worker::wake);
@@ -95,7 +98,7 @@ final class Leads implements AutoCloseable {
             if (orders != null && standing != null) {
                 restNanos = Math.min(restNanos, copy.proposer.lead(standing, orders));
                 // Here, since a slow disk holds up the upkeep.
-                if (copy.proposer.isStrained() || !capacity.hasDisk()) {
+                if (copy.proposer.isStrained() || !capacity.hasDisk() || !lease.holds()) {
                     copy.reconciler.seekRelief(copy.shard);
                 }
             } else {

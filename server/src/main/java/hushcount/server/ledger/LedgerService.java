@@ -41,7 +41,9 @@ import java.util.function.LongSupplier;
 public final class LedgerService implements AutoCloseable {
     private static final Duration UPKEEP_GAP = Duration.ofMillis(500);
 
+    private final Environment env;
     private final ClusterView cluster;
+    private final Lease lease;
     private final Capacity capacity;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Worker upkeep;
@@ -69,7 +71,9 @@ public final class LedgerService implements AutoCloseable {
 
         upkeep = new Worker(env, "ledger-upkeep", this::keepUp);
 
+        this.env = env;
         this.cluster = cluster;
+        lease = new Lease(env);
         capacity = new Capacity(env, disk, () -> copyBytes().getSum());
         feedServer = new FeedServer(env, peers, copies);
         feed = new PeerFeed(env, peers, cluster, feedServer);
@@ -79,11 +83,11 @@ public final class LedgerService implements AutoCloseable {
                 env,
                 peers,
                 shard -> Optional.ofNullable(copies.get(shard))
-                        .filter(copy -> capacity.hasDisk() && !stopping && !copy.machine.storesOnly())
+                        .filter(copy -> capacity.hasDisk() && lease.holds() && !stopping && !copy.machine.storesOnly())
                         .map(copy -> copy.replica));
         splits = new Splits(env, peers.self(), copies, cluster, clock);
         loads = new LoadGuard(peers.self(), capacity::memory);
-        leads = new Leads(env, peers, cluster, clock, copies, splits, capacity);
+        leads = new Leads(env, peers, cluster, clock, copies, splits, capacity, lease);
         replicas = new LedgerReplicas(
                 env,
                 genesis,
@@ -95,7 +99,8 @@ public final class LedgerService implements AutoCloseable {
                 copies,
                 new Surroundings(raft),
                 leads::wake);
-        intake = new Intake(cluster, copies, replicas, this::hasRoom, new LedgerMetrics(registry, copies.values()));
+        intake = new Intake(
+                cluster, copies, replicas, lease, this::hasRoom, new LedgerMetrics(registry, copies.values()));
         peers.register(PeerMethod.INGEST, this::ingest);
         cluster.onChange(upkeep::wake);
         upkeep.start();
@@ -175,6 +180,7 @@ public final class LedgerService implements AutoCloseable {
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
         loads.review(copies.values());
+        long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
         View view = cluster.current();
         if (view == null) {
             return UPKEEP_GAP;
@@ -184,6 +190,7 @@ public final class LedgerService implements AutoCloseable {
             copy.outbox().trimThrough(view.progress().durableMinute());
         }
         replicas.follow(view);
+        lease.renew(confirmedAtNanos);
         leads.tend(view);
         return UPKEEP_GAP;
     }

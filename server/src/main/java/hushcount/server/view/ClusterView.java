@@ -1,12 +1,26 @@
 package hushcount.server.view;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A node's link to the controller, as its ledger and counter see it. */
 public interface ClusterView {
+    /**
+     * How old a view may be for a node to acknowledge events under it. The controller writes no shard's leader off sooner.
+     */
+    Duration LEASE = Duration.ofSeconds(30);
+
     /** Null until the controller has answered once. Versions only rise. */
     @Nullable
     View current();
+
+    /** How long ago the controller is last known to have had nothing newer than {@link #current}. Ask this first. */
+    Duration age();
+
+    /** Whether the view is new enough to let a token in, which may have been revoked since. */
+    default boolean knowsTokens() {
+        return age().compareTo(LEASE.multipliedBy(2)) < 0;
+    }
 
     /** Calls the listener after each change, on a thread that it must not block. */
     void onChange(Runnable listener);

@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class HealthTest extends WithStagedNode {
@@ -23,6 +24,23 @@ class HealthTest extends WithStagedNode {
         node.problems.add("its clock is wrong");
         assertThat(ask("operator", "/v1/status").refusal())
                 .matches("503 .*cannot reach.*its clock is wrong.*seen here is 2026-03-06T05:00:00Z.");
+    }
+
+    @Test
+    void aNodeThatIsCutOffForAMinuteTakesTokensOnlyForItsOwnAccount() throws Exception {
+        String read = "/v1/counts?track=hit&region=US&minute=2026-03-06T04:59:00Z";
+        assertThat(ask("analyst", read).status()).isEqualTo(200);
+        node.controller.reachable = false;
+        node.controller.setAge(Duration.ofSeconds(59));
+        assertThat(ask("analyst", read).status()).isEqualTo(200);
+
+        node.controller.setAge(Duration.ofSeconds(60));
+        assertThat(ask("analyst", read).refusal()).matches("503 .*cannot check the token.*");
+        assertThat(ask("monitor", "/metrics").status()).isEqualTo(200);
+        assertThat(ask("operator", "/v1/status").refusal()).contains("cannot reach");
+
+        node.controller.reachable = true;
+        assertThat(ask("analyst", read).status()).isEqualTo(200);
     }
 
     @Test

@@ -17,6 +17,7 @@ import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.shuffle.outbox.Slice;
 import hushcount.server.store.Directories;
+import hushcount.server.view.ClusterView;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
@@ -31,6 +32,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +85,23 @@ class LedgerServiceTest {
             ledgers.replan(new Caps(50, 2, 0));
             until(() -> ledgers.copy("a", 1).orElseThrow().trouble() != null);
             assertThat(ledgers.offer("a", 1, event)).isInstanceOf(Ingest.Busy.class);
+        }
+    }
+
+    @Test
+    void givesNoVerdictWhileItsViewIsTooOldToShowThatTheShardIsStillItsOwn() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, List.of("a"))) {
+            Event event = new Event(1, 1, T0, "x");
+            ledgers.setAge(ClusterView.LEASE.dividedBy(3));
+            assertThat(ledgers.send(1, event).verdict(0)).isEqualTo(Verdict.COUNTED);
+
+            ledgers.setAge(ClusterView.LEASE);
+            until(() -> ledgers.offer("a", 1, event) instanceof Ingest.Busy);
+            Event later = new Event(2, 2, T0, "x");
+            assertThat(ledgers.offer("a", 1, later)).isInstanceOf(Ingest.Busy.class);
+
+            ledgers.setAge(Duration.ZERO);
+            assertThat(ledgers.send(1, later).verdict(0)).isEqualTo(Verdict.COUNTED);
         }
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.view;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -7,10 +8,20 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public abstract class StagedViews implements ClusterView {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile View view;
+    private volatile Duration age = Duration.ZERO;
 
     @Override
     public View current() {
         return view;
+    }
+
+    @Override
+    public final Duration age() {
+        return age;
+    }
+
+    public final void setAge(Duration unconfirmed) {
+        age = unconfirmed;
     }
 
     @Override

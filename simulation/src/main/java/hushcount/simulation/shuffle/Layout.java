@@ -11,6 +11,7 @@ import hushcount.server.view.Schedule;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import hushcount.wire.HashRange;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -61,6 +62,11 @@ record Layout(View current) implements ClusterView {
 
     @Override
     public void onChange(Runnable listener) {}
+
+    @Override
+    public Duration age() {
+        return Duration.ZERO;
+    }
 
     @Override
     public void reportSoon() {}

@@ -1,0 +1,27 @@
+package hushcount.server.ledger;
+
+import hushcount.env.Clock;
+import hushcount.server.view.ClusterView;
+
+/**
+ * This node's right to give verdicts. The copies of a shard that are cut off together can go on committing, while the
+ * operator has the cluster go on without them.
+ */
+final class Lease {
+    private final Clock clock;
+    private volatile long endNanos;
+
+    Lease(Clock clock) {
+        this.clock = clock;
+        endNanos = clock.nanoTime();
+    }
+
+    /** @param confirmedAtNanos when the view that this node's copies have followed was the newest */
+    void renew(long confirmedAtNanos) {
+        endNanos = confirmedAtNanos + ClusterView.LEASE.toNanos();
+    }
+
+    boolean holds() {
+        return clock.nanoTime() - endNanos < 0;
+    }
+}
