@@ -16,7 +16,9 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.settings.Settings;
 import hushcount.server.store.Directories;
+import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
+import hushcount.server.view.Roster;
 import hushcount.server.view.TestClock;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -143,6 +145,19 @@ class ControllerLeaderTest implements Peers {
     void aWitnessThatWasAdoptedWhileItAskedKeepsVouching() throws Exception {
         silent.add("n3");
         assertThat(adopts("n1")).isTrue();
+    }
+
+    @Test
+    void aNewcomerWithoutAVoteIsNotNeededAsAWitness() throws Exception {
+        ControllerState old = replica.machine.state();
+        Roster roster = old.topology().roster();
+        Placement growing = new Placement(NODES, List.of("n1", "n2", "n3", "n4"));
+        ControllerState next = old.with(old.topology().with(new Roster(roster.version() + 1, roster.nodes(), growing)));
+        replica.machine.apply(0, ControllerMachine.encode(Change.between(old, next, null)));
+        silent.addAll(List.of("n3", "n4"));
+        restart();
+        closeMinute();
+        assertThat(posted().accountedMinute()).isEqualTo(FIRST_MINUTE);
     }
 
     @Test

@@ -1,0 +1,16 @@
+# N4: after a move of one node at a time, the old folders still vouched
+
+**Found by** a model that tested the privacy promises and had not written the code.
+
+**How it showed.** All three nodes were moved by the runbook, and later started from their old places. A minute was published again under the same noise.
+
+**Cause.** A copy took over, and nothing retired its original.
+
+**Fix.** Each witness keeps how often every node's witness was adopted. Before a copy vouches, the others record its new generation. So of any two originals, the one that was moved later knows that
+the other is retired, and the cluster halts.
+
+**What is left.** Folders that were all copied at once, with `declare-moved`, never hear of their successors. If they run again, they cannot be told from a power cut.
+
+**Cost.** Two rounds to the controller's nodes for each adoption.
+
+**Tests.** `ControllerLeaderTest.foldersThatWereMovedAwayFromOneAtATimeDoNotVouchAgain`, `WitnessTest.itCeasesToVouchOnceItHearsOfASuccessor`.
