@@ -31,6 +31,7 @@ final class Dispatcher {
     private final long deadlineMillis;
     private final long stuckAfterMillis;
     private final RouteKeeper routes;
+    private final FieldCheck fieldCheck;
     private final Lanes lanes;
     private final Pacer pacer;
     private final Doors doors;
@@ -58,7 +59,8 @@ final class Dispatcher {
         Stamper stamper = new Stamper(producer);
         doors = new Doors(transport, inbox, clockMillis, producer);
         courier = new Courier(doors, inbox, clockMillis, routes, stamper);
-        lanes = new Lanes(shards, stamper);
+        fieldCheck = new FieldCheck(transport, inbox, routes, stuckAfterMillis);
+        lanes = new Lanes(shards, stamper, fieldCheck);
         pacer = new Pacer(doors.follow(route));
     }
 
@@ -80,12 +82,15 @@ final class Dispatcher {
         return unfinished.isEmpty();
     }
 
-    void accept(Submission submission, List<EventRun> runs) {
+    void accept(Submission submission, EventBuffer.Contents contents) {
         followRoute();
         unfinished.add(submission);
         pace.accepted(submission.verdicts.size());
         var unused = submission.result.whenComplete((verdicts, failure) -> unfinished.remove(submission));
-        runs.forEach(run -> lanes.add(new PendingRun(submission, run)));
+        contents.runs().forEach(run -> lanes.add(new PendingRun(submission, run)));
+        if (!contents.unread().isEmpty()) {
+            fieldCheck.hold(new UnreadEvents(submission, contents));
+        }
     }
 
     /**
@@ -101,6 +106,7 @@ final class Dispatcher {
         }
         followRoute();
         routes.refreshIfDue(now);
+        fieldCheck.step(shards.route().fields(), now);
         if (!isIdle() && now >= nextScanMillis) {
             scan(now);
         }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.wire.EventRules;
 import hushcount.wire.EventRules.TextFault;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,9 +30,16 @@ public final class EventBuffer {
      * What a buffer hands over when it is sent.
      *
      * @param invalid why events were invalid whatever the cluster's fields, by their index; they are in no run
+     * @param unread the same for those that are invalid if the cluster still needs all of the fields
      * @param followsRoute whether the caller was asked only for the fields that the cluster needed then
      */
-    record Contents(int size, List<EventRun> runs, Map<Integer, String> invalid, boolean followsRoute) {}
+    record Contents(
+            int size,
+            List<String> fields,
+            List<EventRun> runs,
+            Map<Integer, String> invalid,
+            Map<Integer, String> unread,
+            boolean followsRoute) {}
 
     /** A column's value. It names its event, so that nothing need be cleared between events. */
     private static final class Cell {
@@ -58,6 +67,8 @@ public final class EventBuffer {
     private final Cell[] cellOfField;
     private List<EventRun> runs = new ArrayList<>();
     private Map<Integer, String> invalid = new HashMap<>();
+    private Map<Integer, String> unread = new HashMap<>();
+    private volatile @Nullable Verdicts soFar;
     private @Nullable EventBlock block; // null once sent
     private int size;
 
@@ -174,6 +185,23 @@ public final class EventBuffer {
         size++;
     }
 
+    /**
+     * Holds the place of an event that the caller could not read by this buffer's fields. It gets {@code invalid} if the
+     * cluster still needs them all, and else {@code retry}.
+     */
+    public void addUnread(String reason) {
+        requireUnsent();
+        unread.put(size, reason);
+        size++;
+    }
+
+    /** An event's verdict, which it may have long before the buffer's future completes; until then {@code retry}. */
+    public Verdict verdictSoFar(int index) {
+        Verdicts verdicts = soFar;
+        // A verdict is one byte that changes once, so a read that races with it is merely late.
+        return verdicts == null ? Verdict.RETRY : verdicts.verdict(index);
+    }
+
     /** The number of events added. */
     public int size() {
         return size;
@@ -203,7 +231,7 @@ public final class EventBuffer {
     /** Encodes what is left. The buffer can still be added to and sent. */
     Contents contents() {
         requireUnsent().drainTo(runs, shards, fields);
-        return new Contents(size, runs, invalid, followsRoute);
+        return new Contents(size, fields, runs, invalid, unread, followsRoute);
     }
 
     /** Lets go of the {@link #contents}, since a caller may keep the buffer for longer than the client needs them. */
@@ -212,5 +240,10 @@ public final class EventBuffer {
         block = null;
         runs = List.of();
         invalid = Map.of();
+        unread = Map.of();
+    }
+
+    void watch(Verdicts verdicts) {
+        soFar = verdicts;
     }
 }

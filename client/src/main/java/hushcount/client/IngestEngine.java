@@ -115,8 +115,9 @@ public final class IngestEngine implements AutoCloseable {
             throw e;
         }
         Submission submission = new Submission(contents, nowMillis(), charge, memory::release);
+        events.watch(submission.verdicts);
         CompletableFuture<Verdicts> verdicts = deliveries.of(submission.result);
-        post(() -> dispatcher.accept(submission, contents.runs()));
+        post(() -> dispatcher.accept(submission, contents));
         return verdicts;
     }
 

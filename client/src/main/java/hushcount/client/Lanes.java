@@ -9,10 +9,12 @@ import java.util.Map;
 /** A lane for each shard of the current route. */
 final class Lanes {
     private final Stamper stamper;
+    private final FieldCheck check;
     private ShardLane[] lanes = {};
     private ShardIndex shards;
 
-    Lanes(ShardIndex shards, Stamper stamper) {
+    Lanes(ShardIndex shards, Stamper stamper, FieldCheck check) {
+        this.check = check;
         this.stamper = stamper;
         this.shards = shards;
         follow(shards);
@@ -23,7 +25,8 @@ final class Lanes {
     }
 
     /** A run that was made for a shard which has split since is split too. */
-    void add(PendingRun pending) {
+    void add(PendingRun given) {
+        PendingRun pending = given.validFor(shards.route().fields(), lacking -> check.hold(new Lacking(lacking)));
         int first = shards.positionOf(pending.run.range.first());
         int last = shards.positionOf(pending.run.range.last());
         for (int position = first; position <= last; position++) {
@@ -54,6 +57,29 @@ final class Lanes {
         shards = newer;
         for (ShardLane retired : before.values()) {
             retired.retire().forEach(this::add);
+        }
+    }
+
+    private final class Lacking implements FieldCheck.Held {
+        private final PendingRun pending;
+
+        Lacking(PendingRun pending) {
+            this.pending = pending;
+        }
+
+        @Override
+        public void release(List<String> needed) {
+            add(pending.refuseLacking(needed));
+        }
+
+        @Override
+        public void giveUp() {
+            pending.settle();
+        }
+
+        @Override
+        public boolean isWanted() {
+            return pending.isWanted();
         }
     }
 }

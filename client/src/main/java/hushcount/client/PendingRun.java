@@ -5,6 +5,7 @@ import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** A run on its way to its verdicts. A method that returns a part of it may return one without events. */
@@ -46,14 +47,26 @@ final class PendingRun {
         return select(run.range, event -> event.index() >= from && event.index() < to);
     }
 
-    /** The events that can go into a batch with these fields. The others get their verdict here. */
-    PendingRun validFor(List<String> needed) {
+    /** The events that can go into a batch with these fields. Those that lack one go to {@code lacking}. */
+    PendingRun validFor(List<String> needed, Consumer<PendingRun> lacking) {
         if (run.surelyHas(needed) || !isWanted()) {
             return this;
         }
-        if (owner.followsRoute && !run.fields().containsAll(needed)) {
-            // The caller was never asked for a field that is now needed, and should fill a new buffer.
+        if (wasNeverAskedFor(needed)) {
             settle();
+            return this;
+        }
+        Projection projection = new Projection(run.fields(), needed);
+        PendingRun rest = select(run.range, event -> projection.problem(event) != null);
+        if (rest.isWanted()) {
+            lacking.accept(rest);
+        }
+        return select(run.range, event -> projection.problem(event) == null);
+    }
+
+    /** Gives their verdict to the events that lack one of these fields, and returns the others. */
+    PendingRun refuseLacking(List<String> needed) {
+        if (!isWanted() || wasNeverAskedFor(needed)) {
             return this;
         }
         Projection projection = new Projection(run.fields(), needed);
@@ -65,6 +78,11 @@ final class PendingRun {
             }
             return problem == null;
         });
+    }
+
+    /** The caller should then fill a new buffer. */
+    private boolean wasNeverAskedFor(List<String> needed) {
+        return owner.followsRoute && !run.fields().containsAll(needed);
     }
 
     /** Takes its stretch of a batch's verdicts, and returns the events that have none yet. */

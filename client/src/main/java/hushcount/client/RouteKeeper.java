@@ -70,7 +70,14 @@ final class RouteKeeper {
             } else if (RpcException.is(Kind.INCOMPATIBLE, failure)) {
                 fatalProblem = RpcException.describe(failure);
             }
-        } else if (!fetched.hasher().equals(shards.route().hasher())) {
+        } else {
+            take(fetched);
+        }
+    }
+
+    /** Takes a node's answer. */
+    void take(RouteTable fetched) {
+        if (!fetched.hasher().equals(shards.route().hasher())) {
             fatalProblem = "another cluster now answers at the same address; connect again";
         } else {
             refusals = 0;

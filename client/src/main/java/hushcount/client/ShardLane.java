@@ -108,8 +108,9 @@ final class ShardLane {
         gatherUntilMillis = 0;
     }
 
+    /** Each event must have the lane's fields. */
     void add(PendingRun pending) {
-        waiting.addLast(pending.validFor(fields));
+        waiting.addLast(pending);
     }
 
     /** Whether the lane can go on under a newer route. */

@@ -47,7 +47,8 @@ final class Submission {
     private static long lastingBytes(EventBuffer.Contents events) {
         return OVERHEAD_BYTES
                 + (long) VERDICT_BYTES * events.size()
-                + (long) BYTES_PER_REASON * events.invalid().size();
+                + (long) BYTES_PER_REASON
+                        * (events.invalid().size() + events.unread().size());
     }
 
     private static long runBytes(EventBuffer.Contents events) {

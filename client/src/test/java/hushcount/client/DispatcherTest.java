@@ -396,6 +396,22 @@ class DispatcherTest {
     }
 
     @Test
+    void anIdleClientAsksBeforeItRefusesAnEventForAFieldThatWasJustDropped() {
+        sim.run(1000);
+        sim.ledgers.needFields("region");
+        EventBuffer buffer = sim.buffer(false, "region");
+        buffer.set(0, "e1").set(1, "u").set(2, "US").add(SOME_TIME);
+        buffer.set(0, "e2").set(1, "u").add(SOME_TIME);
+        Submission submission = sim.send(buffer);
+
+        sim.await(submission);
+
+        assertThat(submission.result.join().verdict(0)).isEqualTo(Verdict.COUNTED);
+        assertThat(submission.result.join().reason(1)).isEqualTo("region is missing");
+        assertThat(sim.heldBytes).isZero();
+    }
+
+    @Test
     void aDroppedFieldIsNotDemandedForLong() {
         sim.ledgers.needFields("region");
         EventBuffer buffer = sim.buffer(false, "region");

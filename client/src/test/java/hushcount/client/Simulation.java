@@ -91,7 +91,7 @@ final class Simulation implements Transport {
         int charge = (int) Submission.memoryBytes(contents);
         heldBytes += charge;
         Submission submission = new Submission(contents, now, charge, freed -> heldBytes -= freed);
-        inbox.add(() -> dispatcher.accept(submission, contents.runs()));
+        inbox.add(() -> dispatcher.accept(submission, contents));
         return submission;
     }
 

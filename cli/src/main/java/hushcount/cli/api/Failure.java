@@ -32,6 +32,20 @@ public final class Failure extends RuntimeException {
         return new Failure(cause == null ? message : message + ": " + describe(cause), cause, true);
     }
 
+    /** Something that waits. */
+    public interface Wait<T> {
+        T get() throws InterruptedException;
+    }
+
+    public static <T> T unlessInterrupted(Wait<T> wait) {
+        try {
+            return wait.get();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new Failure("interrupted");
+        }
+    }
+
     /** Whether asking again later may succeed. */
     public boolean mayPass() {
         return mayPass;

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes Kafka's clients. The user's properties override our defaults, but not what the guarantees rest on. */
 public final class Kafka {
     private static final Duration FIRST_CONTACT = Duration.ofSeconds(15);
+    private static final String OFFSET_RESET = "auto.offset.reset";
     private static final String FOR_EVER_MILLIS = Integer.toString(Integer.MAX_VALUE);
 
     private final String brokers;
@@ -36,14 +38,18 @@ public final class Kafka {
         return given.getOrDefault(name, otherwise).toString();
     }
 
-    /** With no group, it can only be assigned partitions. */
+    /** With no group, it can only be assigned partitions. It never picks an offset by itself. */
     public Consumer<byte[], byte[]> consumer(@Nullable String group) {
+        if (group != null && !property(OFFSET_RESET, "earliest").strip().equalsIgnoreCase("earliest")) {
+            throw mustBe(OFFSET_RESET, "earliest");
+        }
         Map<String, Object> properties = merge(
-                Map.of("auto.offset.reset", "earliest", "max.poll.records", "4096"),
+                Map.of("max.poll.records", "4096"),
                 Map.of(
                         "enable.auto.commit", "false",
                         "isolation.level", "read_committed",
                         "allow.auto.create.topics", "false"));
+        properties.put(OFFSET_RESET, "none");
         properties.compute("group.id", (_, _) -> group);
         return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
@@ -58,6 +64,10 @@ public final class Kafka {
         Map<String, Object> properties = merge(defaults, Map.of("enable.idempotence", "true", "acks", "all"));
         properties.compute("transactional.id", (_, _) -> transactionalId);
         return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    public Admin admin() {
+        return Admin.create(merge(Map.of(), Map.of()));
     }
 
     /** Also the first contact. A producer would create a mistyped topic, so this takes a consumer. */
@@ -83,6 +93,10 @@ public final class Kafka {
                 .collect(Collectors.joining(": ", "Kafka: ", "")));
     }
 
+    private static Failure mustBe(String name, String value) {
+        return new Failure("--kafka-config: " + name + " must be " + value + ", or be left out");
+    }
+
     private Map<String, Object> merge(Map<String, String> defaults, Map<String, String> fixed) {
         // Each failed connection is logged.
         Map<String, Object> properties =
@@ -91,7 +105,7 @@ public final class Kafka {
         properties.putAll(given);
         fixed.forEach((name, value) -> {
             if (!property(name, value).strip().equalsIgnoreCase(value)) {
-                throw new Failure("--kafka-config: " + name + " must be " + value + ", or be left out");
+                throw mustBe(name, value);
             }
         });
         properties.putAll(fixed);

@@ -2,6 +2,7 @@ package hushcount.cli.plan;
 
 import hushcount.cli.api.Failure;
 import hushcount.cli.send.Destination;
+import hushcount.cli.send.Receipt;
 import hushcount.cli.send.Refusals;
 import hushcount.cli.send.Row;
 import hushcount.cli.send.Totals;
@@ -92,9 +93,9 @@ final class EventSample implements Destination {
     }
 
     @Override
-    public CompletableFuture<?> flush() throws IOException {
+    public CompletableFuture<Receipt> flush() throws IOException {
         refusals.flush();
-        return CompletableFuture.completedFuture(null);
+        return Receipt.FINAL.atOnce();
     }
 
     long read() {

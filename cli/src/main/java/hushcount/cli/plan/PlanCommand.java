@@ -8,6 +8,7 @@ import hushcount.cli.send.FileSource;
 import hushcount.cli.send.LayoutOptions;
 import hushcount.cli.send.Progress;
 import hushcount.cli.send.RefusalSamples;
+import hushcount.cli.send.RowRules;
 import hushcount.cli.send.SendCommand;
 import hushcount.cli.send.Totals;
 import hushcount.cli.setup.CreationOptions;
@@ -212,7 +213,8 @@ public final class PlanCommand implements Callable<Integer> {
         sources.forEach(FileSource::requireReadable);
         EventSample sample = new EventSample(given, (int) sampleEvents, new RefusalSamples(""));
         try (Progress _ = new Progress(() -> Totals.grouped(sample.read()) + " records read")) {
-            sources.forEach(source -> source.sendTo(sample, layout, given.fields(), false));
+            RowRules rules = RowRules.fixed(layout, given.fields(), false);
+            sources.forEach(source -> source.sendTo(sample, rules));
         }
         invalid = sample.invalid();
         if (invalid > 0) {

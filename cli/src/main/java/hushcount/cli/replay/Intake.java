@@ -1,6 +1,7 @@
 package hushcount.cli.replay;
 
 import hushcount.cli.send.Destination;
+import hushcount.cli.send.Receipt;
 import hushcount.cli.send.Refusals;
 import hushcount.cli.send.Row;
 import hushcount.cli.send.Totals;
@@ -54,9 +55,9 @@ final class Intake implements Destination {
     }
 
     @Override
-    public CompletableFuture<?> flush() throws IOException {
+    public CompletableFuture<Receipt> flush() throws IOException {
         refusals.flush();
-        return CompletableFuture.completedFuture(null);
+        return Receipt.FINAL.atOnce();
     }
 
     long read() {

@@ -71,8 +71,7 @@ final class Replay {
                     }
                     HushcountClient client = cluster.local().client().connect();
                     try {
-                        Uploader uploader =
-                                new Uploader(client, settings.privacy().fields(), totals, refusals);
+                        Uploader uploader = new Uploader(client, totals, refusals);
                         record(cluster, runStretch(cluster, first, uploader));
                     } finally {
                         client.abort();

@@ -9,6 +9,7 @@ import hushcount.cli.send.LayoutOptions;
 import hushcount.cli.send.Progress;
 import hushcount.cli.send.RefusalOptions;
 import hushcount.cli.send.Refusals;
+import hushcount.cli.send.RowRules;
 import hushcount.cli.send.SendCommand;
 import hushcount.cli.send.Totals;
 import hushcount.cli.setup.CreationOptions;
@@ -109,11 +110,12 @@ public final class ReplayCommand implements Callable<Integer> {
         List<FileSource> sources = files.stream().map(FileSource::new).toList();
         sources.forEach(FileSource::requireReadable);
         List<String> fields = settings.privacy().fields();
+        RowRules rules = RowRules.fixed(layout, fields, true);
         try (Refusals refusals = refused.open(sources);
-                Spool spool = new Spool(fields.size(), refusals.needsRecords(), SPOOL_MEMORY_BYTES)) {
+                Spool spool = new Spool(fields, refusals.needsRecords(), SPOOL_MEMORY_BYTES)) {
             Intake intake = new Intake(spool, totals, refusals, from, to);
             try (Progress _ = new Progress(() -> "Sorting: " + Totals.grouped(intake.read()) + " records read")) {
-                sources.forEach(source -> source.sendTo(intake, layout, fields, true));
+                sources.forEach(source -> source.sendTo(intake, rules));
             }
             requireCreatable(out.normalize());
             DayChoice choice = new DayChoice(spool.finish(), number(from), number(to));

@@ -51,7 +51,7 @@ final class Spool implements Closeable {
         }
     }
 
-    Spool(int fields, boolean keepsRecords, int memoryBytes) throws IOException {
+    Spool(List<String> fields, boolean keepsRecords, int memoryBytes) throws IOException {
         this.out = new Row(fields);
         this.keepsRecords = keepsRecords;
         this.memoryBytes = memoryBytes;

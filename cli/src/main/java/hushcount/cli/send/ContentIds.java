@@ -2,37 +2,48 @@ package hushcount.cli.send;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import hushcount.formats.Minutes;
 import hushcount.wire.ByteWriter;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 
-/** Gives an event an id that follows from its listener, time and key, so that any later export of it gets the same. */
+/**
+ * Gives an event an id that follows from its listener, time and key, so that any later export of it gets the same. The
+ * key's fields are those of the event's own day, which never change, unlike those that the cluster needs of a producer.
+ */
 final class ContentIds {
     private static final int ID_BYTES = 16;
 
-    private final ByteWriter content = new ByteWriter();
-    private final MessageDigest sha256;
+    private ContentIds() {}
 
-    ContentIds() {
+    /** {@code otherValue} is asked for a field that the row was not read by. */
+    static byte[] of(Row row, IntFunction<List<String>> fieldsOfDay, Function<String, byte[]> otherValue) {
+        ByteWriter content = new ByteWriter().writeLong(row.timeMillis());
+        write(row, Row.USER, content);
+        for (String field : fieldsOfDay.apply(Minutes.day(Minutes.of(row.timeMillis())))) {
+            int index = row.fields().indexOf(field);
+            if (index >= 0) {
+                write(row, Row.FIRST_FIELD + index, content);
+            } else {
+                content.writeBytes(otherValue.apply(field));
+            }
+        }
+        return HexFormat.of().formatHex(sha256(content), 0, ID_BYTES).getBytes(US_ASCII);
+    }
+
+    private static void write(Row row, int column, ByteWriter content) {
+        content.writeBytes(row.array(column), row.offset(column), row.length(column));
+    }
+
+    private static byte[] sha256(ByteWriter content) {
         try {
-            sha256 = MessageDigest.getInstance("SHA-256");
+            return MessageDigest.getInstance("SHA-256").digest(content.toByteArray());
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }
-    }
-
-    void assignTo(Row row) {
-        if (row.problem() != null) {
-            return;
-        }
-        content.clear();
-        content.writeLong(row.timeMillis());
-        for (int column = Row.USER; column < row.columns(); column++) {
-            content.writeBytes(row.array(column), row.offset(column), row.length(column));
-        }
-        sha256.update(content.array(), 0, content.size());
-        byte[] id = HexFormat.of().formatHex(sha256.digest(), 0, ID_BYTES).getBytes(US_ASCII);
-        row.set(Row.EVENT_ID, id, 0, id.length);
     }
 }

@@ -11,6 +11,11 @@ public interface Destination {
     /** Hears of a record that {@code --where} left out. */
     default void skip() {}
 
+    /** Hears of records that their source lost before they were read. One report stands for them all. */
+    default void lose(Refusals.Refused report, long records) throws IOException {
+        Progress.note(report.source() + ": " + report.reason());
+    }
+
     /** Passes on what was added. The future completes once all of it, and all before it, is accounted for. */
-    CompletableFuture<?> flush() throws IOException;
+    CompletableFuture<Receipt> flush() throws IOException;
 }

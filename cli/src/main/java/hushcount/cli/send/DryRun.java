@@ -6,21 +6,18 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Prints each event as it was understood, and sends nothing. */
 final class DryRun implements Destination {
     private final OutputStream out = new BufferedOutputStream(StandardOutput.STREAM);
-    private final List<String> fields;
     private final Refusals refusals;
     private long valid;
     private long invalid;
     private long skipped;
 
-    DryRun(List<String> fields, Refusals refusals) {
-        this.fields = fields;
+    DryRun(Refusals refusals) {
         this.refusals = refusals;
     }
 
@@ -37,8 +34,8 @@ final class DryRun implements Destination {
                 .put("event_id", row.value(Row.EVENT_ID))
                 .put("user", row.value(Row.USER))
                 .put("time", Instant.ofEpochMilli(row.timeMillis()).toString());
-        for (int field = 0; field < fields.size(); field++) {
-            line.put(fields.get(field), row.value(Row.FIRST_FIELD + field));
+        for (int field = 0; field < row.fields().size(); field++) {
+            line.put(row.fields().get(field), row.value(Row.FIRST_FIELD + field));
         }
         out.write(Json.write(line));
         out.write('\n');
@@ -50,10 +47,10 @@ final class DryRun implements Destination {
     }
 
     @Override
-    public CompletableFuture<?> flush() throws IOException {
+    public CompletableFuture<Receipt> flush() throws IOException {
         out.flush();
         refusals.flush();
-        return CompletableFuture.completedFuture(null);
+        return Receipt.FINAL.atOnce();
     }
 
     long invalid() {

@@ -1,7 +1,6 @@
 package hushcount.cli.send;
 
 import hushcount.cli.api.Failure;
-import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.EventReader;
 import hushcount.formats.input.GzipInput;
 import hushcount.formats.input.ParsedEvent;
@@ -13,7 +12,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -35,27 +33,24 @@ public record FileSource(Path file) {
         }
     }
 
-    /** With {@code readIds} false, the records need no id, and the rows have none. */
-    public void sendTo(Destination destination, LayoutOptions options, List<String> fields, boolean readIds) {
-        EventLayout layout = options.layout(fields, readIds);
-        Row row = new Row(fields.size());
-        ContentIds contentIds = new ContentIds();
+    public void sendTo(Destination destination, RowRules rules) {
+        Row row = new Row(rules.fields());
         String name = isStandardInput() ? "stdin" : file.toString();
         try (InputStream raw = openRaw();
                 InputStream in = inflated(flushingWhenIdle(raw, destination))) {
-            EventReader reader = EventReader.open(in, options.format, layout);
+            EventReader reader = EventReader.open(in, rules.format(), rules.layout(row.fields()));
             for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
                 if (event.isSkipped()) {
                     destination.skip();
                     continue;
                 }
-                row.load(name, event.line(), event, event::raw);
-                if (readIds && options.idsFromContent) {
-                    contentIds.assignTo(row);
-                } else if (readIds) {
-                    row.set(Row.EVENT_ID, event.eventId());
-                }
+                rules.load(
+                        row, new RowRules.Origin(name, event.line(), null, reader.recordParser()), event, event::raw);
                 destination.add(row);
+                if (!rules.fields().equals(row.fields())) {
+                    row = new Row(rules.fields());
+                    reader.changeLayout(rules.layout(row.fields()));
+                }
             }
         } catch (IOException e) {
             throw new Failure(name, e);

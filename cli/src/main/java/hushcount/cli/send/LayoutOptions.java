@@ -8,6 +8,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -66,18 +67,23 @@ public final class LayoutOptions {
     @Nullable
     String pattern;
 
+    /** Names the fields that the options map although events do not need them, if there are any. */
+    Optional<String> describeUnneeded(List<String> keyFields) {
+        List<String> needed = Stream.concat(Stream.of("event_id", "user", "time"), keyFields.stream())
+                .toList();
+        List<String> unneeded = FieldNames.withFallbacks(fieldNames, fallbacks).keySet().stream()
+                .filter(field -> !needed.contains(field))
+                .toList();
+        return unneeded.isEmpty()
+                ? Optional.empty()
+                : Optional.of("--field or --fallback %s=...: no such field is needed, only %s"
+                        .formatted(String.join("=..., ", unneeded), String.join(", ", needed)));
+    }
+
     EventLayout layout(List<String> keyFields, boolean readIds) {
         Map<String, List<String>> renamed = FieldNames.withFallbacks(fieldNames, fallbacks);
         if (idsFromContent && renamed.containsKey("event_id")) {
             throw new Failure("choose --ids-from-content or --field event_id");
-        }
-        List<String> needed = Stream.concat(Stream.of("event_id", "user", "time"), keyFields.stream())
-                .toList();
-        for (String field : renamed.keySet()) {
-            if (!needed.contains(field)) {
-                throw new Failure("--field or --fallback " + field + "=...: no such field is needed, only "
-                        + String.join(", ", needed));
-            }
         }
         try {
             return new EventLayout(

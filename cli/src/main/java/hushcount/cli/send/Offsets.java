@@ -10,13 +10,14 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
-import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.RetriableException;
 
 /**
  * Commits an offset only once every record before it has its verdict, and the refused ones are stored. A commit that
@@ -28,16 +29,19 @@ final class Offsets implements ConsumerRebalanceListener {
 
     private final Consumer<?, ?> consumer;
     private final Refusals refusals;
+    private final BooleanSupplier topicChanged;
     /** As many as the destination has batches in flight. */
     private final Deque<Poll> waiting = new ArrayDeque<>();
 
+    private final Map<TopicPartition, OffsetAndMetadata> read = new HashMap<>();
     private final Map<TopicPartition, OffsetAndMetadata> ready = new HashMap<>();
     private Deadline nextCommit = Deadline.after(PERIOD);
     private boolean assigned;
 
-    private record Poll(CompletableFuture<?> accounted, Map<TopicPartition, OffsetAndMetadata> next) {}
+    private record Poll(CompletableFuture<Receipt> accounted, Map<TopicPartition, OffsetAndMetadata> next) {}
 
-    Offsets(Consumer<?, ?> consumer, Refusals refusals) {
+    Offsets(Consumer<?, ?> consumer, Refusals refusals, BooleanSupplier topicChanged) {
+        this.topicChanged = topicChanged;
         this.consumer = consumer;
         this.refusals = refusals;
     }
@@ -47,9 +51,16 @@ final class Offsets implements ConsumerRebalanceListener {
         return assigned;
     }
 
-    void commitAfter(CompletableFuture<?> accounted, Map<TopicPartition, OffsetAndMetadata> next) {
-        if (!next.isEmpty()) {
-            waiting.add(new Poll(accounted, new HashMap<>(next)));
+    /** Notes that the destination has been given all that comes before these offsets. */
+    void advance(Map<TopicPartition, OffsetAndMetadata> next) {
+        read.putAll(next);
+    }
+
+    /** The receipt is for all that was given so far. */
+    void commitAfter(CompletableFuture<Receipt> accounted) {
+        if (!read.isEmpty()) {
+            waiting.add(new Poll(accounted, new HashMap<>(read)));
+            read.clear();
         }
         while (!waiting.isEmpty() && waiting.getFirst().accounted.isDone()) {
             awaitFirst();
@@ -81,13 +92,21 @@ final class Offsets implements ConsumerRebalanceListener {
     @Override
     public void onPartitionsLost(Collection<TopicPartition> partitions) {
         assigned = false;
+        forget(partitions);
+    }
+
+    private void forget(Collection<TopicPartition> partitions) {
         waiting.forEach(poll -> poll.next.keySet().removeAll(partitions));
+        read.keySet().removeAll(partitions);
         ready.keySet().removeAll(partitions);
     }
 
-    /** A poll that failed stays first, so that nothing after it is ever committed. */
+    /** A poll without a final receipt stays first, so that nothing after it is ever committed. */
     private void awaitFirst() {
-        waiting.getFirst().accounted.join();
+        if (waiting.getFirst().accounted.join() != Receipt.FINAL) {
+            throw new Failure(
+                    "some records got no verdict, so their offsets are not committed. Run the command again.");
+        }
         ready.putAll(waiting.removeFirst().next);
     }
 
@@ -98,9 +117,15 @@ final class Offsets implements ConsumerRebalanceListener {
         }
         try {
             refusals.store();
+            if (topicChanged.getAsBoolean()) {
+                Progress.note("The topic was deleted and made again, and is read from its start.");
+                forget(consumer.assignment());
+                consumer.seekToBeginning(consumer.assignment());
+                return;
+            }
             consumer.commitSync(ready, COMMIT_PATIENCE);
             ready.clear();
-        } catch (CommitFailedException | RebalanceInProgressException | TimeoutException e) {
+        } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
             Progress.note("The offsets are not committed yet: " + e.getMessage());
         } catch (IOException e) {
             throw new Failure("cannot write the refused events", e);

@@ -1,6 +1,5 @@
 package hushcount.cli.send;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import hushcount.cli.api.Failure;
@@ -8,63 +7,64 @@ import hushcount.cli.kafka.registry.RegistryRecords;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.JsonEventParser;
 import hushcount.formats.input.ParsedEvent;
+import hushcount.formats.input.RecordParser;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a topic's records into rows, on one thread. */
+/** Turns a topic's records into rows with certain fields, on one thread. */
 final class RecordReader {
     private static final byte[] NO_VALUE = {};
 
     /** What every thread's reader is made from. */
-    record Rules(
-            EventLayout layout,
-            int fields,
-            @Nullable RegistryRecords registry,
-            boolean idsFromOffsets,
-            boolean idsFromContent,
-            boolean keepsRefused) {}
+    record Rules(RowRules rows, @Nullable RegistryRecords registry, boolean idsFromOffsets, boolean keepsRefused)
+            implements RecordParser {
+        @Override
+        public ParsedEvent parse(byte[] record, EventLayout layout) throws IOException {
+            return JSON.parse(toJson(record, layout), layout);
+        }
+
+        private byte[] toJson(byte[] record, EventLayout layout) throws IOException {
+            return registry == null ? record : registry.toJson(record, layout.paths());
+        }
+    }
 
     private final Rules rules;
+    private final List<String> fields;
+    private final EventLayout layout;
     private final JsonEventParser parser;
-    private final ContentIds contentIds = new ContentIds();
 
-    RecordReader(Rules rules) {
+    RecordReader(Rules rules, List<String> fields) {
         this.rules = rules;
-        parser = new JsonEventParser(rules.layout);
+        this.fields = fields;
+        layout = rules.rows.layout(fields);
+        parser = new JsonEventParser(layout);
     }
 
     /** A row that the next record does not overwrite; empty if this one is skipped. */
     Optional<Row> read(String source, ConsumerRecord<byte[], byte[]> record) {
         byte[] value = requireNonNullElse(record.value(), NO_VALUE);
-        Row row = new Row(rules.fields);
+        // A topic that is deleted and made again reuses its offsets, but not its timestamps.
+        String id = rules.idsFromOffsets ? source + "/" + record.offset() + "@" + record.timestamp() : null;
+        RowRules.Origin origin = new RowRules.Origin(source, record.offset(), id, rules);
         ParsedEvent event;
         try {
-            event = parser.parse(rules.registry == null ? value : rules.registry.toJson(value));
+            event = parser.parse(rules.toJson(value, layout));
         } catch (IOException e) {
-            if (e instanceof RegistryRecords.UnknownSchema && !rules.keepsRefused) {
+            if (e instanceof RegistryRecords.NoSchema && !rules.keepsRefused) {
                 throw new Failure(
                         "%s, offset %d: %s. Check --schema-registry, or give --refused to keep such records and go on."
                                 .formatted(source, record.offset(), e.getMessage()));
             }
-            row.begin(source, record.offset(), 0, () -> value);
-            row.refuse(String.valueOf(e.getMessage()));
-            return Optional.of(row);
+            return Optional.of(rules.rows.unreadable(fields, origin, value, e));
         }
         if (event.isSkipped()) {
             return Optional.empty();
         }
-        row.load(source, record.offset(), event, () -> value);
-        if (rules.idsFromOffsets) {
-            // A topic that is deleted and made again reuses its offsets, but not its timestamps.
-            byte[] id = (source + "/" + record.offset() + "@" + record.timestamp()).getBytes(UTF_8);
-            row.set(Row.EVENT_ID, id, 0, id.length);
-        } else if (rules.idsFromContent) {
-            contentIds.assignTo(row);
-        } else {
-            row.set(Row.EVENT_ID, event.eventId());
-        }
+        Row row = new Row(fields);
+        rules.rows.load(row, origin, event, () -> value);
         row.copyColumns();
         return Optional.of(row);
     }

@@ -6,6 +6,7 @@ import hushcount.formats.input.ParsedEvent;
 import hushcount.wire.EventRules;
 import hushcount.wire.Verdict;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,16 @@ public final class Row {
 
     private static final byte[] NOTHING = {};
 
+    private static final Rereader NOT_AGAIN = (_, fields) -> {
+        throw new IllegalStateException("the record cannot be read again by " + fields);
+    };
+
+    /** Makes a row with other fields from the bytes of one record. For any thread. */
+    interface Rereader {
+        Row read(byte[] raw, List<String> fields);
+    }
+
+    private final List<String> fields;
     private final byte[][] arrays;
     private final int[] offsets;
     private final int[] lengths;
@@ -24,10 +35,13 @@ public final class Row {
     private long line;
     private long timeMillis;
     private @Nullable String problem;
+    private boolean dependsOnFields;
+    private Rereader rereader = NOT_AGAIN;
     private Supplier<byte[]> raw = () -> NOTHING;
 
-    public Row(int fields) {
-        arrays = new byte[FIRST_FIELD + fields][];
+    public Row(List<String> fields) {
+        this.fields = fields;
+        arrays = new byte[FIRST_FIELD + fields.size()][];
         Arrays.fill(arrays, NOTHING);
         offsets = new int[arrays.length];
         lengths = new int[arrays.length];
@@ -40,18 +54,24 @@ public final class Row {
         timeMillis = newTimeMillis;
         raw = newRaw;
         problem = null;
+        dependsOnFields = true;
     }
 
     /** Takes all but the id, which not every source reads from its records. */
-    public void load(String newSource, long newLine, ParsedEvent event, Supplier<byte[]> newRaw) {
+    void load(String newSource, long newLine, ParsedEvent event, Supplier<byte[]> newRaw) {
         begin(newSource, newLine, event.timeMillis(), newRaw);
         String fault = event.problem();
-        // A reader's problem starts with its line, which is reported apart.
-        problem = fault != null ? fault.replaceFirst("^line \\d+: ", "") : EventRules.checkTime(timeMillis);
+        problem = fault != null ? withoutLine(fault) : EventRules.checkTime(timeMillis);
+        dependsOnFields = problem == null || event.lacksField();
         set(USER, event.user());
         for (int column = FIRST_FIELD; column < arrays.length; column++) {
             set(column, event.field(column - FIRST_FIELD));
         }
+    }
+
+    /** A reader's problem starts with its line, which is reported apart. */
+    private static String withoutLine(String reason) {
+        return reason.replaceFirst("^line \\d+: ", "");
     }
 
     public void set(int column, ParsedEvent.Value value) {
@@ -72,8 +92,26 @@ public final class Row {
         }
     }
 
+    void setRereader(Rereader newRereader) {
+        rereader = newRereader;
+    }
+
+    Rereader rereader() {
+        return rereader;
+    }
+
+    /** The key fields that it was read by. */
+    List<String> fields() {
+        return fields;
+    }
+
+    /** False if it is invalid by any fields. */
+    boolean dependsOnFields() {
+        return dependsOnFields;
+    }
+
     public void refuse(String reason) {
-        problem = reason;
+        problem = withoutLine(reason);
     }
 
     /** Why the record is no event, or null. Only an event has a time and columns. */

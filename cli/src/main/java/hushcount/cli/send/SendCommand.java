@@ -1,5 +1,6 @@
 package hushcount.cli.send;
 
+import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.cli.kafka.Kafka;
@@ -94,10 +95,8 @@ public final class SendCommand implements Callable<Integer> {
         sources.forEach(FileSource::requireReadable);
         try (HushcountClient client = connection.client().deadline(deadline).connect();
                 Refusals refusals = refused.open(sources)) {
-            List<String> fields = client.fields();
-            Source all =
-                    destination -> sources.forEach(source -> source.sendTo(destination, layoutOptions, fields, true));
-            return send(all, client, fields, refusals);
+            RowRules rules = rules(client, true);
+            return send(destination -> sources.forEach(source -> source.sendTo(destination, rules)), client, refusals);
         }
     }
 
@@ -117,21 +116,27 @@ public final class SendCommand implements Callable<Integer> {
                 Refusals refusals = options.refusedTopic == null || dryRun
                         ? refused.open(List.of())
                         : new RefusalTopic(kafka, options.refusedTopic)) {
-            List<String> fields = client.fields();
             String group = options.group != null ? options.group : kafka.property("group.id", defaultGroup());
             System.err.println("Reading " + options.topic() + " in the consumer group " + group + ".");
             TopicRecords records = new TopicRecords(new RecordReader.Rules(
-                    layoutOptions.layout(fields, !options.idsFromOffsets),
-                    fields.size(),
+                    rules(client, !options.idsFromOffsets),
                     registry(options, kafka),
                     options.idsFromOffsets,
-                    layoutOptions.idsFromContent,
                     refusals.needsRecords()));
             TopicSource source = new TopicSource(kafka, group, options, records, refusals, dryRun);
             try (Closeable _ = options.metrics == null ? null : TopicMetrics.serve(options.metrics, totals, source)) {
-                return send(source, client, fields, refusals);
+                return send(source, client, refusals);
             }
         }
+    }
+
+    private RowRules rules(HushcountClient client, boolean readIds) throws IOException {
+        layoutOptions
+                .describeUnneeded(client.fields())
+                .ifPresent(note -> System.err.println(note + ". It is read if the cluster comes to need it."));
+        Api api = connection.api(Role.INGEST);
+        DayFields days = new DayFields(() -> DayFields.ask(api), deadline);
+        return new RowRules(layoutOptions, readIds, client::fields, days::of);
     }
 
     private static @Nullable RegistryRecords registry(TopicOptions options, Kafka kafka) throws IOException {
@@ -155,10 +160,10 @@ public final class SendCommand implements Callable<Integer> {
                         .asString();
     }
 
-    private int send(Source source, HushcountClient client, List<String> fields, Refusals refusals) throws IOException {
+    private int send(Source source, HushcountClient client, Refusals refusals) throws IOException {
         long invalid = dryRun
-                ? rehearse(source, new DryRun(fields, refusals))
-                : upload(source, new Uploader(client, fields, totals, refusals));
+                ? rehearse(source, new DryRun(refusals))
+                : upload(source, new Uploader(client, totals, refusals));
         return invalid > 0 ? SOME_INVALID : 0;
     }
 
@@ -181,6 +186,9 @@ public final class SendCommand implements Callable<Integer> {
         }
         if (totals.unanswered() > 0) {
             throw new Failure(Totals.grouped(totals.unanswered()) + " events got no verdict. Send the input again.");
+        }
+        if (totals.deleted() > 0) {
+            throw new Failure("Kafka deleted " + Totals.grouped(totals.deleted()) + " records before they were read.");
         }
         return totals.of(Verdict.INVALID);
     }

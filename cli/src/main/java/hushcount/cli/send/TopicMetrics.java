@@ -21,6 +21,7 @@ final class TopicMetrics {
                 .labelNames("status")
                 .callback(sample -> {
                     Map<String, Long> statuses = totals.byStatus();
+                    statuses.putIfAbsent(Totals.DELETED, 0L);
                     statuses.remove("read");
                     statuses.remove("unanswered");
                     statuses.forEach((status, records) -> sample.call((double) records, status));

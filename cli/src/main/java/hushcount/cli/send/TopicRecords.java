@@ -12,34 +12,63 @@ final class TopicRecords {
     private static final int MOST_INVALID_AT_FIRST = 100;
     private static final int SKIPPED_WORTH_A_NOTE = 10_000;
 
-    @SuppressWarnings("ThreadLocalUsage") // A command has one of these.
-    private final ThreadLocal<RecordReader> readers;
+    private final RecordReader.Rules rules;
+    private List<String> fields;
 
-    private final boolean keepsRefused;
+    @SuppressWarnings("ThreadLocalUsage") // A command has one of these.
+    private ThreadLocal<RecordReader> readers;
+
     private boolean sawEvent;
     private long invalid;
     private long skipped;
 
     TopicRecords(RecordReader.Rules rules) {
-        readers = ThreadLocal.withInitial(() -> new RecordReader(rules));
-        keepsRefused = rules.keepsRefused();
+        this.rules = rules;
+        fields = rules.rows().fields();
+        readers = readersOf(rules, fields);
+    }
+
+    private static ThreadLocal<RecordReader> readersOf(RecordReader.Rules rules, List<String> fields) {
+        return ThreadLocal.withInitial(() -> new RecordReader(rules, fields));
+    }
+
+    /** The options have yet to show that they find a new field. */
+    private void followFields() {
+        List<String> needed = rules.rows().fields();
+        if (!needed.equals(fields)) {
+            sawEvent &= fields.containsAll(needed);
+            invalid = 0;
+            fields = needed;
+            readers = readersOf(rules, needed);
+        }
     }
 
     /** With a wrong --field or --where no record is an event, and committing would pass over them all. */
     boolean areOptionsInDoubt() {
-        return !sawEvent && (skipped > 0 || (invalid > 0 && !keepsRefused));
+        return !sawEvent && (skipped > 0 || (invalid > 0 && !rules.keepsRefused()));
     }
 
-    void requireFittingOptions() {
-        if (!sawEvent && !keepsRefused && invalid >= MOST_INVALID_AT_FIRST) {
-            throw new Failure("none of the first " + Totals.grouped(invalid) + " records is an event, so no offset was"
-                    + " committed. Check --field with --dry-run, or give --refused to keep them and go on.");
+    void requireFittingOptions(Destination destination) throws IOException {
+        if (isAllInvalid()) {
+            // Their verdicts may show that the field which they lack was dropped.
+            destination.flush().join();
+            followFields();
+        }
+        if (isAllInvalid()) {
+            throw new Failure("none of the first %s records is an event with %s, so no offset was committed for them."
+                            .formatted(Totals.grouped(invalid), String.join(", ", fields))
+                    + " Check --field with --dry-run, or give --refused to keep them and go on.");
         }
     }
 
+    private boolean isAllInvalid() {
+        return !sawEvent && !rules.keepsRefused() && invalid >= MOST_INVALID_AT_FIRST;
+    }
+
     void pass(ConsumerRecords<byte[], byte[]> polled, Destination destination) throws IOException {
+        followFields();
         for (TopicPartition partition : polled.partitions()) {
-            String source = partition.topic() + "/" + partition.partition();
+            String source = sourceOf(partition);
             List<Optional<Row>> rows = polled.records(partition).parallelStream()
                     .map(record -> readers.get().read(source, record))
                     .toList();
@@ -51,6 +80,10 @@ final class TopicRecords {
                 }
             }
         }
+    }
+
+    static String sourceOf(TopicPartition partition) {
+        return partition.topic() + "/" + partition.partition();
     }
 
     private void add(Row row, Destination destination) throws IOException {

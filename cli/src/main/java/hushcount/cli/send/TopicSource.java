@@ -10,9 +10,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /** Reads a topic of events. A dry run starts at the group's offsets, but never joins it. */
 final class TopicSource implements Source {
@@ -42,32 +48,80 @@ final class TopicSource implements Source {
 
     @Override
     public void sendTo(Destination destination) throws IOException {
+        // Closing the consumer may commit, which needs the admin.
+        Admin admin = kafka.admin();
         try (Consumer<byte[], byte[]> consumer = kafka.consumer(group)) {
-            List<TopicPartition> partitions = kafka.partitions(consumer, options.topic());
-            Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+            Reading reading = new Reading(consumer, destination);
             if (dryRun) {
-                consumer.assign(partitions);
-                while (!stopping && !isAt(ends, consumer)) {
-                    records.pass(poll(consumer), destination);
-                    destination.flush().join();
-                }
-                return;
+                reading.rehearse();
+            } else {
+                reading.deliver(new TopicIdentity(admin, options.topic()));
             }
-            Offsets offsets = new Offsets(consumer, refusals);
+        } finally {
+            admin.close(Duration.ZERO);
+            stopped = true;
+        }
+    }
+
+    private final class Reading {
+        private final Consumer<byte[], byte[]> consumer;
+        private final Destination destination;
+        private final Map<TopicPartition, Long> ends;
+        private final Positions positions;
+
+        Reading(Consumer<byte[], byte[]> consumer, Destination destination) {
+            this.consumer = consumer;
+            this.destination = destination;
+            ends = consumer.endOffsets(kafka.partitions(consumer, options.topic()));
+            positions = new Positions(consumer, dryRun || refusals.needsRecords());
+        }
+
+        void rehearse() throws IOException {
+            consumer.assign(ends.keySet());
+            for (boolean atEnd = false; !stopping && !atEnd; ) {
+                atEnd = step(_ -> {}, () -> isAt(ends, consumer));
+                destination.flush().join();
+            }
+        }
+
+        void deliver(TopicIdentity identity) throws IOException {
+            Offsets offsets = new Offsets(consumer, refusals, identity::hasChanged);
             consumer.subscribe(List.of(options.topic()), offsets);
-            while (!stopping
-                    && !(options.untilEnd
-                            && offsets.isAssigned()
-                            && isAt(ends, consumer)
-                            && othersAreAt(ends, consumer))) {
-                ConsumerRecords<byte[], byte[]> polled = poll(consumer);
-                records.pass(polled, destination);
-                records.requireFittingOptions();
-                offsets.commitAfter(destination.flush(), records.areOptionsInDoubt() ? Map.of() : polled.nextOffsets());
+            for (boolean atEnd = false; !stopping && !atEnd; ) {
+                atEnd = step(offsets::advance, () -> options.untilEnd && offsets.isAssigned() && isGroupAtEnd());
+                records.requireFittingOptions(destination);
+                CompletableFuture<Receipt> receipt = destination.flush();
+                if (!records.areOptionsInDoubt()) {
+                    offsets.commitAfter(receipt);
+                }
             }
             offsets.commitAll();
-        } finally {
-            stopped = true;
+        }
+
+        /** A member that commits nothing must leave, or those that wait for its offsets never end. */
+        private boolean isGroupAtEnd() {
+            return isAt(ends, consumer) && (records.areOptionsInDoubt() || othersAreAt(ends, consumer));
+        }
+
+        /** Passes on one poll, and tells whether that was the last. */
+        private boolean step(
+                java.util.function.Consumer<Map<TopicPartition, OffsetAndMetadata>> advance, BooleanSupplier atEnd)
+                throws IOException {
+            try {
+                try {
+                    ConsumerRecords<byte[], byte[]> polled = poll(consumer);
+                    records.pass(polled, destination);
+                    advance.accept(polled.nextOffsets());
+                    return atEnd.getAsBoolean();
+                } catch (InvalidOffsetException e) {
+                    // A first offset is committed too, or records that come and go while nobody reads would leave no
+                    // gap.
+                    advance.accept(positions.mend(e, destination));
+                }
+            } catch (TimeoutException e) {
+                Progress.note("Waiting for Kafka: " + e.getMessage());
+            }
+            return false;
         }
     }
 

@@ -10,11 +10,14 @@ import java.util.Map;
 
 /** What became of the records read. The statuses, with {@code unanswered}, always add up to {@code read}. */
 public final class Totals {
+    static final String DELETED = "deleted";
+
     private static final List<Verdict> VERDICTS = List.of(Verdict.values());
 
     private final long[] byVerdict = new long[VERDICTS.size()];
     private long read;
     private long skipped;
+    private long deleted;
 
     synchronized void addRead(int records) {
         read += records;
@@ -29,6 +32,16 @@ public final class Totals {
     public synchronized void addSkipped() {
         read++;
         skipped++;
+    }
+
+    /** For records that their source lost before they were read. */
+    synchronized void addDeleted(long records) {
+        read += records;
+        deleted += records;
+    }
+
+    synchronized long deleted() {
+        return deleted;
     }
 
     /** For a record that is never sent. */
@@ -57,7 +70,7 @@ public final class Totals {
     }
 
     synchronized long unanswered() {
-        return read - skipped - acknowledged() - refused();
+        return read - skipped - deleted - acknowledged() - refused();
     }
 
     public synchronized Map<String, Long> byStatus() {
@@ -69,6 +82,9 @@ public final class Totals {
             }
         }
         statuses.put("skipped", skipped);
+        if (deleted > 0) {
+            statuses.put(DELETED, deleted);
+        }
         statuses.put("unanswered", unanswered());
         return statuses;
     }
@@ -85,6 +101,9 @@ public final class Totals {
         }
         if (skipped > 0) {
             table.add("skipped", grouped(skipped), "left out by --where");
+        }
+        if (deleted > 0) {
+            table.add(DELETED, grouped(deleted), "Kafka deleted them before they were read");
         }
         if (unanswered() > 0) {
             table.add("unanswered", grouped(unanswered()), "sending them again is safe");

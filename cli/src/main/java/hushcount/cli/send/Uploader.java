@@ -1,38 +1,62 @@
 package hushcount.cli.send;
 
 import hushcount.cli.api.Failure;
-import hushcount.client.EventBuffer;
 import hushcount.client.HushcountClient;
-import hushcount.wire.Verdict;
-import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Batches records from any source, and accounts for each one's verdict in the order of the input. For one thread. */
+/** Batches records from any source, and reports the refused ones in the order of the input. For one thread. */
 public final class Uploader implements Destination {
-    private static final int BATCH_EVENTS = 4096;
-    private static final int BATCH_RECORD_BYTES = 1 << 20;
     /** For batches that are not accounted for yet. While a shard is stuck, that is all of them, so it must hold many. */
     private static final int ROOM_BYTES = 128 << 20;
-    /** An event's source, line and verdict. */
-    private static final int BYTES_PER_EVENT = 17;
+    /** What a batch leaves behind while it waits for an earlier one. */
+    private static final int BYTES_PER_BATCH = 256;
+
+    private static final long THINNING_GAP_MILLIS = 100;
 
     private final HushcountClient client;
-    private final List<String> fields;
     private final Totals totals;
     private final Refusals refusals;
     private final Semaphore room = new Semaphore(ROOM_BYTES);
+    private final Set<Sent> unjudged = ConcurrentHashMap.newKeySet();
     private @Nullable Batch batch;
-    private CompletableFuture<?> accounted = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Receipt> accounted = Receipt.FINAL.atOnce();
 
-    public Uploader(HushcountClient client, List<String> fields, Totals totals, Refusals refusals) {
+    private record Judged(Receipt receipt, Collection<Refusals.Refused> refused) {}
+
+    private record Sent(Batch batch, Share share) {}
+
+    /** A batch's part of the room. */
+    private final class Share {
+        private int bytes;
+
+        Share(long batchBytes) throws InterruptedException {
+            bytes = (int) Math.min(ROOM_BYTES, BYTES_PER_BATCH + batchBytes);
+            while (!room.tryAcquire(bytes, THINNING_GAP_MILLIS, TimeUnit.MILLISECONDS)) {
+                for (Sent sent : unjudged) {
+                    sent.batch.thin();
+                    sent.share.shrinkTo(BYTES_PER_BATCH + sent.batch.memoryBytes());
+                }
+            }
+        }
+
+        synchronized void shrinkTo(long most) {
+            int kept = (int) Math.min(bytes, most);
+            room.release(bytes - kept);
+            bytes = kept;
+        }
+    }
+
+    public Uploader(HushcountClient client, Totals totals, Refusals refusals) {
         this.client = client;
-        this.fields = fields;
         this.totals = totals;
         this.refusals = refusals;
     }
@@ -40,10 +64,10 @@ public final class Uploader implements Destination {
     @Override
     public void add(Row row) {
         if (batch == null) {
-            batch = new Batch();
+            batch = new Batch(client, refusals.needsRecords());
         }
         batch.add(row);
-        if (batch.buffer.size() == BATCH_EVENTS || batch.recordBytes >= BATCH_RECORD_BYTES) {
+        if (batch.isFull()) {
             var _ = flush();
         }
     }
@@ -54,88 +78,51 @@ public final class Uploader implements Destination {
     }
 
     @Override
-    public CompletableFuture<?> flush() {
+    public void lose(Refusals.Refused report, long records) {
+        totals.addDeleted(records);
+        accounted = flush().thenApply(before -> account(before, new Judged(Receipt.FINAL, List.of(report))));
+    }
+
+    @Override
+    public CompletableFuture<Receipt> flush() {
         Batch full = batch;
         batch = null;
         if (accounted.isCompletedExceptionally()) {
             accounted.join();
         }
         if (full != null) {
-            totals.addRead(full.buffer.size());
-            try {
-                int heldBytes = Math.min(ROOM_BYTES, BATCH_EVENTS * BYTES_PER_EVENT + full.recordBytes);
-                room.acquire(heldBytes);
-                accounted = accounted
-                        .thenAcceptBoth(client.send(full.buffer), (_, verdicts) -> full.account(verdicts))
-                        .whenComplete((_, _) -> room.release(heldBytes));
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new Failure("interrupted");
-            }
+            totals.addRead(full.buffer().size());
+            Share share = Failure.unlessInterrupted(() -> new Share(full.memoryBytes()));
+            Sent sent = new Sent(full, share);
+            unjudged.add(sent);
+            CompletableFuture<Judged> judged = judge(full).whenComplete((_, _) -> {
+                unjudged.remove(sent);
+                share.shrinkTo(BYTES_PER_BATCH + full.memoryBytes());
+            });
+            accounted = accounted.thenCombine(judged, this::account).whenComplete((_, _) -> share.shrinkTo(0));
         }
         return accounted;
     }
 
-    private final class Batch {
-        final EventBuffer buffer = client.newBuffer(BATCH_EVENTS);
-        int recordBytes;
-        private final int[] columns = fields.stream().mapToInt(buffer::column).toArray();
-        private final String[] sources = new String[BATCH_EVENTS];
-        private final long[] lines = new long[BATCH_EVENTS];
-        private final List<byte[]> records = new ArrayList<>();
-
-        Batch() {
-            if (!fields.containsAll(client.fields())) {
-                throw new Failure("the cluster now needs the fields " + client.fields() + ". Run the command again.");
-            }
-        }
-
-        void add(Row row) {
-            sources[buffer.size()] = row.source();
-            lines[buffer.size()] = row.line();
-            if (refusals.needsRecords()) {
-                records.add(row.raw());
-                recordBytes += records.getLast().length;
-            }
-            String problem = row.problem();
-            if (problem != null) {
-                buffer.addInvalid(problem);
-                return;
-            }
-            set(EventBuffer.EVENT_ID, row, Row.EVENT_ID);
-            set(EventBuffer.USER, row, Row.USER);
-            for (int field = 0; field < columns.length; field++) {
-                if (columns[field] >= 0) {
-                    set(columns[field], row, Row.FIRST_FIELD + field);
-                }
-            }
-            buffer.add(row.timeMillis());
-        }
-
-        private void set(int column, Row row, int from) {
-            buffer.set(column, row.array(from), row.offset(from), row.length(from));
-        }
-
-        void account(Verdicts verdicts) {
+    private CompletableFuture<Judged> judge(Batch full) {
+        return Failure.unlessInterrupted(() -> client.send(full.buffer())).thenCompose(verdicts -> {
             totals.add(verdicts);
-            try {
-                for (int i = 0; i < verdicts.size(); i++) {
-                    Verdict verdict = verdicts.verdict(i);
-                    String reason = verdicts.reason(i);
-                    if (reason != null) {
-                        refusals.add(Refusals.Refused.of(
-                                sources[i],
-                                lines[i],
-                                verdict.status(),
-                                reason,
-                                records.isEmpty() ? new byte[0] : records.get(i)));
-                    }
-                }
-                refusals.flush();
-            } catch (IOException e) {
-                throw new UncheckedIOException(
-                        new IOException("cannot write the refused events: " + e.getMessage(), e));
+            Receipt receipt = full.settle(verdicts);
+            return receipt == Receipt.NO_VERDICT && full.refillForNewFields()
+                    ? judge(full)
+                    : CompletableFuture.completedFuture(new Judged(receipt, full.refused()));
+        });
+    }
+
+    private Receipt account(Receipt before, Judged judged) {
+        try {
+            for (Refusals.Refused refused : judged.refused) {
+                refusals.add(refused);
             }
+            refusals.flush();
+            return before.and(judged.receipt);
+        } catch (IOException e) {
+            throw new UncheckedIOException(new IOException("cannot write the refused events: " + e.getMessage(), e));
         }
     }
 }

@@ -252,9 +252,9 @@ class KafkaIT {
             // Long enough to find that it was given nothing.
             Thread.sleep(ofMillis(1500));
         }
-        assertThat(Json.MAPPER.readTree(run.finish().exits(3)).get("invalid").asInt())
-                .isEqualTo(1);
-        assertThat(run.err()).contains("is out of range");
+        JsonNode totals = Json.MAPPER.readTree(run.finish().exits(1));
+        assertThat(totals.get("invalid").asInt()).isEqualTo(1);
+        assertThat(totals.get("deleted").asInt()).isEqualTo(1);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.send.Destination;
+import hushcount.cli.send.Receipt;
 import hushcount.cli.send.Row;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,12 +27,12 @@ class SpoolTest {
             }
 
             @Override
-            public CompletableFuture<?> flush() {
-                return CompletableFuture.completedFuture(null);
+            public CompletableFuture<Receipt> flush() {
+                return Receipt.FINAL.atOnce();
             }
         };
-        try (Spool spool = new Spool(1, true, 1000)) {
-            Row row = new Row(1);
+        try (Spool spool = new Spool(List.of("track"), true, 1000)) {
+            Row row = new Row(List.of("track"));
             for (int line = 1; line <= 3000; line++) {
                 byte[] raw = ("récord " + line).getBytes(UTF_8);
                 row.begin("file" + line / 1000, line, random.nextInt(50 * 60_000), () -> raw);

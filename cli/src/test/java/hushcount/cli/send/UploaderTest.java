@@ -33,6 +33,15 @@ class UploaderTest {
 
     @Test
     void healthyShardsGetAWholeInputWhileOneIsStuckAndNothingIsLost() throws Exception {
+        sendBesideAStuckShard(EVENTS, EVENTS);
+    }
+
+    @Test
+    void eventsThatComeOneAtATimeAreNotHeldUpByAStuckShard() throws Exception {
+        sendBesideAStuckShard(20_000, 1);
+    }
+
+    private void sendBesideAStuckShard(int events, int perFlush) throws Exception {
         Totals totals = new Totals();
         try (RpcServer node = Loopback.bind(address -> new RpcServer(address, null, _ -> true))) {
             node.register(Ingest.METHOD, request -> completedFuture(answer(request)));
@@ -42,10 +51,10 @@ class UploaderTest {
                     .token("any")
                     .connect();
             try {
-                Uploader uploader = new Uploader(client, client.fields(), totals, new RefusalSamples(""));
-                CompletableFuture<?> done = CompletableFuture.runAsync(() -> upload(uploader));
+                Uploader uploader = new Uploader(client, totals, new RefusalSamples(""));
+                CompletableFuture<?> done = CompletableFuture.runAsync(() -> upload(uploader, events, perFlush));
 
-                Eventually.await("the healthy shards' events", () -> counted.get() > EVENTS * 0.9);
+                Eventually.await("the healthy shards' events", () -> counted.get() > events * 0.9);
                 assertThat(done).isNotDone();
                 stuck = false;
                 done.join();
@@ -54,19 +63,22 @@ class UploaderTest {
                 http.stop(0);
             }
         }
-        assertThat(counted).hasValue(EVENTS);
-        assertThat(totals.of(Verdict.COUNTED)).isEqualTo(EVENTS);
+        assertThat(counted).hasValue(events);
+        assertThat(totals.of(Verdict.COUNTED)).isEqualTo(events);
     }
 
-    private static void upload(Uploader uploader) {
-        Row row = new Row(1);
-        for (int event = 0; event < EVENTS; event++) {
+    private static void upload(Uploader uploader, int events, int perFlush) {
+        Row row = new Row(List.of("track"));
+        for (int event = 0; event < events; event++) {
             byte[] text = ("listener-" + event).getBytes(UTF_8);
             row.begin("plays", event, 1_772_000_000_000L, () -> text);
             for (int column = 0; column < row.columns(); column++) {
                 row.set(column, text, 0, text.length);
             }
             uploader.add(row);
+            if ((event + 1) % perFlush == 0) {
+                var _ = uploader.flush();
+            }
         }
         uploader.flush().join();
     }

@@ -95,6 +95,10 @@ final class CsvHeader {
         return PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
     }
 
+    List<String> names() {
+        return names;
+    }
+
     int columnOf(int source) {
         return columnOfSource[source];
     }

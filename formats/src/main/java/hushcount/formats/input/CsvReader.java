@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.formats.input.ParsedEvent.Value;
 import hushcount.wire.EventRules;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +22,8 @@ final class CsvReader implements EventReader {
     private static final Pattern YEAR_OR_TIMESTAMP = Pattern.compile("[0-9]{4}");
 
     private final Input input;
-    private final EventLayout layout;
-    private final ParsedEvent event;
+    private EventLayout layout;
+    private ParsedEvent event;
     private final CsvRow row;
     /** The same row as a header would be read: with all its cells, however many the present header has. */
     private final CsvRow wholeRow;
@@ -29,6 +32,7 @@ final class CsvReader implements EventReader {
     /** Null for a file of events. */
     private @Nullable KeyFileRows keyRows;
 
+    private byte[] headerText = {};
     private int separator = ',';
     private int headerCells;
     /** The cells that a row may have, with the empty ones at its end; 0 until the first row. */
@@ -61,6 +65,7 @@ final class CsvReader implements EventReader {
             requireLineEnd();
             header = new CsvHeader(names, layout, line);
             keyRows = layout.listsKeys() ? new KeyFileRows(header, layout) : null;
+            headerText = Arrays.copyOfRange(input.bytes(), input.start(), input.start() + row.length());
             headerCells = row.cells();
             width = 0;
             row.learnPadding();
@@ -109,6 +114,29 @@ final class CsvReader implements EventReader {
             names.add(name.toString().strip());
         }
         return names;
+    }
+
+    @Override
+    public void changeLayout(EventLayout other) throws BadInputException {
+        layout = other;
+        event = new ParsedEvent(other);
+        header = header == null ? null : new CsvHeader(header.names(), other, line);
+    }
+
+    @Override
+    public RecordParser recordParser() {
+        byte[] above = headerText;
+        return (record, other) -> {
+            ByteArrayOutputStream file = new ByteArrayOutputStream();
+            file.writeBytes(above);
+            file.write('\n');
+            file.writeBytes(record);
+            ParsedEvent again = new CsvReader(Input.of(new ByteArrayInputStream(file.toByteArray())), other).next();
+            if (again == null) {
+                throw new BadInputException("the row reads like a header");
+            }
+            return again;
+        };
     }
 
     @Override

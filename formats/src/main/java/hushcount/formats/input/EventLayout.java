@@ -17,6 +17,7 @@ public final class EventLayout {
     static final int FIRST_FIELD_PART = 2;
 
     private final List<String> sources = new ArrayList<>();
+    private final Wanted paths = new Wanted();
     private final int sourcesOfParts;
     private final TimeFormat timeFormat;
     private final BitSet optional = new BitSet();
@@ -92,6 +93,7 @@ public final class EventLayout {
 
     private int source(String name) {
         if (!sources.contains(name)) {
+            paths.add(name, sources.size());
             sources.add(name);
         }
         return sources.indexOf(name);
@@ -99,6 +101,10 @@ public final class EventLayout {
 
     int timePart() {
         return choices.length - 1;
+    }
+
+    boolean isField(int part) {
+        return part >= FIRST_FIELD_PART && part < timePart();
     }
 
     /** Where a record should have its time, unless the layout {@link #listsKeys}. */
@@ -127,6 +133,11 @@ public final class EventLayout {
     /** The distinct names that are read. */
     List<String> sources() {
         return sources;
+    }
+
+    /** The parts of a nested record that are read. */
+    public Wanted paths() {
+        return paths;
     }
 
     /** Whether its records are keys to look up, and not events. */

@@ -25,6 +25,18 @@ public interface EventReader {
     ParsedEvent next() throws IOException;
 
     /**
+     * Reads the next records by another layout.
+     *
+     * @throws BadInputException for a CSV header that lacks one of its columns
+     */
+    void changeLayout(EventLayout layout) throws BadInputException;
+
+    /** Can read the last record's {@link ParsedEvent#raw} again, if it was an event or {@link ParsedEvent#lacksField}. */
+    default RecordParser recordParser() {
+        return RecordParser.JSON;
+    }
+
+    /**
      * Starts reading UTF-8, or UTF-16 with a byte-order mark. The caller closes the stream.
      *
      * @param format null to go by the first character

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** Cuts a JSON array into its elements by brackets and quotes alone, so that a fault inside one spoils no other. */
 final class JsonArrayReader implements EventReader {
     private final Input input;
-    private final JsonEventParser parser;
+    private JsonEventParser parser;
     private long line = 1;
     private boolean closed;
 
@@ -17,6 +17,11 @@ final class JsonArrayReader implements EventReader {
             throw broken("JSON input must be an array of events; one object a line is NDJSON (application/x-ndjson)");
         }
         input.consume(1);
+    }
+
+    @Override
+    public void changeLayout(EventLayout layout) {
+        parser = new JsonEventParser(layout);
     }
 
     @Override

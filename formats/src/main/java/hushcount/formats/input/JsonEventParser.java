@@ -5,9 +5,7 @@ import hushcount.formats.input.ParsedEvent.Value;
 import hushcount.wire.EventRules;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -33,25 +31,6 @@ public final class JsonEventParser {
     private static final int MOST_MESSAGE_CHARS = 160;
     private static final int REGISTRY_PREFIX_BYTES = 5;
 
-    /** The names wanted in one object, or the indexes in one array. */
-    private static final class Wanted {
-        final Map<String, Wanted> inside = new HashMap<>();
-        int source = EventLayout.UNREAD;
-
-        Wanted named(String name) {
-            return inside.getOrDefault(name, NOTHING);
-        }
-
-        /** Each dot is either part of a name or a step into an object or array. */
-        void add(String path, int source) {
-            inside.computeIfAbsent(path, _ -> new Wanted()).source = source;
-            for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
-                inside.computeIfAbsent(path.substring(0, dot), _ -> new Wanted())
-                        .add(path.substring(dot + 1), source);
-            }
-        }
-    }
-
     /** The record is not one whole JSON object. */
     private static final class Malformed extends Exception {
         private static final long serialVersionUID = 1;
@@ -61,10 +40,7 @@ public final class JsonEventParser {
         }
     }
 
-    private static final Wanted NOTHING = new Wanted();
-
     private final EventLayout layout;
-    private final Wanted root = new Wanted();
     private final ParsedEvent event;
     private final FlatObjects flat;
     private JsonParser parser = newParser();
@@ -73,9 +49,6 @@ public final class JsonEventParser {
         this.layout = layout;
         event = new ParsedEvent(layout);
         flat = new FlatObjects(layout);
-        for (int source = 0; source < layout.sources().size(); source++) {
-            root.add(layout.sources().get(source), source);
-        }
     }
 
     public ParsedEvent parse(byte[] record) {
@@ -146,7 +119,7 @@ public final class JsonEventParser {
         if (parser.nextToken() != JsonToken.START_OBJECT) {
             throw new Malformed("an event must be a JSON object");
         }
-        readObject(root, 1);
+        readObject(layout.paths(), 1);
         if (parser.nextToken() == JsonToken.NOT_AVAILABLE) {
             // A line end completes or breaks any token that the record left half begun.
             feeder.feedInput(LINE_END, 0, 1);
@@ -179,7 +152,7 @@ public final class JsonEventParser {
         } else {
             int index = 0;
             for (JsonToken item = next(); item != JsonToken.END_ARRAY; item = next()) {
-                read(wanted == NOTHING ? NOTHING : wanted.named(Integer.toString(index++)), item, depth + 1);
+                read(wanted.at(index++), item, depth + 1);
             }
         }
     }

@@ -6,11 +6,16 @@ import org.jspecify.annotations.Nullable;
 /** One JSON object a line. */
 final class NdjsonReader implements EventReader {
     private final Input input;
-    private final JsonEventParser parser;
+    private JsonEventParser parser;
     private long line;
 
     NdjsonReader(Input input, EventLayout layout) {
         this.input = input;
+        parser = new JsonEventParser(layout);
+    }
+
+    @Override
+    public void changeLayout(EventLayout layout) {
         parser = new JsonEventParser(layout);
     }
 

@@ -40,6 +40,7 @@ public final class ParsedEvent {
     private final int[] chosen;
 
     private boolean skipped;
+    private boolean lacksField;
     private int missingSource;
     private long line;
     private long timeMillis;
@@ -63,6 +64,11 @@ public final class ParsedEvent {
     /** Why the record is invalid, starting with its line; null if it is an event. */
     public @Nullable String problem() {
         return problem;
+    }
+
+    /** Whether the problem is with a key field's value, so that a layout with other fields may not have it. */
+    public boolean lacksField() {
+        return lacksField;
     }
 
     /** The line on which the record starts, from 1; 0 if it did not come from a file. */
@@ -96,6 +102,7 @@ public final class ParsedEvent {
         this.line = line;
         problem = null;
         skipped = false;
+        lacksField = false;
         missingSource = EventLayout.UNREAD;
         rawFrom = rawTo = 0;
         for (Value value : values) {
@@ -140,6 +147,7 @@ public final class ParsedEvent {
 
     /** For a fault of the whole record, which explains any that its fields showed. */
     void overrule(String reason) {
+        lacksField = false;
         problem = line == 0 ? reason : "line " + line + ": " + reason;
     }
 
@@ -168,7 +176,9 @@ public final class ParsedEvent {
         }
         for (int part = 0; part < chosen.length; part++) {
             if (layout.choices[part].length > 0) {
+                boolean soundSoFar = problem == null;
                 chosen[part] = choose(layout.choices[part]);
+                lacksField |= soundSoFar && problem != null && layout.isField(part);
             }
         }
         if (problem == null && !layout.listsKeys()) {

@@ -6,6 +6,7 @@ import hushcount.formats.input.EventReader;
 import hushcount.formats.input.ParsedEvent;
 import hushcount.server.admin.Refusal;
 import hushcount.server.ingest.IngestService;
+import hushcount.server.ingest.PlannedFields;
 import hushcount.wire.RouteTable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -40,6 +41,10 @@ final class IngestEndpoints {
                         "/v1/ingest/cluster",
                         RequestClass.INGEST,
                         exchange -> exchange.reply().json(Map.of("cluster", ingest.clusterId()))),
+                Route.get(
+                        PlannedFields.HTTP_PATH,
+                        RequestClass.INGEST,
+                        exchange -> exchange.reply().json(ingest.plannedFields())),
                 Route.get(
                         RouteTable.HTTP_PATH,
                         RequestClass.INGEST,

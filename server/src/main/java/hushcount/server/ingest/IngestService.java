@@ -120,6 +120,10 @@ public final class IngestService implements AutoCloseable {
         return genesis.clusterId();
     }
 
+    public PlannedFields plannedFields() {
+        return PlannedFields.of(view().schedule(), today());
+    }
+
     public RouteTable route() {
         return routes().forProducers();
     }

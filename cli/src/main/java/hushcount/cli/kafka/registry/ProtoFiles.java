@@ -4,6 +4,7 @@ import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.squareup.wire.Syntax;
@@ -17,29 +18,37 @@ import com.squareup.wire.schema.internal.parser.OneOfElement;
 import com.squareup.wire.schema.internal.parser.ProtoFileElement;
 import com.squareup.wire.schema.internal.parser.ProtoParser;
 import com.squareup.wire.schema.internal.parser.TypeElement;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Makes descriptors from the text of .proto files, which is the one form that every registry serves. Wire's own linker
  * wants each file's path to match its package, and a registry's files have no paths.
  */
 final class ProtoFiles {
+    private static final String IMPLIED = "__Implied";
+
     private ProtoFiles() {}
 
     /** A type that none of the imports has is read as a message without fields. */
     static FileDescriptor parse(String name, String text, List<FileDescriptor> imports)
             throws DescriptorValidationException {
         ProtoFileElement parsed = ProtoParser.Companion.parse(Location.get(name), text);
+        Syntax syntax = Objects.requireNonNullElse(parsed.getSyntax(), Syntax.PROTO_2);
         FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder()
                 .setName(name)
                 .setPackage(Objects.toString(parsed.getPackageName(), ""))
-                .setSyntax(parsed.getSyntax() == Syntax.PROTO_3 ? "proto3" : "proto2");
+                .setSyntax(syntax == Syntax.PROTO_3 ? "proto3" : "proto2");
         imports.forEach(each -> file.addDependency(each.getName()));
         for (TypeElement type : parsed.getTypes()) {
             if (type instanceof MessageElement message) {
-                describe(message, file.addMessageTypeBuilder());
+                describe(message, syntax, file.addMessageTypeBuilder());
             } else {
                 describe((EnumElement) type, file.addEnumTypeBuilder());
             }
@@ -53,17 +62,15 @@ final class ProtoFiles {
                 .forEach(each -> type.addValueBuilder().setName(each.getName()).setNumber(each.getTag()));
     }
 
-    private static void describe(MessageElement parsed, DescriptorProto.Builder type) {
+    private static void describe(MessageElement parsed, Syntax syntax, DescriptorProto.Builder type) {
         type.setName(parsed.getName());
-        for (TypeElement nested : parsed.getNestedTypes()) {
-            if (nested instanceof MessageElement message) {
-                describe(message, type.addNestedTypeBuilder());
-            } else {
-                describe((EnumElement) nested, type.addEnumTypeBuilder());
-            }
+        if (parsed.getOptions().stream()
+                .anyMatch(option -> option.getName().equals("map_entry") && "true".equals(option.getValue()))) {
+            type.getOptionsBuilder().setMapEntry(true);
         }
+        describeNested(parsed, syntax, type);
         for (FieldElement field : parsed.getFields()) {
-            if (field.getLabel() == Field.Label.OPTIONAL) {
+            if (field.getLabel() == Field.Label.OPTIONAL && syntax == Syntax.PROTO_3) {
                 // As in protoc, a choice of one is what tells an absent value from a zero.
                 addChoice("_" + field.getName(), List.of(field), type);
             } else {
@@ -75,6 +82,41 @@ final class ProtoFiles {
         }
     }
 
+    /** In protoc's order, which is the text's, with a type for each map and group. */
+    private static void describeNested(MessageElement parsed, Syntax syntax, DescriptorProto.Builder owner) {
+        SortedMap<Location, DescriptorProto.Builder> types =
+                new TreeMap<>(Comparator.comparingInt(Location::getLine).thenComparingInt(Location::getColumn));
+        Function<Location, DescriptorProto.Builder> typeAt =
+                place -> types.computeIfAbsent(place, _ -> DescriptorProto.newBuilder());
+        for (TypeElement nested : parsed.getNestedTypes()) {
+            if (nested instanceof MessageElement message) {
+                describe(message, syntax, typeAt.apply(message.getLocation()));
+            } else {
+                describe((EnumElement) nested, owner.addEnumTypeBuilder());
+            }
+        }
+        for (FieldElement field : parsed.getFields()) {
+            ProtoType map = ProtoType.get(field.getType());
+            if (map.isMap()) {
+                DescriptorProto.Builder entry =
+                        typeAt.apply(field.getLocation()).setName(field.getName() + IMPLIED);
+                entry.getOptionsBuilder().setMapEntry(true);
+                addField("key", 1, Objects.requireNonNull(map.getKeyType()), entry);
+                addField("value", 2, Objects.requireNonNull(map.getValueType()), entry);
+            }
+        }
+        Stream.concat(
+                        parsed.getGroups().stream(),
+                        parsed.getOneOfs().stream().flatMap(each -> each.getGroups().stream()))
+                .forEach(group -> typeAt.apply(group.getLocation()).setName(group.getName() + IMPLIED));
+        types.values().forEach(owner::addNestedType);
+    }
+
+    /** Whether the text has no message for it. */
+    static boolean isImplied(Descriptor type) {
+        return type.getName().endsWith(IMPLIED);
+    }
+
     private static void addChoice(String name, List<FieldElement> fields, DescriptorProto.Builder owner) {
         fields.forEach(field -> addField(field, owner).setOneofIndex(owner.getOneofDeclCount()));
         owner.addOneofDeclBuilder().setName(name);
@@ -83,14 +125,15 @@ final class ProtoFiles {
     private static FieldDescriptorProto.Builder addField(FieldElement parsed, DescriptorProto.Builder owner) {
         ProtoType type = ProtoType.get(parsed.getType());
         boolean repeated = type.isMap() || parsed.getLabel() == Field.Label.REPEATED;
-        if (type.isMap()) {
-            DescriptorProto.Builder entry = owner.addNestedTypeBuilder().setName(parsed.getName() + "Entry");
-            entry.getOptionsBuilder().setMapEntry(true);
-            addField("key", 1, Objects.requireNonNull(type.getKeyType()), entry);
-            addField("value", 2, Objects.requireNonNull(type.getValueType()), entry);
-            type = ProtoType.get(entry.getName());
+        FieldDescriptorProto.Builder field = addField(
+                parsed.getName(),
+                parsed.getTag(),
+                type.isMap() ? ProtoType.get(parsed.getName() + IMPLIED) : type,
+                owner);
+        // The text's parser has unescaped a default of bytes, which a descriptor wants escaped.
+        if (parsed.getDefaultValue() != null && !type.equals(ProtoType.BYTES)) {
+            field.setDefaultValue(parsed.getDefaultValue());
         }
-        FieldDescriptorProto.Builder field = addField(parsed.getName(), parsed.getTag(), type, owner);
         return repeated ? field.setLabel(FieldDescriptorProto.Label.LABEL_REPEATED) : field;
     }
 

@@ -2,20 +2,28 @@ package hushcount.cli.kafka.registry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DurationProto;
 import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.Message;
 import com.google.protobuf.StructProto;
 import com.google.protobuf.TimestampProto;
 import com.google.protobuf.WrappersProto;
 import com.google.protobuf.util.JsonFormat;
+import hushcount.formats.input.Wanted;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Gives Protobuf's own JSON, under the schema's names for the fields. */
 final class ProtobufTranscoder implements Transcoder {
@@ -49,18 +57,68 @@ final class ProtobufTranscoder implements Transcoder {
     }
 
     @Override
-    public byte[] toJson(byte[] record, int from) throws IOException {
+    public byte[] toJson(byte[] record, int from, Wanted wanted) throws IOException {
         CodedInputStream in = CodedInputStream.newInstance(record, from, record.length - from);
-        return PRINTER.print(DynamicMessage.parseFrom(readType(in), in)).getBytes(UTF_8);
+        List<Descriptor> types = readTypes(in);
+        int start = from + in.getTotalBytesRead();
+        ByteString message = ByteString.copyFrom(record, start, record.length - start);
+        Set<String> readings = new HashSet<>();
+        for (Descriptor type : types) {
+            if (types.size() == 1 || ProtoPruner.fits(type, message)) {
+                Message read = DynamicMessage.parseFrom(type, ProtoPruner.prune(type, message, wanted));
+                readings.add(PRINTER.print(withDefaults(read)));
+            }
+        }
+        if (readings.size() > 1) {
+            throw new RegistryRecords.NoSchema(("its type may be %s or %s, since producers differ on whether a map"
+                            + " counts among the nested types; declare the maps after them")
+                    .formatted(types.getFirst().getFullName(), types.getLast().getFullName()));
+        }
+        return readings.stream()
+                .findAny()
+                .orElseThrow(() -> new IOException("it names no type that fits it"))
+                .getBytes(UTF_8);
     }
 
-    /** The payload starts with the path to its type through the file's nested ones. An empty path means the first. */
-    private Descriptor readType(CodedInputStream in) throws IOException {
+    /**
+     * The payload starts with the path to its type through the file's nested ones. An empty path means the first. Some
+     * producers count the types that maps imply, and some only those of the text, so a path may have two meanings.
+     */
+    private List<Descriptor> readTypes(CodedInputStream in) throws IOException {
         int steps = in.readSInt32();
-        Descriptor type = file.getMessageTypes().get(steps == 0 ? 0 : in.readSInt32());
+        Descriptor outer = file.getMessageTypes().get(steps == 0 ? 0 : in.readSInt32());
+        Optional<Descriptor> byText = Optional.of(outer);
+        Optional<Descriptor> byProtoc = byText;
         for (int step = 1; step < steps; step++) {
-            type = type.getNestedTypes().get(in.readSInt32());
+            int index = in.readSInt32();
+            byText = byText.flatMap(type -> type.getNestedTypes().stream()
+                    .filter(nested -> !ProtoFiles.isImplied(nested))
+                    .skip(index)
+                    .findFirst());
+            byProtoc = byProtoc.flatMap(
+                    type -> type.getNestedTypes().stream().skip(index).findFirst());
         }
-        return type;
+        return Stream.concat(byText.stream(), byProtoc.stream())
+                .filter(type -> !ProtoFiles.isImplied(type))
+                .distinct()
+                .toList();
+    }
+
+    /** The printer leaves out a proto2 field that is unset, even if the schema gives it a value. */
+    private static Message withDefaults(Message message) {
+        Message.Builder filled = message.toBuilder();
+        for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+            boolean nests = field.getType() == FieldDescriptor.Type.MESSAGE;
+            if (field.isRepeated()) {
+                for (int item = 0; nests && item < message.getRepeatedFieldCount(field); item++) {
+                    filled.setRepeatedField(field, item, withDefaults((Message) message.getRepeatedField(field, item)));
+                }
+            } else if (nests && message.hasField(field)) {
+                filled.setField(field, withDefaults((Message) message.getField(field)));
+            } else if (field.hasDefaultValue() && field.getContainingOneof() == null) {
+                filled.setField(field, message.getField(field));
+            }
+        }
+        return filled.build();
     }
 }

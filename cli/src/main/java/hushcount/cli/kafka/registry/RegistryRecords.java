@@ -1,6 +1,7 @@
 package hushcount.cli.kafka.registry;
 
 import hushcount.cli.api.Failure;
+import hushcount.formats.input.Wanted;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,12 +15,12 @@ public final class RegistryRecords {
     private final SchemaRegistry registry;
     private final Map<Integer, Transcoder> transcoders = new ConcurrentHashMap<>();
 
-    /** The record may be sound, and the registry the wrong one. */
-    public static final class UnknownSchema extends IOException {
+    /** There is no schema to read the record by. The record may well be sound. */
+    public static final class NoSchema extends IOException {
         private static final long serialVersionUID = 1;
 
-        UnknownSchema(int id) {
-            super("the registry has no schema " + id);
+        NoSchema(String reason) {
+            super(reason);
         }
     }
 
@@ -28,18 +29,21 @@ public final class RegistryRecords {
     }
 
     /** A record without the prefix comes back as it is, since a topic may still hold plain JSON from before. */
-    public byte[] toJson(byte[] record) throws IOException {
+    public byte[] toJson(byte[] record, Wanted wanted) throws IOException {
         if (record.length < PREFIX_BYTES || record[0] != 0) {
             return record;
         }
         int id = ByteBuffer.wrap(record).getInt(1);
-        Transcoder transcoder =
-                transcoders.computeIfAbsent(id, _ -> registry.transcoder(id).orElse(null));
+        Transcoder transcoder = id < 0
+                ? null
+                : transcoders.computeIfAbsent(id, _ -> registry.transcoder(id).orElse(null));
         if (transcoder == null) {
-            throw new UnknownSchema(id);
+            throw new NoSchema("the registry has no schema " + id);
         }
         try {
-            return transcoder.toJson(record, PREFIX_BYTES);
+            return transcoder.toJson(record, PREFIX_BYTES, wanted);
+        } catch (NoSchema e) {
+            throw e;
         } catch (EOFException e) {
             throw new IOException("the record does not fit schema " + id + ": it ends too soon", e);
         } catch (IndexOutOfBoundsException e) {

@@ -20,8 +20,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import org.apache.avro.AvroRuntimeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -64,46 +67,58 @@ public final class SchemaRegistry {
 
     /** Empty if the registry has no such schema. Waits out an outage. */
     Optional<Transcoder> transcoder(int id) {
-        String path = "/schemas/ids/" + id;
-        return get(path).map(schema -> {
+        return get("/schemas/ids/" + id).map(schema -> {
             String type = schema.path("schemaType").asString("AVRO");
             try {
                 return switch (type) {
-                    case "JSON" -> (record, from) -> Arrays.copyOfRange(record, from, record.length);
+                    case "JSON" -> (record, from, _) -> Arrays.copyOfRange(record, from, record.length);
                     case "AVRO" ->
-                        new AvroTranscoder(List.copyOf(withReferences(path).values()));
-                    case "PROTOBUF" -> new ProtobufTranscoder(withReferences(path));
+                        new AvroTranscoder(
+                                List.copyOf(withReferences(id, schema).values()));
+                    case "PROTOBUF" -> new ProtobufTranscoder(withReferences(id, schema));
                     default -> throw new IOException("only Avro, Protobuf and JSON are known");
                 };
-            } catch (IOException | IllegalArgumentException | IllegalStateException | AvroRuntimeException e) {
-                throw new Failure("cannot read the registry's " + type + " schema " + id, e);
+            } catch (Failure e) {
+                throw e;
+            } catch (IOException | RuntimeException e) {
+                // The parsers meet a schema that they cannot read with many kinds of exception.
+                String reason = "cannot read the registry's %s schema %d: %s".formatted(type, id, Failure.describe(e));
+                return (_, _, _) -> {
+                    throw new RegistryRecords.NoSchema(reason);
+                };
             }
         });
     }
 
-    private SequencedMap<String, String> withReferences(String path) throws IOException {
+    private SequencedMap<String, String> withReferences(int id, JsonNode schema) throws IOException {
         SequencedMap<String, String> schemas = new LinkedHashMap<>();
-        collect(path, path, schemas);
+        collect("schema " + id, schema, schemas);
         return schemas;
     }
 
-    private void collect(String name, String path, SequencedMap<String, String> schemas) throws IOException {
-        JsonNode schema = get(path).orElseThrow(() -> new IOException("the registry has no " + path));
+    private void collect(String name, JsonNode schema, SequencedMap<String, String> schemas) throws IOException {
+        // Entered at once, so that references in a circle come to an end.
+        schemas.put(name, "");
         for (JsonNode reference : schema.path("references")) {
             String referred = reference.required("name").asString();
             if (!schemas.containsKey(referred)) {
                 String subject = URLEncoder.encode(reference.required("subject").asString(), UTF_8);
-                String version = reference.required("version").asString();
-                collect(referred, "/subjects/" + subject.replace("+", "%20") + "/versions/" + version, schemas);
+                String path = "/subjects/" + subject.replace("+", "%20") + "/versions/"
+                        + reference.required("version").asString();
+                collect(referred, get(path).orElseThrow(() -> new IOException("the registry has no " + path)), schemas);
             }
         }
-        schemas.put(name, schema.required("schema").asString());
+        schemas.putLast(name, schema.required("schema").asString());
     }
 
     private Optional<JsonNode> get(String path) {
         while (true) {
             try {
-                return getOnce(path);
+                Optional<JsonNode> answer = getOnce(path);
+                if (answer.isPresent() && !answer.get().has("schema")) {
+                    throw new IOException("its answer holds no schema");
+                }
+                return answer;
             } catch (IOException e) {
                 notes.accept("Waiting for the schema registry: " + Failure.describe(e));
                 Deadline.sleep(RETRY_PAUSE);
@@ -112,26 +127,52 @@ public final class SchemaRegistry {
     }
 
     private Optional<JsonNode> getOnce(String path) throws IOException {
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(URI.create(url + path)).timeout(PATIENCE);
+        HttpResponse<byte[]> response = fetch(path);
+        int status = response.statusCode();
+        if (status == 401 || status == 403) {
+            throw new Failure("the schema registry refuses the login. Give it in --kafka-config, as"
+                    + " basic.auth.user.info=USER:PASSWORD.");
+        }
+        if (status == 200) {
+            return Optional.of(jsonOf(response).orElseThrow(() -> new IOException("its answer is not JSON")));
+        }
+        // A proxy without a backend answers 404 too, but not with one of the registry's codes, 40401 and up.
+        if (status == 404
+                && jsonOf(response)
+                        .filter(error -> error.path("error_code").asInt(0) / 100 == status)
+                        .isPresent()) {
+            return Optional.empty();
+        }
+        throw new IOException("it answers with status " + status);
+    }
+
+    private static Optional<JsonNode> jsonOf(HttpResponse<byte[]> response) {
+        try {
+            return Optional.of(Json.MAPPER.readTree(response.body()));
+        } catch (JacksonException notJson) {
+            return Optional.empty();
+        }
+    }
+
+    /** A request's own timeout would end with the answer's headers. */
+    private HttpResponse<byte[]> fetch(String path) throws IOException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path));
         if (!login.isEmpty()) {
             request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)));
         }
+        Future<HttpResponse<byte[]>> response =
+                http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
         try {
-            HttpResponse<byte[]> response = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-            return switch (response.statusCode()) {
-                case 200 -> Optional.of(Json.MAPPER.readTree(response.body()));
-                case 404 -> Optional.empty();
-                case 401, 403 ->
-                    throw new Failure("the schema registry refuses the login. Give it in --kafka-config, as"
-                            + " basic.auth.user.info=USER:PASSWORD.");
-                default -> throw new IOException("it answers with status " + response.statusCode());
-            };
-        } catch (JacksonException e) {
-            throw new IOException("its answer is not JSON", e);
+            return response.get(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException e) {
+            throw new IOException(Failure.describe(e), e);
+        } catch (TimeoutException e) {
+            throw new IOException("no whole answer came in " + PATIENCE.toSeconds() + " s", e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new Failure("interrupted");
+        } finally {
+            response.cancel(true);
         }
     }
 }

@@ -1,0 +1,19 @@
+package hushcount.cli.send;
+
+import java.util.concurrent.CompletableFuture;
+
+/** What became of all the records that a {@link Destination} had been given when it was flushed. */
+public enum Receipt {
+    /** Each has a final verdict, and the refused ones are reported. */
+    FINAL,
+    /** Some have no verdict, so their source must not forget them. */
+    NO_VERDICT;
+
+    public CompletableFuture<Receipt> atOnce() {
+        return CompletableFuture.completedFuture(this);
+    }
+
+    Receipt and(Receipt later) {
+        return this == FINAL ? later : NO_VERDICT;
+    }
+}

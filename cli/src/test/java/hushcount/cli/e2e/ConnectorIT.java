@@ -1,0 +1,323 @@
+package hushcount.cli.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.local.LocalCluster;
+import hushcount.client.HushcountClient;
+import hushcount.fixtures.Eventually;
+import hushcount.fixtures.Lengthy;
+import hushcount.formats.Json;
+import hushcount.server.identity.Role;
+import hushcount.server.settings.SettingsToml;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** {@code send} loses and repeats nothing while the cluster's fields, or the topic, change under it. */
+@Lengthy
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ConnectorIT {
+    private static final Instant EVE = Instant.parse("2026-03-06T22:58:00Z");
+    private static final Instant FROZEN = Instant.parse("2026-03-06T23:01:00Z");
+    private static final Instant ADDED = Instant.parse("2026-03-07T00:05:00Z");
+    private static final Instant DROPPED = Instant.parse("2026-03-08T00:05:00Z");
+    private static final String EXACT = "privacy.epsilon = 1e7\nprivacy.delta = 1e-9\ncaps.points = 100\n";
+    private static final String WITH_ARTIST = EXACT + "[[rollups]]\nkey = [\"artist\"]\nshare = 0.2\n";
+    private static final int PLAYS = 200;
+
+    private Broker broker;
+    private Admin admin;
+    private LocalCluster cluster;
+    private Path work;
+
+    @BeforeAll
+    void startBroker(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+        broker = new Broker(dir);
+        admin = Admin.create(broker.client(Map.of()));
+    }
+
+    @BeforeEach
+    void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
+        work = dir;
+        cluster = LocalCluster.builder(dir.resolve("cluster"))
+                .nodes(1)
+                .settings(SettingsToml.parse(EXACT))
+                .testClock(EVE)
+                .javaOptions(LocalCluster.QUICK_START)
+                .start();
+        Files.write(
+                dir.resolve("login"),
+                Broker.login("secret").entrySet().stream().map(Object::toString).toList());
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @AfterAll
+    void stopBroker() {
+        try (Broker _ = broker) {
+            admin.close(Duration.ZERO);
+        }
+    }
+
+    @Test
+    void oneRunCountsEveryRecordWhileAFieldComesAndGoes() throws IOException {
+        create("plays", 1);
+        try (Cli.Run connector = send("plays", "--json");
+                Cli.Run pipe = start("send - --json")) {
+            pipe.write("event_id,user,time,track,region,artist\n");
+            produce("plays", n -> play("a" + n, EVE, ", \"artist\": \"Ada\""));
+            pipe.write(lines(n -> "b%d,b%<d,%s,t,NO,Ada".formatted(n, EVE)));
+            connector.await(() -> committed("plays") == PLAYS);
+            pipe.await(() -> counted(EVE) == 2 * PLAYS);
+
+            addArtist();
+            // From now on the ledgers turn away what lacks the field, whatever route a producer has.
+            cluster.setClock(ADDED);
+            cluster.awaitPublished(ADDED.minusSeconds(60));
+            produce("plays", n -> play("c" + n, ADDED, ", \"artist\": \"Ada\""));
+            pipe.write(lines(n -> "d%d,d%<d,%s,t,NO,Ada".formatted(n, ADDED)));
+            connector.await(() -> committed("plays") == 2 * PLAYS);
+            pipe.await(() -> counted(ADDED) == 2 * PLAYS);
+
+            dropArtist();
+            produce("plays", n -> play("e" + n, DROPPED, ""));
+            pipe.write(lines(n -> "f%d,f%<d,%s,t,NO,".formatted(n, DROPPED)));
+            connector.await(() -> committed("plays") == 3 * PLAYS);
+            pipe.process().getOutputStream().close();
+
+            assertThat(pipe.finish().json().get("counted").asInt()).isEqualTo(3 * PLAYS);
+            assertThat(counted(DROPPED)).isEqualTo(2 * PLAYS);
+        }
+    }
+
+    @Test
+    void oneCommandLineServesBeforeAndAfterAFieldIsNeeded() throws IOException {
+        create("nested", 1);
+        String options = "--field artist=meta.artist --until-end --json";
+        produce("nested", n -> play("a" + n, EVE, ", \"meta\": {\"artist\": \"Ada\"}"));
+        Cli.Run before = send("nested", options).finish();
+        assertThat(before.json().get("counted").asInt()).isEqualTo(PLAYS);
+        assertThat(before.err()).contains("artist=...: no such field is needed");
+
+        addArtist();
+        produce("nested", n -> play("b" + n, FROZEN, ", \"meta\": {\"artist\": \"Ada\"}"));
+        assertThat(send("nested", options).finish().json().get("counted").asInt())
+                .isEqualTo(PLAYS);
+    }
+
+    @Test
+    void idsFromContentStayTheSameWhileAFieldComesAndGoes() throws IOException {
+        String send = "send plays --ids-from-content --json";
+        Files.writeString(work.resolve("plays"), lines(n -> play("a" + n, EVE, ", \"artist\": \"Ada\"")));
+        assertThat(start(send).finish().json().get("counted").asInt()).isEqualTo(PLAYS);
+        addArtist();
+        assertThat(start(send).finish().json().get("duplicate").asInt()).isEqualTo(PLAYS);
+
+        Instant lastMinute = Instant.parse("2026-03-07T23:59:00Z");
+        apply(EXACT);
+        cluster.setClock(lastMinute);
+        cluster.awaitPublished(lastMinute.minusSeconds(60));
+        Files.writeString(work.resolve("plays"), lines(n -> play("b" + n, lastMinute, ", \"artist\": \"Ada\"")));
+        assertThat(start(send).finish().json().get("counted").asInt()).isEqualTo(PLAYS);
+        dropArtist();
+        assertThat(start(send).finish().json().get("duplicate").asInt()).isEqualTo(PLAYS);
+    }
+
+    @Test
+    void recordsThatKafkaDeletedUnreadStopItOrAreReported() throws IOException {
+        create("short", 1);
+        // A run that has read nothing still marks where the group began.
+        send("short", "--until-end").finish().ok();
+        produce("short", n -> play("a" + n, EVE, ""));
+        join(admin.deleteRecords(Map.of(new TopicPartition("short", 0), RecordsToDelete.beforeOffset(150)))
+                .all());
+
+        send("short", "--until-end").finish().failsWith("offsets 0 to 149", "--refused");
+        assertThat(committed("short")).isZero();
+
+        JsonNode totals = Json.MAPPER.readTree(
+                send("short", "--until-end --json --refused refused").finish().exits(1));
+        assertThat(totals.get("deleted").asInt()).isEqualTo(150);
+        assertThat(totals.get("counted").asInt()).isEqualTo(50);
+        assertThat(Files.readString(work.resolve("refused"))).contains("\"status\":\"deleted\"", "offsets 0 to 149");
+        assertThat(committed("short")).isEqualTo(PLAYS);
+
+        Files.write(work.resolve("login"), List.of("auto.offset.reset=latest"), StandardOpenOption.APPEND);
+        send("short", "--until-end").finish().failsWith("auto.offset.reset must be earliest");
+    }
+
+    @Test
+    void aTopicThatIsMadeAgainIsReadFromItsStart() throws IOException {
+        create("twice", 1);
+        produce("twice", n -> play("a" + n, EVE, ""));
+        try (Cli.Run connector = send("twice", "--json")) {
+            connector.await(() -> committed("twice") == PLAYS);
+            signal(connector, "STOP");
+            try {
+                join(admin.deleteTopics(List.of("twice")).all());
+                create("twice", 1);
+                produce("twice", n -> play("b" + n, EVE, ""));
+                produce("twice", n -> play("c" + n, EVE, ""));
+            } finally {
+                signal(connector, "CONT");
+            }
+            connector.await(() -> committed("twice") == 2 * PLAYS);
+            assertThat(counted(EVE)).isEqualTo(3 * PLAYS);
+        }
+    }
+
+    @Test
+    void aMemberThatSkipsEveryRecordDoesNotWaitForOthersThatCommitNothing() throws IOException {
+        create("skipped", 2);
+        produce("skipped", n -> play("a" + n, EVE, ""));
+        Map<String, Object> properties = broker.client(
+                Map.of("group.id", "skipped", "group.protocol", "consumer", "enable.auto.commit", "false"));
+        Files.write(work.resolve("login"), List.of("group.protocol=consumer"), StandardOpenOption.APPEND);
+        try (KafkaConsumer<String, String> other =
+                new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
+            other.subscribe(List.of("skipped"));
+            Eventually.await("the other member's partitions", () -> {
+                other.poll(Duration.ofMillis(50));
+                return other.assignment().size() == 2;
+            });
+            try (Cli.Run run = send("skipped", "--until-end --json --where track=none")) {
+                assertThat(Eventually.holdsWithin(Cli.PATIENCE, () -> {
+                            other.poll(Duration.ofMillis(50));
+                            return !run.process().isAlive();
+                        }))
+                        .isTrue();
+                assertThat(run.finish().json().get("skipped").asInt()).isEqualTo(PLAYS / 2);
+            }
+        }
+    }
+
+    private static void signal(Cli.Run run, String name) throws IOException {
+        new ProcessBuilder("sh", "-c", "kill -" + name + " " + run.process().pid())
+                .start()
+                .onExit()
+                .join();
+    }
+
+    private void addArtist() throws IOException {
+        apply(WITH_ARTIST);
+        cluster.setClock(FROZEN);
+        Eventually.await("the field to be needed", () -> neededFields().contains("artist"));
+    }
+
+    private void dropArtist() throws IOException {
+        apply(EXACT);
+        cluster.setClock(DROPPED);
+        cluster.awaitPublished(DROPPED.minusSeconds(60));
+        Eventually.await("the field to go", () -> !neededFields().contains("artist"));
+    }
+
+    private void apply(String settings) throws IOException {
+        Files.writeString(work.resolve("settings.toml"), settings);
+        start("admin config apply settings.toml").finish().ok();
+    }
+
+    private List<String> neededFields() {
+        try (HushcountClient client = cluster.client().connect()) {
+            return client.fields();
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private Cli.Run send(String topic, String options) {
+        return start("send --kafka %s --kafka-config login --topic %s --group %<s %s"
+                .formatted(broker.address, topic, options));
+    }
+
+    private Cli.Run start(String command) {
+        return Cli.in(work)
+                .with("HUSHCOUNT_JAVA_OPTS", LocalCluster.QUICK_START)
+                .start((Object[]) (command + " --dir cluster").split(" "));
+    }
+
+    private static String play(String id, Instant time, String more) {
+        return """
+                {"event_id": "%s", "user": "%<s", "time": "%s", "track": "t", "region": "NO"%s}""".formatted(id, time, more);
+    }
+
+    private static String lines(IntFunction<String> line) {
+        return IntStream.range(0, PLAYS).mapToObj(line).collect(Collectors.joining("\n", "", "\n"));
+    }
+
+    /** A topic that was just deleted may linger. */
+    private void create(String topic, int partitions) {
+        Eventually.await(
+                "the topic",
+                () -> admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1)))
+                        .all()
+                        .toCompletionStage()
+                        .handle((_, failure) -> failure == null)
+                        .toCompletableFuture()
+                        .join());
+    }
+
+    private void produce(String topic, IntFunction<String> value) {
+        try (KafkaProducer<String, String> producer =
+                new KafkaProducer<>(broker.client(Map.of()), new StringSerializer(), new StringSerializer())) {
+            int partitions = producer.partitionsFor(topic).size();
+            for (int n = 0; n < PLAYS; n++) {
+                var _ = producer.send(new ProducerRecord<>(topic, n % partitions, null, value.apply(n)));
+            }
+        }
+    }
+
+    private long committed(String group) {
+        return join(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()).values().stream()
+                .filter(Objects::nonNull)
+                .mapToLong(OffsetAndMetadata::offset)
+                .sum();
+    }
+
+    private long counted(Instant day) {
+        return cluster.api(Role.OPERATOR)
+                .get("/v1/verdicts?day=" + LocalDate.ofInstant(day, ZoneOffset.UTC))
+                .require()
+                .required("rows")
+                .valueStream()
+                .mapToLong(row -> row.required("counted").asLong())
+                .sum();
+    }
+
+    private static <T> T join(KafkaFuture<T> answer) {
+        return answer.toCompletionStage().toCompletableFuture().join();
+    }
+}

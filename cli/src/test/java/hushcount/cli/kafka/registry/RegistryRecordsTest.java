@@ -1,0 +1,272 @@
+package hushcount.cli.kafka.registry;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.ListValue;
+import com.google.protobuf.Struct;
+import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.Value;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import hushcount.fixtures.Loopback;
+import hushcount.formats.Json;
+import hushcount.formats.input.EventLayout;
+import hushcount.formats.input.JsonEventParser;
+import hushcount.formats.input.ParsedEvent;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RegistryRecordsTest {
+    private static final ByteString FIRST_TYPE = hex("00");
+    private static final ByteString NOT_UTF8 = hex("41ff");
+
+    private final List<Map<String, String>> schemas = new CopyOnWriteArrayList<>();
+    private final Queue<Trouble> troubles = new ConcurrentLinkedQueue<>();
+    private HttpServer server;
+    private RegistryRecords records;
+
+    private interface Trouble {
+        void answer(HttpExchange exchange) throws IOException;
+    }
+
+    @BeforeEach
+    void start() throws IOException {
+        server = Loopback.bind(address -> HttpServer.create(address, 0));
+        server.createContext("/schemas/types", exchange -> reply(exchange, 200, Json.write(List.of())));
+        server.createContext("/schemas/ids/", exchange -> {
+            int id = Integer.parseInt(exchange.getRequestURI().getPath().replaceFirst(".*/", ""));
+            Trouble trouble = troubles.poll();
+            if (trouble != null) {
+                trouble.answer(exchange);
+            } else if (id < schemas.size()) {
+                reply(exchange, 200, Json.write(schemas.get(id)));
+            } else {
+                reply(exchange, 404, Json.write(Map.of("error_code", 40403)));
+            }
+        });
+        server.start();
+        URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+        records = new RegistryRecords(new SchemaRegistry(url, "", null, _ -> {}));
+    }
+
+    @AfterEach
+    void stop() {
+        server.stop(0);
+    }
+
+    @Test
+    void whatIsNotWantedOfAProtobufRecordCannotSpoilIt() throws IOException {
+        int schema = proto3("""
+                message Play { string track = 1; google.protobuf.Any extra = 2; google.protobuf.Timestamp seen = 3;
+                  string note = 4; google.protobuf.Struct loose = 5; }""");
+        Struct loose = Struct.newBuilder()
+                .putFields("nan", Value.newBuilder().setNumberValue(Double.NaN).build())
+                .putFields(
+                        "tags",
+                        Value.newBuilder()
+                                .setListValue(ListValue.newBuilder()
+                                        .addValues(Value.newBuilder().setNumberValue(Double.NaN))
+                                        .addValues(Value.newBuilder().setStringValue("live")))
+                                .build())
+                .build();
+        ByteString play = FIRST_TYPE
+                .concat(field(1, "t"))
+                .concat(field(2, field(1, "type.googleapis.com/a.X").concat(field(2, hex("0801")))))
+                .concat(field(3, number(1, 1_772_773_207_120L)))
+                .concat(field(4, NOT_UTF8))
+                .concat(field(5, loose.toByteString()));
+
+        assertThat(read(schema, play, "track")).isEqualTo("t");
+        assertThat(read(schema, play, "loose.tags.1")).isEqualTo("live");
+    }
+
+    @Test
+    void aProtobufMapIsReadInEitherSpellingAndByEitherKindOfKey() throws IOException {
+        int schema = proto3("""
+                message Play { repeated CtxEntry ctx = 1; map<sint32, Item> items = 2; repeated int64 ids = 3;
+                  message CtxEntry { option map_entry = true; string key = 1; string value = 2; } }
+                message Item { string id = 1; string note = 2; }""");
+        ByteString play = FIRST_TYPE
+                .concat(field(1, field(1, "other").concat(field(2, NOT_UTF8))))
+                .concat(field(1, field(1, "region").concat(field(2, "US"))))
+                .concat(field(2, number(1, 14).concat(field(2, field(1, "t").concat(field(2, NOT_UTF8))))))
+                .concat(field(3, hex("0509")));
+
+        assertThat(read(schema, play, "ctx.region")).isEqualTo("US");
+        assertThat(read(schema, play, "items.7.id")).isEqualTo("t");
+        assertThat(read(schema, play, "ids.1")).isEqualTo("9");
+    }
+
+    @Test
+    void proto2HasItsDefaultsAndRefusesBrokenText() throws IOException {
+        int schema = register("PROTOBUF", """
+                syntax = "proto2"; message Play { optional string region = 1 [default = "US"]; optional Who who = 2; }
+                message Who { optional int32 seat = 1 [default = 7]; }""");
+
+        assertThat(read(schema, FIRST_TYPE, "region")).isEqualTo("US");
+        assertThat(read(schema, FIRST_TYPE.concat(field(1, "NO")), "region")).isEqualTo("NO");
+        assertThat(read(schema, FIRST_TYPE.concat(field(2, "")), "who.seat")).isEqualTo("7");
+        assertThatIOException()
+                .isThrownBy(() -> read(schema, FIRST_TYPE.concat(field(1, NOT_UTF8)), "region"))
+                .withMessageContaining("region is not valid UTF-8");
+    }
+
+    @Test
+    void aNestedTypeIsFoundWhetherOrNotItsProducerCountsMaps() throws IOException {
+        int schema = proto3("""
+                message All { map<string, string> tags = 1; message Play { string track = 1; }
+                  message Share { int32 friend = 1; string track = 2; } }""");
+        ByteString share = number(1, 5).concat(field(2, "s"));
+
+        assertThat(read(schema, hex("040000").concat(field(1, "t")), "track")).isEqualTo("t");
+        assertThat(read(schema, hex("040002").concat(field(1, "t")), "track")).isEqualTo("t");
+        assertThat(read(schema, hex("040002").concat(share), "track")).isEqualTo("s");
+        assertThat(read(schema, hex("040004").concat(share), "track")).isEqualTo("s");
+    }
+
+    @Test
+    void aRecordThatTwoNestedTypesReadDifferentlyIsNotGuessedAt() {
+        int schema = proto3("""
+                message All { map<string, string> tags = 1; message Play { string track = 1; }
+                  message Share { string friend = 1; } }""");
+
+        assertThatIOException()
+                .isThrownBy(() -> read(schema, hex("040002").concat(field(1, "t")), "track"))
+                .isInstanceOf(RegistryRecords.NoSchema.class)
+                .withMessageContaining("All.Share or All.Play");
+    }
+
+    @Test
+    void anAvroDecimalIsItsDigits() throws IOException {
+        int schema = avro("""
+                {"name": "track", "type": {"type": "bytes", "logicalType": "decimal", "precision": 18, "scale": 0}},
+                {"name": "user", "type": {"type": "fixed", "name": "N", "size": 2, "logicalType": "decimal", "scale": 2}},
+                {"name": "price", "type": {"type": "bytes", "logicalType": "decimal", "precision": 4, "scale": 2}}""");
+        ByteString play = hex("043039" + "2710" + "043039");
+
+        assertThat(read(schema, play, "track")).isEqualTo("12345");
+        assertThat(read(schema, play, "user")).isEqualTo("100");
+        assertThat(read(schema, play, "price")).contains("must be text or an integer");
+    }
+
+    @Test
+    void whatIsNotWantedOfAnAvroRecordCannotSpoilIt() throws IOException {
+        int schema = avro("""
+                {"name": "note", "type": "string"}, {"name": "tags", "type": {"type": "map", "values": "int"}},
+                {"name": "nothing", "type": {"type": "array", "items": "null"}},
+                {"name": "tracks", "type": {"type": "array", "items": "string"}}""");
+        String longKey = "a01f" + "61".repeat(2000);
+        String billionNulls = "8080808008" + "00";
+        ByteString play = hex("0441ff" + "02" + longKey + "0200" + billionNulls + "04" + "02ff" + "0274" + "00");
+
+        assertThat(read(schema, play, "tracks.1")).isEqualTo("t");
+        assertThat(read(schema, play, "tags.x")).contains("is missing");
+        assertThat(read(schema, play, "nothing.0")).contains("is null");
+    }
+
+    @Test
+    void onlyTheRegistrysOwn404MeansThatItLacksASchema() throws IOException {
+        int schema = register("JSON", "{}");
+        troubles.add(exchange -> reply(exchange, 404, "404 page not found".getBytes(UTF_8)));
+
+        assertThat(read(schema, ByteString.copyFromUtf8("{\"track\": \"t\"}"), "track"))
+                .isEqualTo("t");
+        assertThatIOException()
+                .isThrownBy(() -> read(99, FIRST_TYPE, "track"))
+                .isInstanceOf(RegistryRecords.NoSchema.class);
+    }
+
+    @Test
+    void anAnswerThatStopsHalfWayIsAskedForAgain() throws IOException {
+        int schema = register("JSON", "{}");
+        troubles.add(exchange -> {
+            exchange.sendResponseHeaders(200, 100);
+            exchange.getResponseBody().write('{');
+            exchange.getResponseBody().flush();
+        });
+
+        assertThat(read(schema, ByteString.copyFromUtf8("{\"track\": \"t\"}"), "track"))
+                .isEqualTo("t");
+    }
+
+    @Test
+    void aSchemaThatCannotBeReadCostsOnlyItsOwnRecords() {
+        int schema = register("PROTOBUF", "edition = \"2023\"; message Other { string a = 1; }");
+
+        assertThatIOException()
+                .isThrownBy(() -> read(schema, FIRST_TYPE, "track"))
+                .isInstanceOf(RegistryRecords.NoSchema.class)
+                .withMessageContaining("cannot read the registry's PROTOBUF schema");
+    }
+
+    /** The value at a path, or why there is none. */
+    private String read(int schema, ByteString payload, String path) throws IOException {
+        EventLayout layout = EventLayout.ofFields(List.of(path), List.of(), Map.of());
+        byte[] record = ByteBuffer.allocate(5 + payload.size())
+                .put((byte) 0)
+                .putInt(schema)
+                .put(payload.toByteArray())
+                .array();
+        ParsedEvent event = new JsonEventParser(layout).parse(records.toJson(record, layout.paths()));
+        return event.problem() != null ? event.problem() : event.field(0).toString();
+    }
+
+    private int proto3(String messages) {
+        return register("PROTOBUF", "syntax = \"proto3\"; " + messages);
+    }
+
+    private int avro(String fields) {
+        return register("AVRO", "{\"type\": \"record\", \"name\": \"Play\", \"fields\": [" + fields + "]}");
+    }
+
+    private int register(String type, String schema) {
+        schemas.add(Map.of("schemaType", type, "schema", schema));
+        return schemas.size() - 1;
+    }
+
+    private static void reply(HttpExchange exchange, int status, byte[] body) throws IOException {
+        try (exchange) {
+            exchange.sendResponseHeaders(status, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+
+    private static ByteString field(int number, String text) {
+        return field(number, ByteString.copyFromUtf8(text));
+    }
+
+    private static ByteString field(int number, ByteString value) {
+        return UnknownFieldSet.newBuilder()
+                .mergeLengthDelimitedField(number, value)
+                .build()
+                .toByteString();
+    }
+
+    private static ByteString number(int number, long value) {
+        return UnknownFieldSet.newBuilder()
+                .addField(
+                        number,
+                        UnknownFieldSet.Field.newBuilder().addVarint(value).build())
+                .build()
+                .toByteString();
+    }
+
+    private static ByteString hex(String digits) {
+        return ByteString.copyFrom(HexFormat.of().parseHex(digits));
+    }
+}

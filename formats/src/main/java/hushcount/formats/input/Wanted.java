@@ -1,0 +1,35 @@
+package hushcount.formats.input;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** The names wanted in one object, or the indexes in one array. */
+public final class Wanted {
+    private static final Wanted NOTHING = new Wanted();
+
+    private final Map<String, Wanted> inside = new HashMap<>();
+    int source = EventLayout.UNREAD;
+
+    Wanted() {}
+
+    public Wanted named(String name) {
+        return inside.getOrDefault(name, NOTHING);
+    }
+
+    public Wanted at(long index) {
+        return inside.isEmpty() ? NOTHING : named(Long.toString(index));
+    }
+
+    /** Whether neither the value nor anything inside it is read. */
+    public boolean isNothing() {
+        return source == EventLayout.UNREAD && inside.isEmpty();
+    }
+
+    /** Each dot is either part of a name or a step into an object or array. */
+    void add(String path, int source) {
+        inside.computeIfAbsent(path, _ -> new Wanted()).source = source;
+        for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+            inside.computeIfAbsent(path.substring(0, dot), _ -> new Wanted()).add(path.substring(dot + 1), source);
+        }
+    }
+}
