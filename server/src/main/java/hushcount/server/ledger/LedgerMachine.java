@@ -10,10 +10,12 @@ import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.store.Directories;
+import hushcount.server.store.Manifest;
 import hushcount.server.view.Origin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -188,10 +190,16 @@ final class LedgerMachine implements ReplicatedMachine, AutoCloseable {
     public Remainder snapshot(Path snapshot) throws IOException {
         try (var _ = takeTurn()) {
             dropUnfinished();
-            outbox.linkInto(snapshot);
+            List<Path> inherited = outbox.linkInto(snapshot);
             Image image = current().image();
             unfinished = image;
-            return () -> write(image, snapshot);
+            return () -> {
+                write(image, snapshot);
+                // A failure restarts the replica, which then finds its last snapshot damaged and is refilled.
+                for (Path file : inherited) {
+                    Manifest.verifyVouched(file);
+                }
+            };
         }
     }
 

@@ -8,6 +8,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 
@@ -17,6 +19,8 @@ public final class Manifest {
     private static final FileFormat FORMAT = new FileFormat("HCMF", 1);
     private static final String VOUCHER = ".voucher";
     private static final int READ_BYTES = 1 << 18;
+
+    public record Entry(Path file, long size, int checksum) {}
 
     private Manifest() {}
 
@@ -35,7 +39,7 @@ public final class Manifest {
             for (Path file : files) {
                 output.writeSized(directory.relativize(file).toString().getBytes(UTF_8));
                 output.writeLong(Files.size(file));
-                output.writeInt(Files.exists(voucherOf(file)) ? redeem(voucherOf(file)) : checksum(file));
+                output.writeInt(Files.exists(voucherOf(file)) ? redeem(file) : checksum(file));
             }
             output.commitUnsynced();
         }
@@ -49,17 +53,36 @@ public final class Manifest {
 
     /** @param known the CRC32C of files that have just been written, and so are not read back */
     static void verify(Path directory, Map<Path, Integer> known) throws IOException {
-        try (var input = new ChecksummedInput(directory.resolve(NAME), FORMAT)) {
-            while (input.hasMore()) {
-                Path file = directory.resolve(new String(input.readSized(), UTF_8));
-                if (input.readLong() != Files.size(file)
-                        || input.readInt() != (known.containsKey(file) ? known.get(file) : checksum(file))) {
+        try {
+            for (Entry entry : entriesOf(directory)) {
+                Path file = entry.file();
+                if (entry.size() != Files.size(file)
+                        || entry.checksum() != (known.containsKey(file) ? known.get(file) : checksum(file))) {
                     throw new DamagedFileException(file, "it differs from its directory's manifest");
                 }
             }
         } catch (NoSuchFileException e) {
             throw new DamagedFileException(directory, e.getFile() + " is missing");
         }
+    }
+
+    /** Reads a file that is vouched for but not yet sealed in, and throws {@link DamagedFileException} if it has changed. */
+    public static void verifyVouched(Path file) throws IOException {
+        if (vouchedChecksum(file) != checksum(file)) {
+            throw new DamagedFileException(file, "it has changed since it was written");
+        }
+    }
+
+    /** What a sealed directory records. */
+    public static List<Entry> entriesOf(Path directory) throws IOException {
+        List<Entry> entries = new ArrayList<>();
+        try (var input = new ChecksummedInput(directory.resolve(NAME), FORMAT)) {
+            while (input.hasMore()) {
+                entries.add(new Entry(
+                        directory.resolve(new String(input.readSized(), UTF_8)), input.readLong(), input.readInt()));
+            }
+        }
+        return entries;
     }
 
     static boolean isSealed(Path directory) {
@@ -70,9 +93,13 @@ public final class Manifest {
         return file.resolveSibling(file.getFileName() + VOUCHER);
     }
 
-    private static int redeem(Path voucher) throws IOException {
-        int checksum = Integer.parseInt(Files.readString(voucher));
-        Files.delete(voucher);
+    private static int vouchedChecksum(Path file) throws IOException {
+        return Integer.parseInt(Files.readString(voucherOf(file)));
+    }
+
+    private static int redeem(Path file) throws IOException {
+        int checksum = vouchedChecksum(file);
+        Files.delete(voucherOf(file));
         return checksum;
     }
 

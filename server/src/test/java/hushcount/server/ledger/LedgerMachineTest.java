@@ -5,6 +5,7 @@ import static hushcount.server.ledger.Fixtures.FIELDS;
 import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
@@ -14,6 +15,9 @@ import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Ledger;
 import hushcount.server.raft.ReplicatedMachine.Remainder;
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.Directories;
+import hushcount.server.store.Manifest;
 import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
@@ -31,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerMachineTest implements LedgerMachine.Surroundings {
     private static final long T0 = Minutes.startMillis(NOON);
@@ -61,9 +66,38 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
             remainder.write();
             assertThat(third.get()).isEqualTo(LISTENERS);
 
+            Manifest.seal(snapshot);
             machine.restore(snapshot);
             assertThat(play(machine, 1)).isZero();
             assertThat(play(machine, 2)).isEqualTo(LISTENERS);
+        }
+    }
+
+    @ParameterizedTest(name = "restarted first: {0}")
+    @ValueSource(booleans = {true, false})
+    void rotInAnOutboxFileFailsTheNextSnapshotAndIsNeverVouchedFor(boolean restarted) throws Exception {
+        try (var machine = machine(1)) {
+            machine.reset();
+            play(machine, 1);
+            machine.apply(0, new Entry(List.of(), T0 + Minutes.MILLIS, 0, List.of()).encode());
+            Path first = Files.createDirectory(root.resolve("first"));
+            machine.snapshot(first).write();
+            Manifest.seal(first);
+            if (restarted) {
+                machine.restore(first);
+            }
+            Path chunks = Directories.list(first).stream()
+                    .filter(file -> file.toString().endsWith(".chunks"))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] rotten = Files.readAllBytes(chunks);
+            rotten[rotten.length - 1] ^= 1;
+            Files.write(chunks, rotten);
+
+            Path second = Files.createDirectory(root.resolve("second"));
+            assertThatThrownBy(machine.snapshot(second)::write).isInstanceOf(DamagedFileException.class);
+            Manifest.seal(second);
+            assertThatThrownBy(() -> Manifest.verify(second)).isInstanceOf(DamagedFileException.class);
         }
     }
 
@@ -233,6 +267,7 @@ class LedgerMachineTest implements LedgerMachine.Surroundings {
 
     @Override
     public void childBorn(int child, Path snapshot, Ledger state) throws IOException {
+        Manifest.seal(snapshot);
         Files.move(snapshot, root.resolve("seed"));
         firstState = state;
     }

@@ -24,7 +24,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -63,8 +62,10 @@ final class ChunkSegment implements AutoCloseable {
     private long firstSeq;
     private int lastMinute;
     private long bytes;
-    /** Gives the file's checksum. Null for a file that was found, or is still being filled. */
+    /** Gives the file's checksum. Null while it is being filled. */
     private @Nullable CompletableFuture<Integer> saving;
+
+    private boolean inSnapshot;
 
     private ChunkSegment(Path file) {
         this.file = file;
@@ -82,9 +83,12 @@ final class ChunkSegment implements AutoCloseable {
         return this;
     }
 
-    /** Adds the file's chunks to the sums. */
-    static ChunkSegment open(Path file, MinuteSums sums) throws IOException {
+    /** Takes a snapshot's file with the checksum that it was written with, and adds its chunks to the sums. */
+    static ChunkSegment open(Path directory, Manifest.Entry found, MinuteSums sums) throws IOException {
+        Path file = Files.createLink(directory.resolve(found.file().getFileName()), found.file());
         ChunkSegment segment = new ChunkSegment(file);
+        segment.saving = CompletableFuture.completedFuture(found.checksum());
+        segment.inSnapshot = true;
         try {
             for (long size = Files.size(file); segment.bytes < size; ) {
                 Stored chunk = segment.readAt(segment.bytes, size);
@@ -189,13 +193,17 @@ final class ChunkSegment implements AutoCloseable {
         }
     }
 
+    boolean isInSnapshot() {
+        return inSnapshot;
+    }
+
     /** The segment must no longer be filling. */
-    void linkInto(Path directory) throws IOException {
-        OptionalInt checksum = awaitSaved();
-        Path link = Files.createLink(directory.resolve(file.getFileName()), file);
-        if (checksum.isPresent()) {
-            Manifest.vouch(link, checksum.getAsInt());
-        }
+    Path linkInto(Path snapshot) throws IOException {
+        int checksum = awaitSaved();
+        Path link = Files.createLink(snapshot.resolve(file.getFileName()), file);
+        Manifest.vouch(link, checksum);
+        inSnapshot = true;
+        return link;
     }
 
     void delete() throws IOException {
@@ -232,9 +240,9 @@ final class ChunkSegment implements AutoCloseable {
         return (int) crc.getValue();
     }
 
-    private OptionalInt awaitSaved() throws IOException {
+    private int awaitSaved() throws IOException {
         try {
-            return saving == null ? OptionalInt.empty() : OptionalInt.of(saving.join());
+            return Objects.requireNonNull(saving).join();
         } catch (CompletionException e) {
             throw new IOException("cannot write " + file + ": " + RpcException.describe(e), e);
         }

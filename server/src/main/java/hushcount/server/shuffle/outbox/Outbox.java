@@ -5,6 +5,7 @@ import hushcount.env.Urgency;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.HugePages;
+import hushcount.server.store.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,17 +117,16 @@ public final class Outbox implements AutoCloseable {
         this.directory = directory;
     }
 
-    /** Drops everything, and goes on from a cursor. The chunks before it are those of the snapshot, if one is given. */
+    /** Drops everything, and goes on from a cursor. The chunks before it are those of the sealed snapshot, if one is given. */
     public synchronized void restart(Cursor at, @Nullable Path snapshot) throws IOException {
         close();
         Files.createDirectories(directory);
         NavigableMap<Long, ChunkSegment> segments = new TreeMap<>();
         MinuteSums sums = new MinuteSums();
         try {
-            for (Path file : snapshot == null ? List.<Path>of() : Directories.list(snapshot)) {
-                if (file.toString().endsWith(ChunkSegment.SUFFIX)) {
-                    ChunkSegment segment =
-                            ChunkSegment.open(Files.createLink(directory.resolve(file.getFileName()), file), sums);
+            for (Manifest.Entry found : snapshot == null ? List.<Manifest.Entry>of() : Manifest.entriesOf(snapshot)) {
+                if (found.file().toString().endsWith(ChunkSegment.SUFFIX)) {
+                    ChunkSegment segment = ChunkSegment.open(directory, found, sums);
                     segments.put(segment.firstSeq(), segment);
                 }
             }
@@ -173,13 +173,23 @@ public final class Outbox implements AutoCloseable {
         chain = new Chain(segments, chunk.header().next(), chain.sums());
     }
 
-    /** Hard-links every chunk into a snapshot. Those files never change again. */
-    public synchronized void linkInto(Path snapshot) throws IOException {
+    /**
+     * Hard-links every chunk into a snapshot. Those files never change again.
+     *
+     * @return the links to files that an earlier snapshot had too, which have had time to rot
+     */
+    public synchronized List<Path> linkInto(Path snapshot) throws IOException {
         throwIfDamaged();
         endSegment();
+        List<Path> inherited = new ArrayList<>();
         for (ChunkSegment segment : chain.segments().values()) {
-            segment.linkInto(snapshot);
+            boolean old = segment.isInSnapshot();
+            Path link = segment.linkInto(snapshot);
+            if (old) {
+                inherited.add(link);
+            }
         }
+        return inherited;
     }
 
     /** Deletes the files that hold no rows after that minute. */

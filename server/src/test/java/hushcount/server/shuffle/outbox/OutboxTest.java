@@ -69,6 +69,7 @@ class OutboxTest {
         Cursor then = append(NOON + 1);
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
         outbox.linkInto(snapshot);
+        Manifest.seal(snapshot);
         append(NOON + 2);
         outbox.trimThrough(NOON);
         assertThat(read(START).relation()).isEqualTo(Relation.BEHIND);
@@ -98,6 +99,7 @@ class OutboxTest {
 
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
         outbox.linkInto(snapshot);
+        Manifest.seal(snapshot);
         outbox.restart(end, snapshot);
         assertThat(outbox.sumsThrough(NOON).orElseThrow().of(NOON)).isEqualTo(sum);
     }
@@ -116,6 +118,7 @@ class OutboxTest {
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
         outbox.linkInto(snapshot);
         Path file = Directories.list(snapshot).getFirst();
+        Manifest.seal(snapshot);
         byte[] sound = Files.readAllBytes(file);
         for (int at = 0; at < sound.length; at++) {
             Files.write(file, sound);
