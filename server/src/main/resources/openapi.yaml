@@ -618,6 +618,7 @@ components:
       properties:
         published_minute: {type: [string, "null"], format: date-time}
         lag_seconds: {description: Since the end of the oldest unpublished minute., type: number}
+        oldest_report_seconds: {description: How old the news of some node may be., type: [number, "null"]}
         withheld:
           type: [object, "null"]
           required: [minute, reason, shards, remedy]

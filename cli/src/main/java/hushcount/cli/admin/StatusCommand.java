@@ -71,10 +71,13 @@ public final class StatusCommand implements Callable<Integer> {
         }
     }
 
+    /** A node that has just stopped still looks up, so all must report anew. That alone may take it past the deadline. */
     private static Optional<Status> awaitSettled(Api api, Deadline deadline) {
+        long startNanos = System.nanoTime();
         while (true) {
+            Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
             Optional<Status> settled = askIfServing(api).filter(Status::settled);
-            if (settled.isPresent() || deadline.passed()) {
+            if (settled.map(status -> status.isNewerThan(waited)).orElseGet(deadline::passed)) {
                 return settled;
             }
             Deadline.sleep(POLL_PAUSE);

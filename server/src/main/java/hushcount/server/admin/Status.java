@@ -1,5 +1,6 @@
 package hushcount.server.admin;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,6 +14,7 @@ import tools.jackson.databind.annotation.JsonNaming;
  * @param lagSeconds since the end of the oldest unpublished minute; 0 if that minute is still open
  * @param lastReleaseLagSeconds from the end of the published minute until it could be read, if this leader published it
  * @param withheld why the next release is overdue; null if it is not
+ * @param oldestReportSeconds how old the news of some node may be; null while that is unknown
  * @param problems faults that have not stopped releases
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
@@ -27,6 +29,7 @@ public record Status(
         List<NodeStatus> nodes,
         int movingShards,
         int leaderlessShards,
+        @Nullable Double oldestReportSeconds,
         List<String> problems) {
     /** Whether all is in place, so that any one node may be stopped next. */
     public boolean settled() {
@@ -35,6 +38,11 @@ public record Status(
                 && movingShards == 0
                 && leaderlessShards == 0
                 && nodes.stream().allMatch(node -> node.state().equals("up"));
+    }
+
+    /** Whether it would show anything that happened to a node so long ago. */
+    public boolean isNewerThan(Duration age) {
+        return oldestReportSeconds != null && oldestReportSeconds * 1000 < age.toMillis();
     }
 
     public Status withProblem(String problem) {
@@ -62,6 +70,7 @@ public record Status(
                 newNodes,
                 movingShards,
                 leaderlessShards,
+                oldestReportSeconds,
                 newProblems);
     }
 

@@ -54,6 +54,7 @@ final class ControllerLeader {
     private final Environment env;
     private final Office office;
     private final NodeReports nodeReports = new NodeReports();
+    private final ReportAges reportAges = new ReportAges();
     private final CapPlanner caps;
     private final KnownKeysPlanner knownKeys;
     private final WitnessedLog log;
@@ -76,6 +77,7 @@ final class ControllerLeader {
     /** Any exception ends this leadership. */
     void step(Collection<Heartbeat> heartbeats) throws ExecutionException, InterruptedException, TimeoutException {
         nodeReports.advance(steadyMillis(), state().topology().roster());
+        heartbeats.forEach(heartbeat -> reportAges.hear(heartbeat, steadyMillis()));
         for (Heartbeat heartbeat : heartbeats) {
             log.commit(Calendar.noticeRollback(state(), heartbeat.seenMinute(), heartbeat.seenVersion()));
             NodeReport report = heartbeat.report();
@@ -120,6 +122,7 @@ final class ControllerLeader {
                 diagnosis.nodes(),
                 diagnosis.movingShards(),
                 diagnosis.leaderlessShards(),
+                reportAges.oldestSeconds(state().topology().roster().nodes(), steadyMillis()),
                 diagnosis.problems());
         return new ShrunkGroups(
                         state().topology(),

@@ -139,6 +139,7 @@ final class StagedController extends StagedViews implements ControllerClient {
                         List.of(),
                         0,
                         0,
+                        null,
                         List.of()));
     }
 
