@@ -202,6 +202,11 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         beginAt(Minutes.firstOf(Minutes.day(nextMinute) + 1), 100);
     }
 
+    /** Before counting has resumed. */
+    void abandonAgain() {
+        beginAt(nextMinute, 200);
+    }
+
     void place(Placement moved) {
         placement = moved;
         announce();

@@ -197,6 +197,15 @@ class RecoveryTest {
     }
 
     @Test
+    void aSecondAbandonmentOfOneDayLeadsToItsOwnLedgers() {
+        cluster.abandonDay();
+        cluster.awaitWhole();
+        cluster.abandonAgain();
+        cluster.playThrough(MORNING);
+        new Expect(cluster, DAY + 1).everySeries();
+    }
+
+    @Test
     void anotherPlanForAPublishedDayStopsTheShardAndKeepsItsFiles() {
         cluster.awaitWhole();
         cluster.replacePlan(new Reference(DAY, Parameters.DEFAULT.withEpsilon(1)));

@@ -11,6 +11,7 @@ import hushcount.server.counter.tally.Position;
 import hushcount.server.shuffle.feed.DeltaFeed.DeadEnd;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.view.Day;
+import hushcount.server.view.Origin;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -40,13 +41,15 @@ public final class ShardCopy {
     /** Days that wait for their archive hold memory, so only so many may. */
     private static final int MOST_LIVE_DAYS = 3;
 
+    private static final Origin NO_ORIGIN = new Origin(0, 0, List.of());
+
     private final ShardStore store;
     private final KnownKeySource knownKeys;
     private final Faults faults = new Faults();
     private @Nullable Remedy ordered = Remedy.RELOAD;
     private @Nullable Start start;
     private @Nullable LiveDay counting;
-    private int origin;
+    private Origin origin = NO_ORIGIN;
     private long rescue;
     private long checkedSchedule;
 
@@ -156,7 +159,7 @@ public final class ShardCopy {
         String trouble = faults.trouble();
         return new CounterCopy(
                 store.shard(),
-                origin,
+                origin.firstMinute(),
                 next,
                 stamps.stream().map(MinuteStamp::digest).toList(),
                 stamps.stream().map(MinuteStamp::history).toList(),
@@ -208,7 +211,7 @@ public final class ShardCopy {
         int durable = counting == null ? closedMinute() : counting.get(DayTally::savedMinute);
         for (LiveDay day : store.liveDays()) {
             int saved = day.get(DayTally::savedMinute);
-            if (day.identity().origin() == origin && saved < day.get(DayTally::closedMinute)) {
+            if (day.identity().origin() == origin.firstMinute() && saved < day.get(DayTally::closedMinute)) {
                 durable = Math.min(durable, saved);
             }
         }
@@ -247,7 +250,7 @@ public final class ShardCopy {
             ordered = faults.trimmed(next.minute());
         } else if (store.liveDays().size() < MOST_LIVE_DAYS) {
             view.schedule().day(day).ifPresent(planned -> {
-                counting = store.begin(Plan.of(planned.plan()), origin, next.minute(), position);
+                counting = store.begin(Plan.of(planned.plan()), origin.firstMinute(), next.minute(), position);
                 start = null;
             });
         }
@@ -300,17 +303,16 @@ public final class ShardCopy {
 
     /** After an abandoned day or a rescued ledger, the rows that are not published may be gone. */
     private boolean followsLedgersOf(View view) {
-        return origin == view.topology().origin().firstMinute()
-                && view.topology().newestRescue() <= rescue;
+        return origin.equals(view.topology().origin()) && view.topology().newestRescue() <= rescue;
     }
 
     private synchronized void resume(View view, Start next, boolean fetched) {
         faults.recovered(fetched, !followsLedgersOf(view));
-        origin = view.topology().origin().firstMinute();
+        origin = view.topology().origin();
         rescue = view.topology().newestRescue();
         // A whole day is still held against its last release before the next one begins.
         LiveDay newest = store.live(Minutes.day(next.minute() - 1));
-        counting = newest != null && newest.identity().origin() == origin ? newest : null;
+        counting = newest != null && newest.identity().origin() == origin.firstMinute() ? newest : null;
         start = counting == null ? next : null;
         ordered = null;
     }
