@@ -121,7 +121,7 @@ final class Cluster {
     /** As the command does, until every group has a leader. */
     void declareDead(SimulatedNode dead) throws InterruptedException {
         insist("going on without " + dead.id(), () -> {
-            nodes.forEach(node -> node.tell(PeerMethod.DECLARE_DEAD, new DeadNodes(List.of(dead.id()))));
+            nodes.forEach(node -> node.tell(PeerMethod.DECLARE_DEAD, new DeadNodes(List.of(dead.id()), false)));
             return status().filter(status -> status.leaderlessShards() == 0)
                     .orElseThrow(() -> new Refusal(503, "some group has no leader"));
         });

@@ -105,6 +105,11 @@ public final class AdminCommand {
                             description = "The dead nodes, such as n3.")
                     List<String> dead,
             @Option(
+                            names = "--moved",
+                            description = "Go on from copied folders too. Only if their nodes were stopped when you"
+                                    + " copied them, and the originals have not run since.")
+                    boolean moved,
+            @Option(
                             names = "--wait",
                             paramLabel = "TIME",
                             defaultValue = "2m",
@@ -112,7 +117,7 @@ public final class AdminCommand {
                     Duration patience)
             throws IOException {
         try (DeclareDead order = new DeclareDead(new NodeDirectory(folder))) {
-            order.run(dead, patience);
+            order.run(dead, moved, patience);
         }
         System.out.println("Every shard has a leader. Replace " + String.join(", ", dead)
                 + " with 'hushcount admin replace', or start it again with an empty data folder.");

@@ -44,7 +44,7 @@ final class DeclareDead implements AutoCloseable {
         }
     }
 
-    void run(List<String> dead, Duration patience) {
+    void run(List<String> dead, boolean moved, Duration patience) {
         for (String node : dead) {
             if (!nodes.containsKey(node)) {
                 throw new Failure("there is no node " + node + "; the nodes are " + String.join(", ", nodes.keySet()));
@@ -58,8 +58,8 @@ final class DeclareDead implements AutoCloseable {
             if (!alive.isEmpty()) {
                 throw new Failure(String.join(", ", alive) + " answers, and so is not dead");
             }
-            Set<String> told =
-                    ask(others, PeerMethod.DECLARE_DEAD, new DeadNodes(dead)).keySet();
+            Set<String> told = ask(others, PeerMethod.DECLARE_DEAD, new DeadNodes(dead, moved))
+                    .keySet();
             if (told.isEmpty()) {
                 throw new Failure("no other node answers: start them first, on their own disks");
             }
@@ -86,8 +86,8 @@ final class DeclareDead implements AutoCloseable {
             return String.join(", ", silent) + " did not answer either: start it, or name it too";
         }
         return status.isEmpty()
-                ? "the controller has no leader, since too few of its copies are left; see 'hushcount admin declare-controller-lost --help'"
-                : "some ledger shards have no leader, since too few of their copies are left; 'hushcount status' names them";
+                ? "the controller has no leader, since too few of its copies are left that are neither damaged nor in a copied folder; 'hushcount status --url NODE' says which. Bring the dead node back, or see --moved and 'hushcount admin declare-controller-lost --help'"
+                : "some ledger shards have no leader, since too few of their copies are left that are neither damaged nor in a copied folder; 'hushcount status' names them";
     }
 
     /** Only the controller's leader answers. */

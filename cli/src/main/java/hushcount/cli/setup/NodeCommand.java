@@ -50,11 +50,10 @@ public final class NodeCommand implements Callable<Integer> {
                 (thread, error) -> log.error("Thread {} died", thread.getName(), error));
         try (DirectoryLock _ = DirectoryLock.acquire(dir)) {
             PrivateFiles.makePrivate(directory.data());
-            AutoCloseable node = Node.start(directory, bind);
+            Node node = Node.start(directory, bind);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log), "shutdown"));
-            Thread.currentThread().join();
+            throw new Failure(node.awaitFailure());
         }
-        return 0;
     }
 
     /** The wire layer logs through the JDK, whose own format has local time and lets a message forge a line. */

@@ -52,11 +52,9 @@ class DeadPeerIT {
         drill.node("n3").kill();
         drill.awaitStatus("every group to shrink", DeadPeerIT::hasShrunkEveryGroup);
         List<Play> counted = drill.send(200);
-        drill.restartAll(node -> {
-            if (node.id().equals("n2")) {
-                node.wipe();
-            }
-        });
+        drill.restartAll(_ -> {});
+        assertGoesOnWith(counted);
+        drill.restart(List.of(drill.node("n2")), LocalNode::wipe);
         assertGoesOnWith(counted);
 
         drill.node("n3").start();

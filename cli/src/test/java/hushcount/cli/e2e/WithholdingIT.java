@@ -130,6 +130,31 @@ class WithholdingIT {
     }
 
     @Test
+    void oldCopiesOfMostDataFoldersHaltTheCluster() throws IOException {
+        drill.restartAll(node -> {
+            drill.saveDisk(node);
+            drill.rollBack(node, "");
+        });
+        drill.awaitWithheld("are copies");
+        drill.run("admin", "declare-moved").ok();
+        drill.playMinute();
+        drill.awaitSettled();
+
+        Instant lost = drill.now();
+        drill.restartAll(drill::saveDisk);
+        drill.awaitSettled();
+        LocalNode absent = drill.node("n3");
+        absent.kill();
+        drill.send(200);
+        drill.restartAll(node -> drill.rollBack(node, ""));
+        absent.start();
+        drill.awaitWithheld("are copies");
+        drill.assertTakesNoEvents();
+        drill.abandonToday();
+        drill.assertUnchanged(START, lost.minus(ofMinutes(1)));
+    }
+
+    @Test
     void aDamagedWitnessStopsOnlyItsNodeAndIsMendedByAnothersCopy() throws IOException {
         LocalNode stricken = drill.node("n1");
         Path witness = stricken.directory().witness();

@@ -3,6 +3,7 @@ package hushcount.server.control;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
+import hushcount.server.admin.AdminRequest;
 import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.control.Protocol.Heartbeat;
 import hushcount.server.control.Protocol.Order;
@@ -22,6 +23,7 @@ import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -67,6 +69,8 @@ public final class ControllerService implements AutoCloseable {
     private final ViewBoard board = new ViewBoard();
     private final HeartbeatInbox heartbeats = new HeartbeatInbox();
     private final BlockingQueue<Question> questions = new ArrayBlockingQueue<>(MOST_WAITING_QUESTIONS);
+    private final CopiedFolders copies;
+    private final RosterOffers offers;
     private final Worker worker;
     private volatile @Nullable Replica replica;
     private @Nullable ControllerLeader leadership;
@@ -101,6 +105,8 @@ public final class ControllerService implements AutoCloseable {
                 () -> Optional.ofNullable(machine.state())
                         .map(ControllerState::progress)
                         .orElse(null));
+        copies = new CopiedFolders(peers, raft);
+        offers = new RosterOffers(env, rosters, genesis);
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
@@ -110,6 +116,7 @@ public final class ControllerService implements AutoCloseable {
         peers.register(PeerMethod.ADMIN, request -> carryOut(Json.read(request, Order.class)));
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
         peers.register(PeerMethod.STORE_CATALOGUE, request -> store(Json.read(request, Protocol.NewCatalogue.class)));
+        peers.register(PeerMethod.HALT_AS_COPIED, _ -> haltAsCopied());
         peers.register(PeerMethod.BACK_UP_CONTROLLER, _ -> backUp());
         peers.register(
                 PeerMethod.RESTORE_CONTROLLER,
@@ -206,7 +213,15 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> carryOut(Order order) {
-        return ask(leader -> leader.carryOut(order.operator(), admin -> admin.decide(order.request())));
+        return ask(leader -> leader.carryOut(order.operator(), admin -> admin.decide(order.request())))
+                .thenCompose(answer -> order.request() instanceof AdminRequest.DeclareMoved
+                                && Json.read(answer, Protocol.Outcome.class).status() == 200
+                        ? copies.adoptOn(rosters.current().nodes()).thenApply(_ -> answer)
+                        : CompletableFuture.completedFuture(answer));
+    }
+
+    private CompletableFuture<byte[]> haltAsCopied() {
+        return ask(leader -> leader.carryOut("", _ -> CopiedFolders.halt(Objects.requireNonNull(machine.state()))));
     }
 
     private CompletableFuture<byte[]> restore(Protocol.Restoration order) {
@@ -252,6 +267,10 @@ public final class ControllerService implements AutoCloseable {
         followRoster();
         warnIfStuck();
         Replica local = replica;
+        if (local != null) {
+            copies.haltIfCopied(local);
+            offers.makeIfDue(local.isLeader());
+        }
         if (local != null && local.isLeader()) {
             try {
                 lead(local);
@@ -304,7 +323,9 @@ public final class ControllerService implements AutoCloseable {
             tenureTerm = term;
             LOG.info("Leading the controller in term {}", term);
         }
-        current.step(heartbeats.takeAll());
+        List<Heartbeat> heard = heartbeats.takeAll();
+        offers.note(heard);
+        current.step(heard);
         Question question = questions.poll();
         if (question != null) {
             try {
@@ -325,6 +346,7 @@ public final class ControllerService implements AutoCloseable {
         if (roster.controller().heldBy(peers.self())) {
             // A log that begins again from nothing is a rollback like any other, which the witnesses then show.
             Replica local = raft.open(GROUP, roster.controller().members(), true, machine);
+            local.allowCopies();
             replica = local;
             if (rosters.isOrderedAlone(roster)) {
                 continueAlone(local);

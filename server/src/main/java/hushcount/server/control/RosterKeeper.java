@@ -19,26 +19,37 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds the controller without its help. The roster on disk is only a hint of whom to ask: the node takes the newest
- * that any node knows, and trusts it once most of the controller's members have had their say.
+ * that any node knows, and trusts it once most of the controller's members have had their say. A node that has no roster
+ * but the first also takes one that is {@linkplain RosterOffers offered}.
  */
 public final class RosterKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(RosterKeeper.class);
     private static final FileFormat FORMAT = new FileFormat("HCRO", 1);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final FileFormat ORDER_FORMAT = new FileFormat("HCCL", 1);
+    private static final FileFormat SUPERSEDED_FORMAT = new FileFormat("HCSU", 1);
     /** Asking another node opens a connection, so a large cluster does it only every so many rounds. */
     private static final int NODES_PER_ROUND_WITHOUT_OTHER = 32;
+
+    /** Five seconds, in which the nodes that a lone founder has forgotten make several offers. */
+    private static final int ROUNDS_BEFORE_FOUNDING = 25;
+
+    /** @param roster null until the node has said that it wants that version */
+    private record Offer(long version, @Nullable Roster roster) {}
 
     private final Path file;
     private final Peers peers;
@@ -47,10 +58,14 @@ public final class RosterKeeper {
     private final Set<String> answered = ConcurrentHashMap.newKeySet();
     private final Set<String> asking = ConcurrentHashMap.newKeySet();
     private final AtomicReference<Cells> current;
+    private final AtomicInteger rounds = new AtomicInteger();
+    private final Roster firstRoster;
+    private final boolean startedBlank;
+    private final CompletableFuture<String> stopped = new CompletableFuture<>();
     private volatile boolean confirmed;
+    private volatile boolean superseded;
     private long savedVersion;
     private int nextOther;
-    private int rounds;
 
     /** The address book is told the roster's nodes, and the others that this one may need to ask for a newer roster. */
     public RosterKeeper(
@@ -60,15 +75,23 @@ public final class RosterKeeper {
         this.peers = peers;
         this.seeds = config.seeds();
         this.addressBook = addressBook;
-        Roster first = load(config, file);
-        current = new AtomicReference<>(Cells.of(first));
-        savedVersion = first.version();
-        announce(first);
+        if (Files.exists(supersededMark())) {
+            throw new IOException(secondCluster());
+        }
+        firstRoster = Placements.firstRoster(config.genesis());
+        Optional<Roster> saved = read(file);
+        startedBlank = saved.isEmpty();
+        current = new AtomicReference<>(Cells.of(saved.orElse(firstRoster)));
+        savedVersion = saved.map(Roster::version).orElse(0L);
+        announce(current());
         // Or all the nodes of a large cluster would ask the same one at once.
         nextOther = peers.self().hashCode();
         peers.registerForAnyCertificate(
                 PeerMethod.ROSTER,
                 request -> CompletableFuture.completedFuture(newerThan(Json.read(request, Long.class))));
+        peers.registerForAnyCertificate(
+                PeerMethod.OFFER_ROSTER,
+                request -> CompletableFuture.completedFuture(Json.write(consider(Json.read(request, Offer.class)))));
     }
 
     /**
@@ -105,14 +128,23 @@ public final class RosterKeeper {
 
     /** The roster in that file, or else the first. */
     public static Roster load(NodeConfig config, Path file) throws IOException {
+        return read(file).orElseGet(() -> Placements.firstRoster(config.genesis()));
+    }
+
+    private static Optional<Roster> read(Path file) throws IOException {
         try {
             if (Files.exists(file)) {
-                return Json.read(AtomicFile.read(file, FORMAT), Roster.class);
+                return Optional.of(Json.read(AtomicFile.read(file, FORMAT), Roster.class));
             }
         } catch (DamagedFileException e) {
             LOG.warn("{} is damaged, so the first nodes are asked for the roster", file);
         }
-        return Placements.firstRoster(config.genesis());
+        return Optional.empty();
+    }
+
+    /** Completes, with the reason, if this node must stop for good. */
+    public CompletableFuture<String> stopped() {
+        return stopped;
     }
 
     Roster current() {
@@ -160,7 +192,7 @@ public final class RosterKeeper {
                 heads.isEmpty() || roster.controller().heldBy(peers.self())
                         ? roster.controller().holders()
                         : heads);
-        if (++rounds % Math.ceilDiv(roster.nodes().size(), NODES_PER_ROUND_WITHOUT_OTHER) == 0) {
+        if (rounds.incrementAndGet() % Math.ceilDiv(roster.nodes().size(), NODES_PER_ROUND_WITHOUT_OTHER) == 0) {
             List<NodeAddress> others = Stream.concat(outsiders(roster).stream(), roster.nodes().stream())
                     .toList();
             asked.add(others.get(Math.floorMod(nextOther++, others.size())).id());
@@ -175,9 +207,62 @@ public final class RosterKeeper {
         }
     }
 
-    void save() throws IOException {
+    void offerTo(String node) {
         Roster roster = current();
-        if (roster.version() != savedVersion) {
+        if (roster.version() > firstRoster.version()) {
+            var _ = offer(node, new Offer(roster.version(), null)).thenAccept(wanted -> {
+                if (wanted) {
+                    var _ = offer(node, new Offer(roster.version(), roster));
+                }
+            });
+        }
+    }
+
+    private CompletableFuture<Boolean> offer(String node, Offer offer) {
+        return peers.call(Peers.Lane.CONTROL, node, PeerMethod.OFFER_ROSTER, Json.write(offer), TIMEOUT)
+                .thenApply(answer -> Json.read(answer, Boolean.class));
+    }
+
+    /** Returns whether it wants that version. A node that knows of removed nodes does not, since one of them may be calling. */
+    private synchronized boolean consider(Offer offer) {
+        boolean blank = startedBlank && !confirmed;
+        if (offer.version() <= current().version() || (!blank && current().version() > firstRoster.version())) {
+            return false;
+        }
+        Roster roster = offer.roster();
+        if (roster != null && (blank || !isLoneFounder())) {
+            adopt(roster);
+        } else if (roster != null && !roster.controller().members().equals(controllerMembers())) {
+            // Its logs have the real ones' names and terms, so it must not join with them.
+            superseded = true;
+        }
+        return true;
+    }
+
+    private boolean isLoneFounder() {
+        return current().version() == firstRoster.version()
+                && controllerMembers().equals(List.of(peers.self()));
+    }
+
+    private Path supersededMark() {
+        return file.resolveSibling("superseded");
+    }
+
+    private String secondCluster() {
+        return "%s has run as a cluster of its own, although the cluster has grown: it started from a new or old folder while no other node could reach it. The events that it acknowledged meanwhile are not counted, so send them again. Its releases spent their days' budget a second time. Move %s away, and install the folder again as 'init' wrote it while the other nodes run."
+                .formatted(peers.self(), file.getParent());
+    }
+
+    void save() throws IOException {
+        if (superseded) {
+            try {
+                AtomicFile.write(supersededMark(), SUPERSEDED_FORMAT, new byte[0]);
+            } finally {
+                stopped.complete(secondCluster());
+            }
+        }
+        Roster roster = current();
+        if (roster.version() != savedVersion && (confirmed || roster.version() > firstRoster.version())) {
             AtomicFile.write(file, FORMAT, Json.write(roster));
             savedVersion = roster.version();
         }
@@ -188,8 +273,11 @@ public final class RosterKeeper {
         return roster.version() > version ? Json.write(roster) : Protocol.NOTHING;
     }
 
-    private void heard(String node, Roster roster) {
+    private synchronized void heard(String node, Roster roster) {
         adopt(roster);
+        if (startedBlank && isLoneFounder() && rounds.get() < ROUNDS_BEFORE_FOUNDING) {
+            return;
+        }
         answered.add(node);
         List<String> members = current().controller().members();
         if (members.stream().filter(answered::contains).count() > members.size() / 2) {

@@ -9,6 +9,7 @@ import hushcount.server.store.AtomicFile;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
 import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Progress;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +44,7 @@ final class LedgerReplicas {
     private final LoadGuard loads;
     private final Runnable wakeLeader;
     private long followedVersion = NO_VERSION;
+    private Set<Integer> followedShards = Set.of();
 
     LedgerReplicas(
             Environment env,
@@ -79,14 +82,32 @@ final class LedgerReplicas {
         }
         for (LedgerShard shard : view.topology().ledgers()) {
             if (shard.placement().heldBy(self)) {
+                if (isNewHere(view, shard)) {
+                    raft.expectNew(shard.id());
+                }
                 keep(view, shard);
                 // No node opens a child before the controller lists it, and this view is newer than the process.
                 if (shard.splitChild() != 0) {
-                    raft.expectSeeded(shard.splitChild());
+                    raft.expectNew(shard.splitChild());
                 }
             }
         }
         followedVersion = view.version();
+        followedShards = view.topology().ledgers().stream().map(LedgerShard::id).collect(Collectors.toSet());
+    }
+
+    /** Whether a shard that begins from nothing, as after an abandoned day, has appeared while this node was running. */
+    private boolean isNewHere(View view, LedgerShard shard) throws IOException {
+        return followedVersion != NO_VERSION
+                && !followedShards.contains(shard.id())
+                && mayStartEmpty(view, shard)
+                && shard.placement().members().contains(self)
+                && !raft.storedGroups().contains((long) shard.id());
+    }
+
+    private static boolean mayStartEmpty(View view, LedgerShard shard) {
+        return shard.parent() == 0
+                && view.progress().nextMinute() <= view.topology().origin().firstMinute();
     }
 
     /** Whether the view gives this node a copy of that shard. */
@@ -134,9 +155,12 @@ final class LedgerReplicas {
                         mostUndoBytes());
         loads.follow(shard);
         machine.setStoresOnly(shard.isOnlyStoredBy(self));
-        boolean mayStartEmpty = shard.parent() == 0
-                && view.progress().nextMinute() <= topology.origin().firstMinute();
-        Replica replica = raft.open(shard.id(), shard.placement().members(), mayStartEmpty, machine);
+        Replica replica = raft.open(shard.id(), shard.placement().members(), mayStartEmpty(view, shard), machine);
+        // Counters may need its rows for published minutes. Only declare-moved lets it count again.
+        if (view.progress().holds().contains(Progress.Hold.COPIED)
+                || view.progress().rolledBack()) {
+            replica.adoptCopy();
+        }
         if (copy == null) {
             copies.put(shard.id(), new Copy(env, shard, machine, replica, fitness, wakeLeader));
         } else {

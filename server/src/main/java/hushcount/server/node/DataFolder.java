@@ -30,8 +30,8 @@ final class DataFolder {
         if (format > FORMAT.version()) {
             throw newer(data + " has stored format " + format);
         }
-        // Logs are looked at too, since a log with an unknown header would be set aside as damaged.
-        Optional<Path> log = LogVersions.findNewer(data.resolve("raft"));
+        // A log's header has no checksum, so it is believed only for want of a mark.
+        Optional<Path> log = format == 0 ? LogVersions.findNewer(data.resolve("raft")) : Optional.empty();
         if (log.isPresent()) {
             throw newer(log.get() + " is a log of a newer format");
         }

@@ -15,6 +15,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
     private final Running running = new Running();
+    private final CompletableFuture<String> failure = new CompletableFuture<>();
 
     private Node() {}
 
@@ -80,12 +82,18 @@ public final class Node implements AutoCloseable {
                 () -> Stream.concat(peers.incompatibleCallers().stream(), producers.incompatibleCallers().stream())
                         .toList());
         running.keep(services::resign);
+        var _ = services.rosters.stopped().thenAccept(failure::complete);
         LOG.info(
                 "Node {} of cluster {} runs hushcount {} on port {}",
                 self.id(),
                 config.genesis().clusterId(),
                 Program.VERSION,
                 self.port());
+    }
+
+    /** Returns only if the node must stop for good, with the reason. */
+    public String awaitFailure() {
+        return failure.join();
     }
 
     @Override

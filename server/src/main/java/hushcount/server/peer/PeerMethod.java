@@ -21,6 +21,8 @@ public final class PeerMethod {
     public static final int RAFT_SHRINK = 18;
     /** The operator's word that some nodes are dead. It needs no controller. */
     public static final int DECLARE_DEAD = 17;
+    /** The operator's word that a node's folder was moved, and is no old copy. */
+    public static final int ADOPT_COPIES = 16;
 
     public static final int OPEN_FILES = 20;
     public static final int READ_FILE = 21;
@@ -78,6 +80,11 @@ public final class PeerMethod {
     public static final int BACK_UP_CONTROLLER = 80;
     /** To the controller's leader: the same, from a backup. */
     public static final int RESTORE_CONTROLLER = 81;
+
+    /** To the controller's leader, from a replica that has gone on from copied folders. */
+    public static final int HALT_AS_COPIED = 88;
+    /** A roster's version, answered with whether the node wants it; and then the roster. */
+    public static final int OFFER_ROSTER = 89;
 
     /** A question for a node of another cell, to be passed on. */
     public static final int RELAY = 90;

@@ -30,7 +30,7 @@ public interface Peers {
     /** Serves the cluster's present nodes. The handler must not block. */
     void register(int method, RpcHandler handler);
 
-    /** Also serves a node that was removed or is not added yet, so the method must change nothing and tell no secret. */
+    /** Also serves a node that was removed or is not added yet, so the method must not rely on the caller, and must tell no secret. */
     default void registerForAnyCertificate(int method, RpcHandler handler) {
         register(method, handler);
     }

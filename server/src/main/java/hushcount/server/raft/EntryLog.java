@@ -115,6 +115,19 @@ final class EntryLog extends RaftLogBase {
     @Nullable
     LogEntryProto read(long at) throws RaftLogIOException {
         checkLogState();
+        return readEvenIfClosed(at);
+    }
+
+    /** Each entry is read by itself, so damage to the others does no harm. Works after the log is closed. */
+    List<LogEntryProto> entriesAfter(LogSegment segment, long after) throws RaftLogIOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        for (long at = after + 1; at <= segment.last(); at++) {
+            entries.add(Objects.requireNonNull(readEvenIfClosed(at), "a synced entry"));
+        }
+        return entries;
+    }
+
+    private @Nullable LogEntryProto readEvenIfClosed(long at) throws RaftLogIOException {
         Slot slot = index.get(at);
         LogEntryProto cached = slot == null ? null : slot.cached;
         if (slot == null || cached != null) {

@@ -1,8 +1,10 @@
 package hushcount.server.raft;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -43,7 +45,7 @@ final class FloorRule {
         var floor = new Floor(term, newest.last());
         Membership members = newest.members();
         if (members.equals(Membership.NONE)) {
-            return assessBirth(answers, view, floor);
+            return assessBirth(answers, view, floor, dead);
         }
         // The caller's members may be a change behind or ahead. Hearing most of them finds the newer of the two.
         if (!Membership.of(view.members()).hasMajorityIn(answers.keySet())) {
@@ -54,11 +56,47 @@ final class FloorRule {
         }
         if (!members.everyMajorityMeets(nodesThat(ReplicaStanding::intact, answers))) {
             return new Waiting("too few copies are intact to be sure that nothing acknowledged is lost; intact: "
-                    + nodesThat(ReplicaStanding::intact, answers));
+                    + nodesThat(ReplicaStanding::intact, answers) + aboutCopies(answers));
+        }
+        List<String> leftOut = view.members().stream()
+                .filter(id -> !members.all().contains(id) && !answers.containsKey(id) && !dead.contains(id))
+                .toList();
+        if (!leftOut.isEmpty() && mayHaveBeenDeclaredDead(members, answers)) {
+            return new Waiting("waiting to hear from " + String.join(", ", leftOut)
+                    + ", since half of the voters have lost their copies and the rest have restarted");
         }
         boolean leaderHeard = !nodesThat(answer -> answer.leader() && answer.term() == term, answers)
                 .isEmpty();
-        return leaderHeard || answers.keySet().containsAll(members.all()) ? floor : new Unfenced(floor);
+        return leaderHeard || allVotersAnswer(answers) ? floor : new Unfenced(floor);
+    }
+
+    /** The outcome if copied folders were their originals; empty unless it is a floor, to which every voter has had its say. */
+    static Optional<Outcome> assessTrustingCopies(
+            String self, Map<String, ReplicaStanding> answers, GroupView view, Set<String> dead) {
+        Map<String, ReplicaStanding> trusted = new HashMap<>(answers);
+        trusted.replaceAll((_, answer) -> answer.trustingCopy());
+        return Optional.of(assess(self, trusted, view, dead))
+                .filter(outcome -> !(outcome instanceof Waiting) && allVotersAnswer(answers));
+    }
+
+    static boolean allVotersAnswer(Map<String, ReplicaStanding> answers) {
+        return answers.keySet()
+                .containsAll(ReplicaStanding.newest(answers.values()).members().all());
+    }
+
+    private static String aboutCopies(Map<String, ReplicaStanding> answers) {
+        Set<String> copies = nodesThat(ReplicaStanding::isCopy, answers);
+        return copies.isEmpty() ? "" : "; in copied folders, which count only once they are declared moved: " + copies;
+    }
+
+    /**
+     * Whether the intact voters could be ones that were declared dead. The others then went on with the left-out member,
+     * and now only that one remembers it.
+     */
+    private static boolean mayHaveBeenDeclaredDead(Membership voters, Map<String, ReplicaStanding> answers) {
+        return !voters.hasMajorityIn(nodesThat(ReplicaStanding::intact, answers))
+                && nodesThat(answer -> answer.intact() && answer.gate() != Gate.State.NO_FLOOR, answers)
+                        .isEmpty();
     }
 
     /** A replica is no witness of its own past, except of what it decided as the only member, or at the operator's word. */
@@ -75,8 +113,13 @@ final class FloorRule {
         return witnesses;
     }
 
-    private static Outcome assessBirth(Map<String, ReplicaStanding> answers, GroupView view, Floor floor) {
-        if (!answers.keySet().containsAll(view.members())) {
+    private static Outcome assessBirth(
+            Map<String, ReplicaStanding> answers, GroupView view, Floor floor, Set<String> dead) {
+        Membership members = Membership.of(view.members());
+        // A commit would have reached one of the intact replicas, and they have logged nothing.
+        boolean needsNoDead = view.members().stream().allMatch(id -> answers.containsKey(id) || dead.contains(id))
+                && members.hasMajorityIn(nodesThat(ReplicaStanding::intact, answers));
+        if (!answers.keySet().containsAll(view.members()) && !needsNoDead) {
             return waitingFor(view.members(), answers);
         }
         boolean seeded = !floor.last().equals(ReplicaStanding.NOTHING);

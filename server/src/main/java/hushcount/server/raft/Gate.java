@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -53,11 +54,16 @@ final class Gate {
     private final Tuning tuning;
     private final Survey others;
     private final ReplicaFiles files;
+    private final long startedNanos;
     private volatile @Nullable Floor floor;
     private final AtomicLong fence = new AtomicLong();
     private volatile boolean open;
     private volatile String reason = "";
     private volatile Deaths declared = new Deaths(Set.of(), 0);
+    private volatile boolean allowsCopies;
+    private volatile boolean floorIsFromCopies;
+    private volatile boolean adopted;
+    private final AtomicBoolean adoptionIsDue = new AtomicBoolean();
     private long nextSurveyNanos;
     private @Nullable Long unfencedSinceNanos;
 
@@ -66,7 +72,8 @@ final class Gate {
         this.self = self;
         this.tuning = tuning;
         this.others = others;
-        nextSurveyNanos = clock.nanoTime();
+        startedNanos = clock.nanoTime();
+        nextSurveyNanos = startedNanos;
         this.files = files;
     }
 
@@ -134,9 +141,24 @@ final class Gate {
         declared = new Deaths(dead, clock.nanoTime() + tuning.patience().toNanos());
     }
 
-    /** For a replica without a past. It must still not elect, or be, a leader that lacks the group's first state. */
-    void awaitOnlySeed() {
-        floor = new Floor(0, SnapshotLabel.SEED.position());
+    /** See {@link Replica#allowCopies}. */
+    void allowCopies() {
+        allowsCopies = true;
+    }
+
+    boolean restsOnCopies() {
+        return floorIsFromCopies && !adopted;
+    }
+
+    /** See {@link Replica#adoptCopy}. */
+    void adoptCopy() {
+        adopted = true;
+        adoptionIsDue.set(true);
+    }
+
+    /** It must still not elect, or be, a leader that lacks the group's first state. */
+    void beginWithoutPast(GroupView view) {
+        floor = new Floor(0, view.mayStartEmpty() ? ReplicaStanding.NOTHING : SnapshotLabel.SEED.position());
         reason = "waiting for its first state";
     }
 
@@ -147,6 +169,9 @@ final class Gate {
 
     /** Returns whether the gate has opened just now. Blocks. */
     boolean advance(Supplier<ReplicaStanding> own, Supplier<TermIndex> synced, GroupView view) throws IOException {
+        if (adoptionIsDue.getAndSet(false) && (open || files.markState() == IntactMark.State.COPY)) {
+            files.markIntact();
+        }
         if (open) {
             return false;
         }
@@ -156,10 +181,16 @@ final class Gate {
             nextSurveyNanos = clock.nanoTime() + tuning.heartbeat().toNanos();
         }
         if (reachesFloor(synced.get())) {
-            files.markIntact();
+            vouch();
             open = true;
         }
         return open;
+    }
+
+    private void vouch() throws IOException {
+        if (!restsOnCopies()) {
+            files.markIntact();
+        }
     }
 
     private boolean reachesFloor(TermIndex synced) {
@@ -170,7 +201,22 @@ final class Gate {
     private void seekFloor(Supplier<ReplicaStanding> own, GroupView view) throws IOException {
         Deaths deaths = declared;
         Set<String> dead = clock.nanoTime() - deaths.untilNanos() < 0 ? deaths.nodes() : Set.of();
-        var outcome = FloorRule.assess(self, survey(own.get(), view, 0), view, dead);
+        boolean votesMayCount =
+                clock.nanoTime() - startedNanos < tuning.voteTimeout().toNanos();
+        Map<String, ReplicaStanding> answers = survey(own.get(), view, 0);
+        var outcome = FloorRule.assess(self, answers, view, dead);
+        if (allowsCopies && floor == null && outcome instanceof FloorRule.Waiting) {
+            var onCopies = FloorRule.assessTrustingCopies(self, answers, view, dead);
+            floorIsFromCopies = onCopies.isPresent();
+            outcome = onCopies.orElse(outcome);
+        }
+        if (floor == null
+                && votesMayCount
+                && !(outcome instanceof FloorRule.Waiting)
+                && !FloorRule.allVotersAnswer(answers)) {
+            // A silent candidate may hold a vote that this replica has forgotten, in a term that nobody else knows yet.
+            outcome = new FloorRule.Waiting("waiting for any election to end");
+        }
         if (floor == null && outcome instanceof FloorRule.Unfenced(Floor unfenced) && hasWaitedForLeader()) {
             outcome = FloorRule.assess(self, survey(own.get(), view, unfenced.term() + 1), view, dead);
             if (outcome instanceof FloorRule.Unfenced(Floor fenced)) {
@@ -180,7 +226,7 @@ final class Gate {
         switch (outcome) {
             case Floor found -> adopt(found);
             case FloorRule.Birth(Floor found) -> {
-                files.markIntact();
+                vouch();
                 adopt(found);
             }
             case FloorRule.Waiting(String why) -> reason = why;

@@ -3,6 +3,7 @@ package hushcount.server.raft;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.DirectOutput;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskReads;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,9 +20,12 @@ import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The files of a log, term and vote, which are checked and mended before every start. Its monitor guards the writer. */
 final class LogFiles {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogFiles.class);
     private static final String VOTE_FILE = "raft-meta";
     private static final String DRAFT_FILE = "segment.tmp";
     private static final String MEMBERS_FILE = "raft-meta.conf";
@@ -35,10 +39,17 @@ final class LogFiles {
         Path setAside(Path file, String why) throws IOException;
     }
 
-    private final Path directory;
+    interface EntrySource {
+        /** Those of the segment's entries that follow an index. */
+        List<LogEntryProto> entriesAfter(LogSegment segment, long index) throws IOException;
+    }
 
-    LogFiles(Path directory) {
+    private final Path directory;
+    private final IntactMark mark;
+
+    LogFiles(Path directory, IntactMark mark) {
         this.directory = directory;
+        this.mark = mark;
     }
 
     /**
@@ -49,6 +60,10 @@ final class LogFiles {
     TermIndex recover(SnapshotLabel snapshot, boolean readsAll, Quarantine quarantine) throws IOException {
         Files.deleteIfExists(Directories.create(directory).resolve(DRAFT_FILE));
         TermIndex last = keepWhatContinues(snapshot.position(), readsAll, quarantine);
+        if (last.getIndex() < mark.syncedIndex() && mark.state() != IntactMark.State.ABSENT) {
+            LOGGER.error("{} lacks synced entries after {}, to be replaced from the other copies", directory, last);
+            mark.clear();
+        }
         deleteStraySummaries();
         // Ratis keeps these two without checksums. The snapshot knows the members, and the gate covers a lost vote.
         Files.deleteIfExists(directory.resolve(MEMBERS_FILE));
@@ -61,7 +76,17 @@ final class LogFiles {
         }
         // After a kill, entries may be in the page cache only, and all that is found counts as synced.
         Directories.syncTree(directory);
+        mark.noteSynced(last.getIndex());
         return last;
+    }
+
+    boolean isSound() throws IOException {
+        for (LogSegment segment : segments()) {
+            if (!segment.read(UNSEEN).whole()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Extends a recovered log with a change of members, as if the group had agreed on it. */
@@ -81,18 +106,29 @@ final class LogFiles {
 
     /** Rewrites the first segment of a recovered log without the entries up to an index. Recovery ends it after a crash. */
     void trimThrough(long index) throws IOException {
+        trimThrough(index, LogFiles::readAfter);
+    }
+
+    /** The same for the closed segments of a log that may be damaged up to there. */
+    void trimThrough(long index, EntrySource source) throws IOException {
         for (LogSegment segment : segments()) {
-            if (segment.first() <= index) {
-                List<LogEntryProto> entries = new ArrayList<>();
-                if (!segment.read((entry, _, _) -> entries.add(entry)).whole()) {
-                    throw new DamagedFileException(segment.file(), "it has changed since it was checked");
+            if (segment.first() <= index && !segment.isOpen()) {
+                if (segment.last() > index) {
+                    writeSegment(source.entriesAfter(segment, index));
                 }
-                entries.removeIf(entry -> entry.getIndex() <= index);
-                writeSegment(entries);
                 segment.delete();
                 Directories.sync(directory);
             }
         }
+    }
+
+    private static List<LogEntryProto> readAfter(LogSegment segment, long index) throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        if (!segment.read((entry, _, _) -> entries.add(entry)).whole()) {
+            throw new DamagedFileException(segment.file(), "it has changed since it was checked");
+        }
+        entries.removeIf(entry -> entry.getIndex() <= index);
+        return entries;
     }
 
     private void writeSegment(List<LogEntryProto> entries) throws IOException {
@@ -113,7 +149,7 @@ final class LogFiles {
     }
 
     LogWriter writer(int segmentBytes) {
-        return new LogWriter(directory, segmentBytes);
+        return new LogWriter(directory, segmentBytes, mark);
     }
 
     /** Ratis replaces the file of its term and vote without syncing the directory. */
@@ -143,14 +179,20 @@ final class LogFiles {
             if (entries.stream()
                     .anyMatch(entry -> entry.getIndex() == snapshot.getIndex() && !entry.equals(snapshot))) {
                 // A deposed leader's entries, overtaken by a copied snapshot. The evidence goes last.
+                mark.noteSynced(snapshot.getIndex());
                 for (LogSegment overtaken : segments.subList(i, segments.size()).reversed()) {
                     Directories.deleteTree(overtaken.file());
                 }
                 break;
             }
-            if (!contents.whole()) {
-                String why = "entry " + (segment.first() + entries.size()) + " is damaged or missing";
-                Files.copy(quarantine.setAside(segment.file(), why), segment.file());
+            long next = segment.first() + entries.size();
+            if (!contents.whole() || (segment.isOpen() && Math.max(next, last.getIndex() + 1) <= mark.syncedIndex())) {
+                String why = "entry " + next + " is damaged or missing";
+                Path aside = quarantine.setAside(segment.file(), why);
+                if (entries.isEmpty()) {
+                    continue;
+                }
+                Files.copy(aside, segment.file());
             }
             if (entries.isEmpty() || entries.getLast().getIndex() <= snapshot.getIndex()) {
                 Files.delete(segment.file());
@@ -194,10 +236,10 @@ final class LogFiles {
     /** -1 if the file is missing or unreadable to Ratis. */
     private long readTerm() throws IOException {
         var vote = new Properties();
-        try (var input = Files.newInputStream(directory.resolve(VOTE_FILE))) {
+        try (var input = DiskReads.open(directory.resolve(VOTE_FILE))) {
             vote.load(input);
             return vote.containsKey("votedFor") ? Long.parseLong(vote.getProperty("term", "-1")) : -1;
-        } catch (NoSuchFileException | IllegalArgumentException e) {
+        } catch (NoSuchFileException | DamagedFileException | IllegalArgumentException e) {
             return -1;
         }
     }

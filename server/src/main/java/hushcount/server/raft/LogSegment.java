@@ -1,5 +1,7 @@
 package hushcount.server.raft;
 
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.DiskReads;
 import hushcount.server.store.FileChannels;
 import hushcount.wire.Crc;
 import java.io.IOException;
@@ -115,19 +117,26 @@ record LogSegment(Path file, long first, long last) {
     }
 
     boolean isOfNewerVersion() throws IOException {
-        try (InputStream in = Files.newInputStream(file)) {
+        try (InputStream in = DiskReads.open(file)) {
             byte[] header = in.readNBytes(HEADER.length);
             int version = HEADER.length - 1;
             return header.length == HEADER.length
                     && Arrays.mismatch(header, HEADER) == version
                     && header[version] > HEADER[version];
+        } catch (DamagedFileException e) {
+            return false;
         }
     }
 
     /** Shows the visitor each entry that passes its checks. */
     Contents read(Visitor visitor) throws IOException {
-        byte[] bytes = FileChannels.readInPieces(file);
         List<TermIndex> entries = new ArrayList<>();
+        byte[] bytes;
+        try {
+            bytes = DiskReads.attempt(file, () -> FileChannels.readInPieces(file));
+        } catch (DamagedFileException e) {
+            return new Contents(entries, 0, false);
+        }
         int offset = HEADER.length;
         if (bytes.length < offset || !Arrays.equals(bytes, 0, offset, HEADER, 0, offset)) {
             return new Contents(entries, 0, isOpen() && isTorn(bytes, 0, offset));
@@ -164,7 +173,7 @@ record LogSegment(Path file, long first, long last) {
     /** Empty if the record fails its checks. */
     Optional<LogEntryProto> readRecord(FileChannel channel, int offset, int length, long index) throws IOException {
         byte[] bytes = new byte[length];
-        return FileChannels.readFully(channel, ByteBuffer.wrap(bytes), offset)
+        return DiskReads.attempt(file, () -> FileChannels.readFully(channel, ByteBuffer.wrap(bytes), offset))
                 ? Optional.ofNullable(parse(bytes, 0, index).entry())
                 : Optional.empty();
     }

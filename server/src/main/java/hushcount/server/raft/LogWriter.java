@@ -59,6 +59,7 @@ final class LogWriter {
 
     private final Path directory;
     private final int segmentBytes;
+    private final IntactMark mark;
     private final Deque<File> files = new ArrayDeque<>();
     private @Nullable DirectOutput output;
     private SegmentSummary.Builder summary = new SegmentSummary.Builder();
@@ -67,9 +68,10 @@ final class LogWriter {
     private boolean unsynced;
     private boolean nameUnsynced;
 
-    LogWriter(Path directory, int segmentBytes) {
+    LogWriter(Path directory, int segmentBytes, IntactMark mark) {
         this.directory = directory;
         this.segmentBytes = segmentBytes;
+        this.mark = mark;
     }
 
     /** Takes over a closed segment that follows the others. */
@@ -108,11 +110,12 @@ final class LogWriter {
         if (output != null && unsynced) {
             output.sync();
             syncedBytes = (int) output.size();
+            if (nameUnsynced) {
+                Directories.sync(directory);
+                nameUnsynced = false;
+            }
+            mark.noteSynced(lastIndex);
             unsynced = false;
-        }
-        if (nameUnsynced) {
-            Directories.sync(directory);
-            nameUnsynced = false;
         }
     }
 
@@ -130,6 +133,7 @@ final class LogWriter {
     /** Removes the entries from an index on, durably. A segment's name decides where it ends, so none is rewritten. */
     void truncate(long index) throws IOException {
         closeSegment();
+        mark.noteSynced(index - 1);
         while (!files.isEmpty() && files.getLast().segment().first() >= index) {
             Directories.deleteTree(files.removeLast().segment().file());
         }

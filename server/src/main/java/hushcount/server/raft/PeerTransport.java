@@ -37,6 +37,8 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
 
     private final ReplicaParts parts;
     private final Health health;
+    private long askedTerm;
+    private long askedNanos;
 
     /** Ratis makes this by name. */
     static final class Type implements RpcType {
@@ -76,7 +78,13 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
         if (!request.getPreVote()) {
             parts.files().log().syncNames();
         }
+        long sinceNanos = request.getPreVote() ? System.nanoTime() : firstAsked(request.getCandidateTerm());
         var reply = call(GroupLink.Method.VOTE, request.getServerRequest(), request, RequestVoteReplyProto.parser());
+        // The gate of a voter that has restarted waits this long, even if this process was paused.
+        if (System.nanoTime() - sinceNanos
+                >= parts.link().tuning().voteTimeout().toNanos()) {
+            throw new IOException("the vote came too late");
+        }
         // Ratis would shut a removed member down, which is the caller's decision, and would discard an empty voter's
         // vote, which the gate has made safe and a seeded group needs.
         return reply.toBuilder().clearShouldShutdown().clearLastEntry().build();
@@ -135,6 +143,14 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
 
     @Override
     public void close() {}
+
+    private synchronized long firstAsked(long term) {
+        if (term > askedTerm) {
+            askedTerm = term;
+            askedNanos = System.nanoTime();
+        }
+        return askedNanos;
+    }
 
     private <T> T call(GroupLink.Method method, RaftRpcRequestProto route, MessageLite request, Parser<T> parser)
             throws IOException {

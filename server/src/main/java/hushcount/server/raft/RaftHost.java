@@ -25,10 +25,10 @@ public interface RaftHost extends AutoCloseable {
     void seed(long groupId, Path prepared) throws IOException;
 
     /**
-     * Notes that a group that will begin from a seed has not been opened anywhere yet. This node can then have forgotten no
-     * promise in it, so its first start needs no answers from the others, and a majority is enough to begin.
+     * Notes durably that this node has never taken part in a group, and so can have forgotten no promise in it. Its first start
+     * then needs no answers from the others, and a majority is enough to begin.
      */
-    void expectSeeded(long groupId);
+    void expectNew(long groupId) throws IOException;
 
     /** Stops the replica, if open, and deletes its files. The machine is not called after this returns. */
     void remove(long groupId) throws IOException;
@@ -43,10 +43,13 @@ public interface RaftHost extends AutoCloseable {
     void resign();
 
     /**
-     * The operator's word that these nodes are dead, and that no disk of the others is an old copy. Open groups that wait
+     * The operator's word that these nodes are dead, and that no disk of the others is an old image. Open groups that wait
      * for them go on if that loses nothing. It holds for a few seconds, so repeat it until they have leaders.
      */
     void goOnWithout(Set<String> dead);
+
+    /** The operator's word that this node's folder was moved: {@link Replica#adoptCopy} for each group, also those that it opens later. */
+    void adoptCopies();
 
     @Override
     void close();

@@ -35,6 +35,7 @@ public final class RatisHost implements RaftHost {
     private final Executor pool = Executors.newCachedThreadPool(Urgency.VERDICT.daemons("raft-pool"));
 
     private boolean closed;
+    private boolean adoptsCopies;
 
     public RatisHost(Path directory, Peers peers, FileCopier copier, PrometheusRegistry registry) throws IOException {
         this(
@@ -73,7 +74,10 @@ public final class RatisHost implements RaftHost {
             var snapshotter = new Snapshotter(files, tuning, snapshotTurn, metrics.snapshotsWritten());
             var gate = new Gate(Environment.SYSTEM, link.self(), tuning, files, link::standing);
             if (unborn.remove(groupId)) {
-                gate.awaitOnlySeed();
+                gate.beginWithoutPast(view);
+            }
+            if (adoptsCopies) {
+                gate.adoptCopy();
             }
             var parts = new ReplicaParts(link, files, gate, snapshotter, pool, restoreTurns);
             replica = new RatisReplica(parts, machine, view, copier, metrics);
@@ -91,8 +95,9 @@ public final class RatisHost implements RaftHost {
     }
 
     @Override
-    public synchronized void expectSeeded(long groupId) {
-        if (!replicas.containsKey(groupId)) {
+    public synchronized void expectNew(long groupId) throws IOException {
+        if (!replicas.containsKey(groupId) && !unborn.contains(groupId)) {
+            files(new GroupLink(peers, groupId, tuning)).markUnborn();
             unborn.add(groupId);
         }
     }
@@ -130,6 +135,12 @@ public final class RatisHost implements RaftHost {
     @Override
     public void goOnWithout(Set<String> dead) {
         replicas.values().forEach(replica -> pool.execute(() -> replica.goOnWithout(dead)));
+    }
+
+    @Override
+    public synchronized void adoptCopies() {
+        adoptsCopies = true;
+        replicas.values().forEach(Replica::adoptCopy);
     }
 
     @Override

@@ -112,7 +112,22 @@ final class RatisReplica implements Replica {
 
     @Override
     public CompletableFuture<Void> continueAlone() {
-        return supervisor.impose(List.of(parts.link().self()));
+        return supervisor.impose(List.of(parts.link().self()), true);
+    }
+
+    @Override
+    public void allowCopies() {
+        parts.gate().allowCopies();
+    }
+
+    @Override
+    public boolean restsOnCopies() {
+        return parts.gate().restsOnCopies();
+    }
+
+    @Override
+    public void adoptCopy() {
+        parts.gate().adoptCopy();
     }
 
     @Override
@@ -248,7 +263,7 @@ final class RatisReplica implements Replica {
 
         @Override
         public CompletableFuture<Void> impose(List<String> next) {
-            return supervisor.impose(next);
+            return supervisor.impose(next, false);
         }
 
         @Override

@@ -192,7 +192,7 @@ final class RatisRun implements MachineDriver.Run {
                 members(),
                 leader,
                 parts.gate().state(),
-                parts.files().isIntact(),
+                parts.files().markState(),
                 driver.appliedIndex(),
                 parts.files().snapshotLabel().position().getIndex());
     }

@@ -54,6 +54,18 @@ public interface Replica {
      */
     CompletableFuture<Void> continueAlone();
 
+    /**
+     * Lets this replica pass the restart gate on copied folders, which may be old, if all voters answer and too few have
+     * their originals. The owner must then see to it that nobody relies on the group's past.
+     */
+    void allowCopies();
+
+    /** Whether it has made use of {@link #allowCopies}, and so does not vouch for its files until {@link #adoptCopy}. */
+    boolean restsOnCopies();
+
+    /** From now on its files count as the original, if they are a copy. */
+    void adoptCopy();
+
     /** About how much a follower has taken from leaders and not yet applied. */
     long unappliedBytes();
 

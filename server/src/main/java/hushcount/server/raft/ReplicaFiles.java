@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * snapshot-N/        the state through entry N
  * UUID/current/      Ratis's log, term and vote
- * intact             the replica has caught up once, and has noticed no loss since
+ * intact-N           the replica has caught up once, has noticed no loss since, and has synced N entries
  * erasing            the snapshot may have passed an entry that asked for an erasure, which is not finished
  * seed/              a first state, not yet adopted
  * draft/, incoming/  a snapshot being written, or being copied
@@ -38,9 +38,9 @@ final class ReplicaFiles {
     private static final String SNAPSHOT = "snapshot-";
 
     private final Path directory;
+    private final IntactMark mark;
     private final LogFiles log;
     private volatile SnapshotLabel label = SnapshotLabel.NONE;
-    private volatile boolean intact;
     private volatile boolean snapshotChecked;
     private volatile boolean suspect;
     /** Found while the replica ran, and left for the next recovery. */
@@ -48,7 +48,8 @@ final class ReplicaFiles {
 
     ReplicaFiles(Path directory, RaftGroupId id) {
         this.directory = directory;
-        this.log = new LogFiles(directory.resolve(id.getUuid().toString()).resolve("current"));
+        this.mark = new IntactMark(directory);
+        this.log = new LogFiles(directory.resolve(id.getUuid().toString()).resolve("current"), mark);
     }
 
     /** The groups that have a replica's directory within this one. */
@@ -84,6 +85,18 @@ final class ReplicaFiles {
             return true;
         } catch (DamagedFileException e) {
             return false;
+        }
+    }
+
+    /** Reads the snapshot and the whole log, and changes nothing. */
+    boolean areSound() throws IOException {
+        return (snapshot().isEmpty() || snapshotIsSound()) && log.isSound();
+    }
+
+    /** Throws unless the last recovery found all that this replica has ever acknowledged. */
+    void requireIntact() throws IOException {
+        if (mark.state() != IntactMark.State.INTACT) {
+            throw new IOException("its files are damaged, so going on from them could lose acknowledged entries");
         }
     }
 
@@ -127,24 +140,27 @@ final class ReplicaFiles {
         return directory.resolve("incoming");
     }
 
-    boolean isIntact() {
-        return intact;
+    IntactMark.State markState() {
+        return mark.state();
     }
 
     /** Ratis would go on writing to a deleted segment. */
     void checkPresent() throws IOException {
-        if (intact && !Files.exists(intactMark())) {
+        if (mark.hasVanished()) {
             throw new IOException("its files were removed");
         }
     }
 
     void markIntact() throws IOException {
-        if (!intact) {
-            Files.write(intactMark(), new byte[0]);
-            Directories.sync(directory);
-            intact = true;
-        }
+        mark.set();
         Directories.deleteTree(damaged());
+    }
+
+    /** See {@link RaftHost#expectNew}. */
+    void markUnborn() throws IOException {
+        Directories.create(directory);
+        mark.load();
+        mark.set();
     }
 
     /** Must precede the snapshot, after which the entry that asked for the erasure is never applied again. */
@@ -166,7 +182,7 @@ final class ReplicaFiles {
 
     /** The mark goes first, so that what a power cut leaves does not vouch for anything. */
     void delete() throws IOException {
-        Directories.deleteTree(intactMark());
+        mark.clear();
         Directories.deleteTree(directory);
     }
 
@@ -183,7 +199,7 @@ final class ReplicaFiles {
     TermIndex recoverQuickly() throws IOException {
         boolean readsAll = suspect;
         Directories.create(directory);
-        intact = Files.exists(intactMark());
+        mark.load();
         Directories.deleteTree(draft());
         Directories.deleteTree(incoming());
         DamagedFileException damage = snapshotDamage;
@@ -241,8 +257,7 @@ final class ReplicaFiles {
     /** Takes a damaged file out of use, after recording that this replica no longer vouches for its past. */
     Path setAside(Path path, String why) throws IOException {
         LOGGER.error("Setting {} aside, to be replaced from the other copies: {}", path, why);
-        intact = false;
-        Directories.deleteTree(intactMark());
+        mark.clear();
         Path aside = Directories.create(damaged()).resolve(path.getFileName());
         Directories.deleteTree(aside);
         Directories.move(path, aside);
@@ -281,10 +296,6 @@ final class ReplicaFiles {
         // Padded, so that names sort as indexes do.
         return directory.resolve(
                 SNAPSHOT + String.format(Locale.ROOT, "%019d", at.position().getIndex()));
-    }
-
-    private Path intactMark() {
-        return directory.resolve("intact");
     }
 
     private Path erasingMark() {

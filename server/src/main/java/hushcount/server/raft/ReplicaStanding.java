@@ -13,7 +13,6 @@ import org.apache.ratis.server.protocol.TermIndex;
  * What a replica tells another about itself.
  *
  * @param last the last entry of its log or snapshot, or {@link #NOTHING}
- * @param intact it has caught up once, and has noticed no loss since; an old copy of such a disk says the same
  * @param appliedIndex -1 while it only stores
  */
 record ReplicaStanding(
@@ -22,7 +21,7 @@ record ReplicaStanding(
         Membership members,
         boolean leader,
         Gate.State gate,
-        boolean intact,
+        IntactMark.State mark,
         long appliedIndex,
         long snapshotIndex) {
     static final TermIndex NOTHING = TermIndex.valueOf(0, -1);
@@ -30,6 +29,22 @@ record ReplicaStanding(
     /** The one whose log is furthest on. */
     static ReplicaStanding newest(Collection<ReplicaStanding> standings) {
         return Collections.max(standings, Comparator.comparing(ReplicaStanding::last));
+    }
+
+    /** It has caught up once, and has noticed no loss since. An old image of its whole disk says the same. */
+    boolean intact() {
+        return mark == IntactMark.State.INTACT;
+    }
+
+    boolean isCopy() {
+        return mark == IntactMark.State.COPY;
+    }
+
+    ReplicaStanding trustingCopy() {
+        return isCopy()
+                ? new ReplicaStanding(
+                        term, last, members, leader, gate, IntactMark.State.INTACT, appliedIndex, snapshotIndex)
+                : this;
     }
 
     byte[] encode() {
@@ -40,7 +55,7 @@ record ReplicaStanding(
         }
         return out.writeBoolean(leader)
                 .writeByte(gate.code)
-                .writeBoolean(intact)
+                .writeString(mark.name())
                 .writeSignedVarint(appliedIndex)
                 .writeSignedVarint(snapshotIndex)
                 .toByteArray();
@@ -54,7 +69,7 @@ record ReplicaStanding(
                 new Membership(readIds(in), readIds(in)),
                 in.readBoolean(),
                 Gate.State.of(in.readByte()),
-                in.readBoolean(),
+                IntactMark.State.valueOf(in.readString()),
                 in.readSignedVarint(),
                 in.readSignedVarint());
     }

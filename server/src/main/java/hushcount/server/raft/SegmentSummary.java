@@ -1,5 +1,7 @@
 package hushcount.server.raft;
 
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.DiskReads;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.Crc;
@@ -51,8 +53,8 @@ record SegmentSummary(long term, List<Integer> lengths) {
     static Optional<SegmentSummary> of(LogSegment segment) throws IOException {
         byte[] bytes;
         try {
-            bytes = Files.readAllBytes(segment.summaryFile());
-        } catch (NoSuchFileException e) {
+            bytes = DiskReads.attempt(segment.summaryFile(), () -> Files.readAllBytes(segment.summaryFile()));
+        } catch (NoSuchFileException | DamagedFileException e) {
             return Optional.empty();
         }
         int end = bytes.length - Integer.BYTES;
@@ -79,6 +81,8 @@ record SegmentSummary(long term, List<Integer> lengths) {
             return segment.readRecord(channel, end - lengths.getLast(), lengths.getLast(), segment.last())
                     .filter(entry -> entry.getTerm() == term)
                     .isPresent();
+        } catch (DamagedFileException e) {
+            return false;
         }
     }
 }

@@ -121,6 +121,16 @@ final class Snapshotter {
         }
     }
 
+    /** Waits for the node's turn, and writes a snapshot whether one is due or not. */
+    void writeNow(RatisRun run) throws IOException, InterruptedException {
+        nodeTurn.acquire();
+        try {
+            write(run.driver());
+        } finally {
+            nodeTurn.release();
+        }
+    }
+
     /** For a run that does not decide: shortens its log with another replica's snapshot of entries that it has passed. */
     void adopt(Path copied, RatisRun run) throws IOException {
         files.adopt(copied);

@@ -14,6 +14,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +27,7 @@ final class Supervisor {
     private static final Logger LOGGER = LoggerFactory.getLogger(Supervisor.class);
     private static final long SEED_POLL_MILLIS = 10;
 
-    private record Imposition(List<String> voters, CompletableFuture<Void> done) {}
+    private record Imposition(List<String> voters, boolean mayLose, CompletableFuture<Void> done) {}
 
     private final ReplicaParts parts;
     private final ReplicaFiles files;
@@ -75,9 +76,13 @@ final class Supervisor {
         return view;
     }
 
-    /** The operator's override: goes on from this replica's log, with these voters. */
-    CompletableFuture<Void> impose(List<String> voters) {
-        var order = new Imposition(voters, new CompletableFuture<>());
+    /**
+     * The operator's override: goes on from this replica's log, with these voters.
+     *
+     * @param mayLose whether it does so even if the files turn out to be damaged
+     */
+    CompletableFuture<Void> impose(List<String> voters, boolean mayLose) {
+        var order = new Imposition(voters, mayLose, new CompletableFuture<>());
         var earlier = override.compareAndExchange(null, order);
         if (earlier == null) {
             return order.done();
@@ -237,15 +242,36 @@ final class Supervisor {
     }
 
     private void obey(Imposition order) throws IOException, InterruptedException {
+        stopAndSaveFromMemory();
+        TermIndex last = files.recover();
+        if (!order.mayLose()) {
+            files.requireIntact();
+        }
         LOGGER.warn(
                 "Group {} goes on from this copy with the voters {}, at the operator's word",
                 parts.link().groupId(),
                 order.voters());
-        stopRun();
-        files.log().appendMembers(files.recover(), order.voters());
+        files.log().appendMembers(last, order.voters());
         files.markIntact();
         parts.gate().waive();
         finishOverride(done -> done.complete(null));
+    }
+
+    /** If the files have rotted under a deciding replica, its memory may hold the group's last copy. */
+    private void stopAndSaveFromMemory() throws IOException, InterruptedException {
+        RatisRun deciding = run().filter(current -> current.driver().decides()).orElse(null);
+        if (deciding != null) {
+            deciding.log().closeSegment();
+            if (!files.areSound()) {
+                LOGGER.warn(
+                        "Group {} has damaged files here, and replaces them from memory",
+                        parts.link().groupId());
+                parts.snapshotter().writeNow(deciding);
+                stopRun();
+                files.log().trimThrough(files.snapshotLabel().index(), deciding.log()::entriesAfter);
+            }
+        }
+        stopRun();
     }
 
     private void failed(Throwable cause) throws InterruptedException {

@@ -6,7 +6,6 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -33,7 +32,7 @@ public final class ChecksummedInput extends InputStream {
 
     private ChecksummedInput(Path file) throws IOException {
         this.file = file;
-        this.source = Files.newInputStream(file);
+        this.source = DiskReads.open(file);
     }
 
     /** The format's tag with the version that the file has, for a reader that knows several. */

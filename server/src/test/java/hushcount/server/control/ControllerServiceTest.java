@@ -87,7 +87,7 @@ class ControllerServiceTest {
         public void seed(long groupId, Path prepared) {}
 
         @Override
-        public void expectSeeded(long groupId) {}
+        public void expectNew(long groupId) {}
 
         @Override
         public void remove(long groupId) {}
@@ -102,6 +102,9 @@ class ControllerServiceTest {
 
         @Override
         public void goOnWithout(Set<String> dead) {}
+
+        @Override
+        public void adoptCopies() {}
 
         @Override
         public void close() {}

@@ -64,6 +64,17 @@ final class StagedReplica implements Replica {
     }
 
     @Override
+    public void allowCopies() {}
+
+    @Override
+    public boolean restsOnCopies() {
+        return false;
+    }
+
+    @Override
+    public void adoptCopy() {}
+
+    @Override
     public long unappliedBytes() {
         return 0;
     }

@@ -1,6 +1,7 @@
 package hushcount.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.formats.Json;
@@ -64,6 +65,14 @@ class DataFolderTest {
         Path log = writeLog("current", new byte[] {'H', 'C', 'R', 'L', 0, 0, 0, 3, 42});
 
         assertStartIsRefused(log, log + " is a log of a newer format");
+    }
+
+    @Test
+    void aLogOfThisReleaseWhoseVersionHasRottedIsLeftToRaftToReplace() throws IOException {
+        DataFolder.claim(data(), "c", "n1");
+        writeLog("current", new byte[] {'H', 'C', 'R', 'L', 0, 0, 0, 3, 42});
+
+        assertThatCode(() -> DataFolder.requireReadable(data())).doesNotThrowAnyException();
     }
 
     @Test

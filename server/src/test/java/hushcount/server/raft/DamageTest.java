@@ -38,6 +38,20 @@ class DamageTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"\\.label", "log_inprogress_.*"})
+    void anUnreadableFileIsReplacedFromTheOthers(String name) throws IOException {
+        try (var group = withSnapshots("a", "b", "c")) {
+            group.stop("a");
+            // A directory opens as a file does, and then fails every read as a bad sector does.
+            Path file = group.files("a", name).getLast();
+            Files.delete(file);
+            Files.createDirectories(file.resolve("inner"));
+            group.start("a");
+            group.assertNothingLost();
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void damageThatTheStartDidNotReadIsFoundWhileTheReplicaRuns(boolean storesOnly) throws IOException {
         try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
@@ -75,6 +89,62 @@ class DamageTest {
             assertThat(Directories.list(group.disk("a").resolve(group.id + "/damaged")))
                     .hasSize(1);
         }
+    }
+
+    @Test
+    void theOnlyCopyStopsAtDamageToItsLastEntry() throws Exception {
+        try (var group = new TestGroup(Rig.ratis(root), "a").startAll()) {
+            group.write(1, 10 << 10);
+            group.stopAll();
+            flipAByte(group.files("a", "log_.*").getLast());
+            group.startAll().awaitProblem("a", "too few copies are intact");
+            group.assertNoLeader();
+        }
+    }
+
+    @Test
+    void aSurvivorWhoseLogHasRottedGoesOnFromItsMemory() throws Exception {
+        try (var group = withLastCopyOnB(false)) {
+            group.declareDead("a");
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void aSurvivorThatOnlyStoresARottenLogDoesNotGoOn() throws Exception {
+        try (var group = withLastCopyOnB(true)) {
+            group.await("the damage to be found", () -> {
+                group.tellOfDeaths("a");
+                return Files.exists(group.disk("b").resolve(group.id + "/damaged"));
+            });
+            group.awaitProblem("b", "waiting to hear from a");
+            group.assertNoLeader();
+
+            group.setStoresOnly("b", false);
+            group.start("a");
+            group.awaitVoters(group.members());
+            group.assertNothingLost();
+        }
+    }
+
+    /** c was left out, and is back. a has died, and b's log is damaged under the running replica. */
+    private TestGroup withLastCopyOnB(boolean storesOnly) throws IOException {
+        var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll();
+        group.assertNothingLost();
+        group.stop("c");
+        group.awaitVoters(List.of("a", "b"));
+        if (storesOnly) {
+            group.unload("b");
+        }
+        group.write(10, 2 << 10);
+        if (!storesOnly) {
+            group.assertNothingLost();
+        }
+        group.stop("a");
+        group.await("b to give up leading", () -> group.currentLeader().isEmpty());
+        flipAByte(group.files("b", "log_.*").getLast());
+        group.start("c");
+        return group;
     }
 
     @Test
@@ -200,7 +270,10 @@ class DamageTest {
         try (var group = withSnapshots("a", "b", "c")) {
             String leader = group.leader();
             Files.move(group.disk(leader), root.resolve("gone"));
-            group.await("a new copy", () -> Files.exists(group.disk(leader).resolve(group.id + "/intact")));
+            group.await(
+                    "a new copy",
+                    () -> Files.exists(group.disk(leader))
+                            && !group.files(leader, "intact-\\d+").isEmpty());
             group.assertNothingLost();
         }
     }

@@ -14,8 +14,8 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class FloorRuleTest {
-    private static final ReplicaStanding BLANK =
-            new ReplicaStanding(0, ReplicaStanding.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, false, -1, -1);
+    private static final ReplicaStanding BLANK = new ReplicaStanding(
+            0, ReplicaStanding.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, IntactMark.State.ABSENT, -1, -1);
 
     @Test
     void aNewcomerNeedsTwoOfThreeAndTheLeader() {
@@ -43,7 +43,7 @@ class FloorRuleTest {
                 new Membership(ids("abd"), ids("abc")),
                 true,
                 Gate.State.OPEN,
-                true,
+                IntactMark.State.INTACT,
                 -1,
                 -1);
         var answers = new HashMap<>(Map.of("a", BLANK, "b", changing, "c", follower(8, "abc")));
@@ -67,7 +67,14 @@ class FloorRuleTest {
         answers.put(
                 "e",
                 new ReplicaStanding(
-                        2, ReplicaStanding.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, false, -1, -1));
+                        2,
+                        ReplicaStanding.NOTHING,
+                        Membership.NONE,
+                        false,
+                        Gate.State.NO_FLOOR,
+                        IntactMark.State.ABSENT,
+                        -1,
+                        -1));
         assertThat(assess("a", answers, "abcde")).isEqualTo(new Waiting("no member holds the group's state"));
     }
 
@@ -81,12 +88,26 @@ class FloorRuleTest {
 
     private static ReplicaStanding leader(long index, String members) {
         return new ReplicaStanding(
-                3, TermIndex.valueOf(3, index), Membership.of(ids(members)), true, Gate.State.OPEN, true, -1, -1);
+                3,
+                TermIndex.valueOf(3, index),
+                Membership.of(ids(members)),
+                true,
+                Gate.State.OPEN,
+                IntactMark.State.INTACT,
+                -1,
+                -1);
     }
 
     private static ReplicaStanding follower(long index, String members) {
         return new ReplicaStanding(
-                3, TermIndex.valueOf(3, index), Membership.of(ids(members)), false, Gate.State.OPEN, true, -1, -1);
+                3,
+                TermIndex.valueOf(3, index),
+                Membership.of(ids(members)),
+                false,
+                Gate.State.OPEN,
+                IntactMark.State.INTACT,
+                -1,
+                -1);
     }
 
     private static List<String> ids(String letters) {

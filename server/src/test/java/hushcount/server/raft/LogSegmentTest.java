@@ -28,7 +28,7 @@ class LogSegmentTest {
 
     @BeforeEach
     void write() throws IOException {
-        LogWriter writer = new LogWriter(directory, 1 << 20);
+        LogWriter writer = new LogWriter(directory, 1 << 20, new IntactMark(directory));
         for (int index = 0; index < 9; index++) {
             var data = StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFromUtf8("x".repeat(400)));
             var entry = LogEntryProto.newBuilder().setTerm(1).setIndex(index).setStateMachineLogEntry(data);

@@ -177,6 +177,48 @@ class ReplicationTest extends RaftContract {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChildThatAPowerCutCaughtUnbornStartsWithoutADeadMemberUnlessADiskWasEmptied(boolean emptied)
+            throws Exception {
+        try (var group = new TestGroup(rig, "a", "b", "c")) {
+            group.mayStartEmpty = false;
+            group.neverTookPart.addAll(List.of("a", "b"));
+            group.start("a");
+            group.stop("a");
+            group.start("b");
+            seed(group, "b", List.of(-1L, -2L));
+            group.stop("b");
+            if (emptied) {
+                group.wipe("a");
+            }
+            group.start("a");
+            group.start("b");
+            group.awaitProblem("b", "waiting to hear from c");
+
+            if (emptied) {
+                group.tellOfDeaths("c");
+                group.assertNoLeader();
+            } else {
+                group.declareDead("c");
+                group.assertNothingLost();
+                assertThat(group.node("a").machine().numbers()).startsWith(-1L, -2L);
+            }
+        }
+    }
+
+    @Test
+    void aMajorityThatKnowsAnEmptyGroupToBeNewStartsIt() {
+        try (var group = new TestGroup(rig, "a", "b", "c")) {
+            group.neverTookPart.addAll(List.of("a", "b"));
+            group.start("a");
+            group.start("b");
+            group.assertNothingLost();
+            group.start("c");
+            group.assertNothingLost();
+        }
+    }
+
     private void seed(TestGroup group, String node, List<Long> numbers) throws IOException {
         Path prepared = Files.createDirectory(rig.root().resolve("prepared"));
         NumberList.write(prepared, numbers);

@@ -21,8 +21,11 @@ class ShrinkTest extends RaftContract {
             group.awaitVoters(List.of("a", "b"));
             group.write(30, LARGE);
             group.stopAll();
-            group.wipe("b");
             group.start("a");
+            group.start("b");
+            group.assertNothingLost();
+            group.stop("b");
+            group.wipe("b");
             group.start("b");
             group.assertNothingLost();
 
@@ -173,6 +176,38 @@ class ShrinkTest extends RaftContract {
             group.assertNothingLost();
             group.start("a");
             group.awaitVoters(group.members());
+            group.assertNothingLost();
+        }
+    }
+
+    /** The two histories leave a and b with the same disks, so only c or the operator can tell them apart. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestartedVoterBesideAnEmptiedOneWaitsForTheLeftOutMember(boolean wasDeclaredDead) throws Exception {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            group.stop("c");
+            group.awaitVoters(List.of("a", "b"));
+            group.write(3, SMALL);
+            group.stop("a");
+            if (wasDeclaredDead) {
+                group.start("c");
+                group.declareDead("a");
+                group.assertNothingLost();
+            }
+            group.stopAll();
+            group.wipe("b");
+            group.start("a");
+            group.start("b");
+            group.awaitProblem("a", "waiting to hear from c");
+            group.assertNoLeader();
+
+            if (wasDeclaredDead) {
+                group.start("c");
+                group.awaitVoters(group.members());
+            } else {
+                group.declareDead("c");
+            }
             group.assertNothingLost();
         }
     }

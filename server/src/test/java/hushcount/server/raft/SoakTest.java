@@ -111,7 +111,7 @@ class SoakTest {
         group.members().forEach(group::awaitOpen);
     }
 
-    /** The group must work throughout the absence, and the faults go on while the member is taken back. */
+    /** The group must work throughout the absence, with the operator's word only if it has no voter left that both remembers and kept running. The faults go on while the member is taken back. */
     private void roundWithADeadMember(TestGroup group, Random random) throws Exception {
         String away = pick(group.members(), random);
         List<String> present = group.others(away);
@@ -134,8 +134,13 @@ class SoakTest {
         }
         group.awaitVoters(present);
         strikeTwice(group, present, forgetful, random);
-        group.write(1, TestGroup.SMALL);
-        present.forEach(group::awaitOpen);
+        group.await("all to pass the gate", () -> {
+            List<ReplicaStatus> statuses = present.stream().map(group::status).toList();
+            if (statuses.stream().anyMatch(status -> status.problem().endsWith("the rest have restarted"))) {
+                group.tellOfDeaths(away);
+            }
+            return group.tryWrite(TestGroup.SMALL) && present.stream().allMatch(group::isOpen);
+        });
 
         if (random.nextInt(4) == 0) {
             // As many of the voters die as the left-out member can make up for.

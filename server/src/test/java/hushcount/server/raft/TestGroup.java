@@ -1,6 +1,7 @@
 package hushcount.server.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.fail;
 
 import hushcount.env.Environment;
@@ -61,6 +62,8 @@ final class TestGroup implements AutoCloseable {
     private volatile List<String> members;
     volatile boolean mayStartEmpty = true;
     Tuning tuning = TUNING;
+    /** These know so at their next start. */
+    final Set<String> neverTookPart = ConcurrentHashMap.newKeySet();
 
     TestGroup(Rig rig, String... members) {
         this.rig = rig;
@@ -82,6 +85,9 @@ final class TestGroup implements AutoCloseable {
         Peers peers = network.join(name);
         var copier = new FileCopier(env, peers);
         var host = rig.hosts().start(disk(name), peers, copier, tuning);
+        if (neverTookPart.remove(name)) {
+            assertThatCode(() -> host.expectNew(id)).doesNotThrowAnyException();
+        }
         var node = new Node(host, copier, host.open(id, members, mayStartEmpty, machine), machine);
         nodes.put(name, node);
         return node;
@@ -174,8 +180,22 @@ final class TestGroup implements AutoCloseable {
         copy(disk(name), disk(name + "-old"));
     }
 
+    /** As from an image of the whole disk, which no file can show. */
     void rollBack(String name) throws IOException {
+        putCopyBack(name);
+        var mark = new IntactMark(disk(name).resolve(Long.toString(id)));
+        mark.load();
+        if (mark.state() == IntactMark.State.COPY) {
+            mark.set();
+        }
+    }
+
+    void putCopyBack(String name) throws IOException {
         copy(disk(name + "-old"), disk(name));
+    }
+
+    void awaitProblem(String name, String part) {
+        await(name + " to say " + part, () -> status(name).problem().contains(part));
     }
 
     Optional<String> currentLeader() {
@@ -269,10 +289,12 @@ final class TestGroup implements AutoCloseable {
     }
 
     void awaitOpen(String name) {
-        await(
-                name + " to pass the gate",
-                () -> Set.of(ReplicaStatus.Role.STORING, ReplicaStatus.Role.FOLLOWER, ReplicaStatus.Role.LEADER)
-                        .contains(status(name).role()));
+        await(name + " to pass the gate", () -> isOpen(name));
+    }
+
+    boolean isOpen(String name) {
+        return Set.of(ReplicaStatus.Role.STORING, ReplicaStatus.Role.FOLLOWER, ReplicaStatus.Role.LEADER)
+                .contains(status(name).role());
     }
 
     void setStoresOnly(String name, boolean storesOnly) {

@@ -52,7 +52,14 @@ class VoterRuleTest {
     @Test
     void nothingIsImposedWhereACommitMayHaveMissedTheLiving() {
         var emptied = new ReplicaStanding(
-                0, ReplicaStanding.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, false, -1, -1);
+                0,
+                ReplicaStanding.NOTHING,
+                Membership.NONE,
+                false,
+                Gate.State.NO_FLOOR,
+                IntactMark.State.ABSENT,
+                -1,
+                -1);
         assertThat(afterDeaths("c", Map.of("b", emptied, "c", log(3, "ab")), "abc", "a"))
                 .isEmpty();
         assertThat(afterDeaths("c", Map.of("c", log(3, "abc")), "abc", "ab")).isEmpty();
@@ -65,7 +72,14 @@ class VoterRuleTest {
 
     private static ReplicaStanding log(long index, String voters) {
         return new ReplicaStanding(
-                3, TermIndex.valueOf(3, index), Membership.of(ids(voters)), false, Gate.State.OPEN, true, -1, -1);
+                3,
+                TermIndex.valueOf(3, index),
+                Membership.of(ids(voters)),
+                false,
+                Gate.State.OPEN,
+                IntactMark.State.INTACT,
+                -1,
+                -1);
     }
 
     private static Set<String> set(String letters) {

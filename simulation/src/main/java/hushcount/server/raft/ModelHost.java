@@ -28,6 +28,7 @@ public final class ModelHost implements RaftHost {
     private final Set<Long> unborn = new HashSet<>();
     private final Semaphore snapshotTurn = new Semaphore(1);
     private boolean closed;
+    private boolean adoptsCopies;
 
     /** @param logBytes how much a replica applies between two snapshots */
     public ModelHost(SimulatedProcess process, Path directory, Peers peers, FileCopier copier, long logBytes) {
@@ -67,6 +68,9 @@ public final class ModelHost implements RaftHost {
             ModelLink link = new ModelLink(process, peers, groupId, tuning);
             replica = new ModelReplica(process, link, files(groupId), machine, view, copier, snapshotTurn);
             replicas.put(groupId, replica);
+            if (adoptsCopies) {
+                replica.adoptCopy();
+            }
             replica.start(unborn.remove(groupId));
         }
         replica.setView(view);
@@ -81,8 +85,9 @@ public final class ModelHost implements RaftHost {
     }
 
     @Override
-    public void expectSeeded(long groupId) {
-        if (!replicas.containsKey(groupId)) {
+    public void expectNew(long groupId) throws IOException {
+        if (!replicas.containsKey(groupId) && !unborn.contains(groupId)) {
+            files(groupId).markUnborn();
             unborn.add(groupId);
         }
     }
@@ -106,6 +111,12 @@ public final class ModelHost implements RaftHost {
     @Override
     public void goOnWithout(Set<String> dead) {
         replicas.values().forEach(replica -> replica.goOnWithout(dead));
+    }
+
+    @Override
+    public void adoptCopies() {
+        adoptsCopies = true;
+        replicas.values().forEach(Replica::adoptCopy);
     }
 
     @Override

@@ -43,6 +43,7 @@ final class ModelReplica implements Replica {
     private @Nullable ModelLoader loader;
     private @Nullable CompletableFuture<Void> override;
     private List<String> imposed = List.of();
+    private boolean overrideMayLose;
     private String problem = "starting";
     private boolean closing;
     private long nextQuestionNanos;
@@ -69,7 +70,7 @@ final class ModelReplica implements Replica {
 
     void start(boolean unborn) {
         if (unborn) {
-            gate.awaitOnlySeed();
+            gate.beginWithoutPast(view);
         }
         process.threads("raft-" + link.groupId(), Urgency.VERDICT)
                 .newThread(this::supervise)
@@ -183,7 +184,23 @@ final class ModelReplica implements Replica {
 
     @Override
     public CompletableFuture<Void> continueAlone() {
-        return new Voter().impose(List.of(link.self()));
+        return impose(List.of(link.self()), true);
+    }
+
+    @Override
+    public void allowCopies() {
+        gate.allowCopies();
+    }
+
+    @Override
+    public boolean restsOnCopies() {
+        return gate.restsOnCopies();
+    }
+
+    @Override
+    public void adoptCopy() {
+        gate.adoptCopy();
+        wake();
     }
 
     @Override
@@ -231,7 +248,7 @@ final class ModelReplica implements Replica {
                 voter.log.members(),
                 voter.asLeader().isPresent(),
                 gate.state(),
-                files.isIntact(),
+                files.markState(),
                 voter.reportedIndex(),
                 files.snapshotLabel().position().getIndex());
     }
@@ -396,9 +413,20 @@ final class ModelReplica implements Replica {
         wake();
     }
 
+    private CompletableFuture<Void> impose(List<String> next, boolean mayLose) {
+        override = override == null ? new CompletableFuture<>() : override;
+        imposed = next;
+        overrideMayLose = mayLose;
+        wake();
+        return override;
+    }
+
     private void obeyOverride() throws IOException {
         stopRun();
         ModelLog log = recover();
+        if (!overrideMayLose) {
+            files.requireIntact();
+        }
         log.vote(log.term() + 1, "");
         log.put(log.lastIndex() + 1, ModelEntry.of(log.term(), Membership.of(imposed)));
         log.sync().join();
@@ -441,10 +469,7 @@ final class ModelReplica implements Replica {
 
         @Override
         public CompletableFuture<Void> impose(List<String> next) {
-            override = override == null ? new CompletableFuture<>() : override;
-            imposed = next;
-            wake();
-            return override;
+            return ModelReplica.this.impose(next, false);
         }
 
         @Override

@@ -29,6 +29,9 @@ class ModelContractTest {
     class Shrink extends ShrinkTest {}
 
     @Nested
+    class CopiedFolder extends CopiedFolderTest {}
+
+    @Nested
     class Storing extends StoringTest {}
 
     @Nested

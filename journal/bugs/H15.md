@@ -1,0 +1,14 @@
+# H15: a member that died before a group's first start blocked it
+
+Found by two models that tested replication and the runbook, and had written neither.
+
+**How it showed.** After a power cut in mid-split, `declare-dead` could not start the children, although two sound copies of each ran. The ledgers that `abandon-day` placed on a node that had just died never started, which cost the next day too.
+
+**Cause.** A group without a log needed every member, since an empty replica may be new or emptied. A node knew better only for a split's child, and only until it restarted.
+
+**Fix.** A node that sees a shard appear while it runs has never taken part in it. That now also holds for ledgers that begin from nothing, so a majority starts them. It writes the group's `intact` mark at once, so the knowledge outlasts a
+power cut, and `declare-dead` starts a group in which a majority has the mark. A member that was emptied, or was down when the shard appeared, still does not count.
+
+**The script.** The one for the split took a child's directory as the sign that it was seeded. That directory now appears when the split is ordered, so the script has to look for a seed or a snapshot in it.
+
+**Tests.** `ReplicationTest.aChildThatAPowerCutCaughtUnbornStartsWithoutADeadMemberUnlessADiskWasEmptied` and `aMajorityThatKnowsAnEmptyGroupToBeNewStartsIt`.

@@ -1,0 +1,21 @@
+# L16: two old copies of folders passed the gate together
+
+A known limit. A model that tested replication, and had not written it, showed it with real nodes.
+
+**How it showed.** While n3 was down, n1 and n2 acknowledged events, and both got their `data` back from just before. 300 of 600 were published, and `status` was clean.
+
+**Cause.** The `intact` mark was an empty file, which a copy has too.
+
+**Fix.** The mark records its own inode and birth time, as the witness does, and a copy does not count as intact. Two other ways of copying keep the inode. Writing old files over the present ones
+leaves the present mark, whose name shows that entries are missing ([L17](L17.md)). A hard link is spoiled at the original's next sync.
+
+If a copy simply counted as emptied, a cluster whose folders were all moved would have no controller to take `declare-moved`. So the controller passes on copies once every voter has answered, and its
+replicas stay unmarked until its log holds the halt. A halted cluster's ledgers go on from copies too, since counters may need their rows for minutes that are published, and they take no events.
+A ledger on copies in a cluster that is not halted waits for `declare-moved` or `declare-lost`.
+
+**Images of whole disks.** Let S be everything that the nodes which answer can read: blocks, inodes, birth times. An image gives back exactly the S of an earlier moment. A power cut at that moment gives the same S, and then the group must
+go on. Clocks do not help, since an outage may be of any length. So no rule on those nodes can stop in one case and go on in the other. It takes a spared node that saw the later entries, which the gate already asks, or a counter outside the disks.
+
+**Cost.** Copying `data/` to another disk on most nodes at once, or on a cluster's only node, now needs `declare-moved`. So does a damaged mark on a lone node. The marks of formats 1 and 2 have no identity, and are believed once.
+
+**Tests.** `CopiedFolderTest`, `IntactMarkTest`, and `WithholdingIT.oldCopiesOfMostDataFoldersHaltTheCluster`. The other tests' old disks now imitate images, so that they still test the gate's own rule.

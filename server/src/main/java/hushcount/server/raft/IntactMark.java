@@ -1,0 +1,153 @@
+package hushcount.server.raft;
+
+import hushcount.formats.Json;
+import hushcount.server.store.AtomicFile;
+import hushcount.server.store.DamagedFileException;
+import hushcount.server.store.Directories;
+import hushcount.server.store.FileFormat;
+import hushcount.server.store.FileIdentity;
+import hushcount.server.store.IdentifiedFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.util.function.CheckedRunnable;
+
+/**
+ * The file by which a replica vouches for its past. It holds its own identity, which tells a copied folder. Its name says
+ * how many entries were reported as synced, which tells a damaged end of the log from a torn write. That is a name and
+ * not content, so that copying old files over the present ones cannot take it back.
+ */
+final class IntactMark {
+    enum State {
+        /** The replica has never caught up, or has noticed a loss since. */
+        ABSENT,
+        /** It has noticed no loss, but these files may be an old copy. */
+        COPY,
+        INTACT
+    }
+
+    private static final FileFormat FORMAT = new FileFormat("HCIM", 1);
+    /** Stored formats 1 and 2 have an empty file of just this name. */
+    private static final String NAME = "intact";
+
+    private final Path directory;
+    private final Lock lock = new ReentrantLock();
+    private volatile State state = State.ABSENT;
+    private volatile long syncedEntries;
+
+    IntactMark(Path directory) {
+        this.directory = directory;
+    }
+
+    State state() {
+        return state;
+    }
+
+    /** The last entry that was reported as synced, or -1. */
+    long syncedIndex() {
+        return syncedEntries - 1;
+    }
+
+    void load() throws IOException {
+        locked(() -> {
+            long entries = relatedFiles().stream()
+                    .map(file -> file.getFileName().toString())
+                    .filter(name -> name.matches(NAME + "-\\d{1,18}"))
+                    .mapToLong(name -> Long.parseLong(name.substring(NAME.length() + 1)))
+                    .max()
+                    .orElse(-1);
+            state = State.ABSENT;
+            syncedEntries = Math.max(0, entries);
+            if (entries >= 0) {
+                state = isOriginal() ? State.INTACT : State.COPY;
+            } else if (Files.exists(directory.resolve(NAME))) {
+                write();
+            }
+            for (Path other : relatedFiles()) {
+                if (!other.equals(file())) {
+                    Directories.deleteTree(other);
+                }
+            }
+        });
+    }
+
+    void set() throws IOException {
+        if (state != State.INTACT) {
+            locked(this::write);
+        }
+    }
+
+    void clear() throws IOException {
+        locked(() -> {
+            state = State.ABSENT;
+            for (Path file : relatedFiles()) {
+                Directories.deleteTree(file);
+            }
+        });
+    }
+
+    /** Must follow a sync and precede its acknowledgement, and precede the removal of synced entries. */
+    void noteSynced(long index) throws IOException {
+        locked(() -> {
+            if (state != State.ABSENT && index != syncedIndex()) {
+                if (state == State.INTACT && FileIdentity.isShared(file())) {
+                    write();
+                }
+                Directories.move(file(), fileFor(index + 1));
+            }
+            syncedEntries = index + 1;
+        });
+    }
+
+    /** Whether someone has removed it. Does not wait for a write. */
+    boolean hasVanished() {
+        if (!lock.tryLock()) {
+            return false;
+        }
+        try {
+            return state != State.ABSENT && !Files.exists(file());
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private boolean isOriginal() throws IOException {
+        try {
+            return Json.read(AtomicFile.read(file(), FORMAT), FileIdentity.class)
+                    .equals(FileIdentity.of(file()));
+        } catch (DamagedFileException e) {
+            return false;
+        }
+    }
+
+    private void write() throws IOException {
+        IdentifiedFile.write(file(), FORMAT, Json::write);
+        state = State.INTACT;
+    }
+
+    private List<Path> relatedFiles() throws IOException {
+        return Directories.list(directory).stream()
+                .filter(file -> file.getFileName().toString().startsWith(NAME))
+                .toList();
+    }
+
+    private Path file() {
+        return fileFor(syncedEntries);
+    }
+
+    private Path fileFor(long entries) {
+        return directory.resolve(NAME + "-" + entries);
+    }
+
+    private void locked(CheckedRunnable<IOException> work) throws IOException {
+        lock.lock();
+        try {
+            work.run();
+        } finally {
+            lock.unlock();
+        }
+    }
+}

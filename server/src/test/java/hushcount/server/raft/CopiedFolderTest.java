@@ -1,0 +1,131 @@
+package hushcount.server.raft;
+
+import static hushcount.server.raft.TestGroup.SMALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CopiedFolderTest extends RaftContract {
+    private static final String COPIES = "in copied folders";
+
+    @Test
+    void twoOldCopiesOfThreeStopTheGroup() throws Exception {
+        try (var group = withEntriesThatTheCopiesAndCLack()) {
+            group.putCopyBack("a");
+            group.putCopyBack("b");
+            group.startAll();
+            group.members().forEach(node -> group.awaitProblem(node, COPIES));
+            group.assertNoLeader();
+        }
+    }
+
+    @Test
+    void twoOldCopiesOfFiveWaitForASilentMember() throws Exception {
+        try (var group = new TestGroup(rig, "a", "b", "c", "d", "e").startAll()) {
+            backUpAll(group);
+            group.stop("d", "e");
+            group.write(3, SMALL);
+            group.stopAll();
+            group.putCopyBack("a");
+            group.putCopyBack("b");
+            List.of("a", "b", "d", "e").forEach(group::start);
+            group.running().forEach(node -> group.node(node).replica().allowCopies());
+            group.running().forEach(node -> group.awaitProblem(node, COPIES));
+            group.assertNoLeader();
+
+            group.start("c");
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void declaringADeathDoesNotCoverAnOldCopy() throws Exception {
+        try (var group = withEntriesThatTheCopiesAndCLack()) {
+            group.putCopyBack("a");
+            group.start("a");
+            group.start("c");
+            group.await("the refusal", () -> {
+                group.tellOfDeaths("b");
+                return group.running().stream()
+                        .allMatch(node -> group.status(node).problem().contains(COPIES));
+            });
+            group.assertNoLeader();
+
+            group.start("b");
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void foldersThatMoveOneAtATimeNeedNoOrder() throws IOException {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            for (String node : group.members()) {
+                group.assertNothingLost();
+                group.stop(node);
+                move(group, node);
+                group.start(node);
+            }
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void foldersThatMoveAtOnceGoOnAtTheOperatorsWord() throws IOException {
+        try (var group = withAllMoved()) {
+            group.members().forEach(node -> group.node(node).host().adoptCopies());
+            group.assertNothingLost();
+            group.stopAll();
+            group.startAll().assertNothingLost();
+        }
+    }
+
+    @Test
+    void aGroupThatMayRunOnCopiesStaysInDoubtAcrossARestart() throws IOException {
+        try (var group = withAllMoved()) {
+            for (int start = 0; start < 2; start++) {
+                group.members().forEach(node -> group.node(node).replica().allowCopies());
+                group.assertNothingLost();
+                assertThat(group.members())
+                        .allMatch(node -> group.node(node).replica().restsOnCopies());
+                group.stopAll();
+                group.startAll();
+            }
+        }
+    }
+
+    private TestGroup withAllMoved() throws IOException {
+        var group = new TestGroup(rig, "a", "b", "c").startAll();
+        group.assertNothingLost();
+        group.stopAll();
+        for (String node : group.members()) {
+            move(group, node);
+        }
+        group.startAll().awaitProblem("a", COPIES);
+        return group;
+    }
+
+    private TestGroup withEntriesThatTheCopiesAndCLack() throws IOException {
+        var group = new TestGroup(rig, "a", "b", "c").startAll();
+        backUpAll(group);
+        group.stop("c");
+        group.write(3, SMALL);
+        group.stopAll();
+        return group;
+    }
+
+    private static void backUpAll(TestGroup group) throws IOException {
+        group.assertNothingLost();
+        group.stopAll();
+        for (String node : group.members()) {
+            group.backUp(node);
+        }
+        group.startAll().assertNothingLost();
+    }
+
+    private static void move(TestGroup group, String node) throws IOException {
+        group.backUp(node);
+        group.putCopyBack(node);
+    }
+}
