@@ -21,6 +21,9 @@ public final class KnownKeys {
     /** In each of the four sets, for each of the parameters' keys. */
     public static final int MOST_IN_SET = 1 << 18;
 
+    /** A set is chosen on the heap. Only values of over 100 characters fill it with fewer keys. */
+    public static final int MOST_CHARACTERS_IN_SET = 100 * MOST_IN_SET;
+
     /** In standard deviations of the noise, for keys that may stay small. Any lower, and too many of their rows are wrong. */
     private static final double HIGHEST_THRESHOLD = 10;
 
@@ -43,7 +46,11 @@ public final class KnownKeys {
         void key(byte[] key, double deviations);
     }
 
-    private record Row(List<String> values, long count, double threshold) {}
+    private record Row(List<String> values, long count, double threshold) {
+        int characters() {
+            return values.stream().mapToInt(String::length).sum();
+        }
+    }
 
     private record Ranked<T>(T value, double size) {}
 
@@ -53,6 +60,8 @@ public final class KnownKeys {
     private final String itemField;
     /** By key index, the smallest first. */
     private final List<PriorityQueue<Row>> rows;
+
+    private final long[] characters = new long[Parameters.MAX_KEYS];
 
     public KnownKeys(Parameters parameters, String itemField) {
         Require.that(canList(parameters), "these settings have no known keys");
@@ -83,9 +92,11 @@ public final class KnownKeys {
         for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
             if (fieldsOf(keyIndex).equals(fields)) {
                 PriorityQueue<Row> kept = rows.get(keyIndex);
-                kept.add(new Row(KeyCodec.decode(key), count, thresholdAfter(count / before.scale(index))));
-                if (kept.size() > MOST_IN_SET) {
-                    kept.remove();
+                Row row = new Row(KeyCodec.decode(key), count, thresholdAfter(count / before.scale(index)));
+                kept.add(row);
+                characters[keyIndex] += row.characters();
+                while (kept.size() > MOST_IN_SET || characters[keyIndex] > MOST_CHARACTERS_IN_SET) {
+                    characters[keyIndex] -= kept.remove().characters();
                 }
             }
         }

@@ -3,6 +3,7 @@ package hushcount.privacy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,23 @@ class KnownKeysTest {
             List.of("track", "region"),
             List.of(new KeySpec(List.of("track"), 0.2), new KeySpec(List.of("region"), 0.1)));
     private static final Calibration USUAL = Calibration.of(Parameters.DEFAULT);
+
+    @Test
+    void ofMoreLongKeysThanASetHasRoomForTheLargestAreKept() {
+        int room = KnownKeys.MOST_CHARACTERS_IN_SET / 1024;
+        KnownKeys known = new KnownKeys(Parameters.DEFAULT, "track");
+        for (int track = 0; track < room + 100; track++) {
+            known.addListed(USUAL, key(0, "%01022d".formatted(track), "US"), 2000 + track);
+        }
+        BitSet chosen = new BitSet();
+        known.choose(
+                List.of(),
+                List.of(),
+                (key, _) -> chosen.set(Integer.parseInt(KeyCodec.decode(key).getFirst())));
+
+        assertThat(chosen.cardinality()).isEqualTo(room);
+        assertThat(chosen.nextSetBit(0)).isEqualTo(100);
+    }
 
     @Test
     void theLargerAKeyWasTheLowerItsThreshold() {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hushcount.formats.Json;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,9 +27,14 @@ import java.util.zip.CRC32C;
 public final class Catalogue {
     public static final String RELEASED = "released";
     public static final List<String> DETAILS = List.of("title", "artist", "album", "label", RELEASED);
-    public static final Catalogue EMPTY = new Catalogue("", ByteBuffer.allocate(0), new Summary("", List.of(), 0), 0);
+    public static final Catalogue EMPTY =
+            new Catalogue("", ByteBuffer.allocate(0)::slice, new Summary("", List.of(), 0), 0);
 
     static final int VERSION = 1;
+
+    interface Bytes {
+        ByteBuffer at(int offset, int length);
+    }
 
     /** @param columns those of {@link #DETAILS} that some row fills */
     record Summary(String field, List<String> columns, int rows) {}
@@ -53,12 +57,12 @@ public final class Catalogue {
     }
 
     private final String id;
-    private final ByteBuffer file;
+    private final Bytes file;
     private final Summary summary;
     private final int firstIndex;
     private volatile List<Row> lastFound = List.of();
 
-    private Catalogue(String id, ByteBuffer file, Summary summary, int firstIndex) {
+    private Catalogue(String id, Bytes file, Summary summary, int firstIndex) {
         this.id = id;
         this.file = file;
         this.summary = summary;
@@ -75,17 +79,17 @@ public final class Catalogue {
         return id.isEmpty() ? Optional.of(EMPTY) : files.content(id).map(content -> read(id, content));
     }
 
-    private static Catalogue read(String id, MemorySegment content) {
-        ByteBuffer file = content.asByteBuffer();
-        int end = file.limit() - 2 * Integer.BYTES;
-        if (file.getInt(end + Integer.BYTES) != VERSION) {
+    private static Catalogue read(String id, CheckedFile content) {
+        CheckedFile.Reader file = content.reader();
+        int end = Math.toIntExact(content.size() - 2 * Integer.BYTES);
+        ByteBuffer tail = file.at(end, 2 * Integer.BYTES);
+        if (tail.getInt(Integer.BYTES) != VERSION) {
             throw new IllegalStateException("the catalogue needs a later hushcount");
         }
-        byte[] json = new byte[file.getInt(end)];
-        file.get(end - json.length, json);
+        byte[] json = file.bytes(end - tail.getInt(0), tail.getInt(0));
         Summary summary = Json.read(json, Summary.class);
         int indexBytes = (1 + summary.columns.size()) * summary.rows * Long.BYTES;
-        return new Catalogue(id, file, summary, end - json.length - indexBytes);
+        return new Catalogue(id, file::at, summary, end - json.length - indexBytes);
     }
 
     /** By which another node finds the same catalogue. */
@@ -159,8 +163,9 @@ public final class Catalogue {
 
     public Stream<String> items() {
         return IntStream.range(0, rows())
-                .mapToObj(place -> new String(cell(file, (int) entry(0, place), 0), UTF_8))
-                .distinct();
+                .map(place -> (int) entry(0, place))
+                .filter(offset -> isFirstOfItem(offset, Map.of()))
+                .mapToObj(offset -> rowAt(offset).item);
     }
 
     /** The offsets of the rows whose cell in an index's column has this value's hash, in rising order. */
@@ -199,7 +204,8 @@ public final class Catalogue {
     }
 
     private long entry(int index, int place) {
-        return file.getLong(firstIndex + (index * rows() + place) * Long.BYTES);
+        return file.at(firstIndex + (index * rows() + place) * Long.BYTES, Long.BYTES)
+                .getLong();
     }
 
     private Row rowAt(int offset) {
@@ -211,17 +217,17 @@ public final class Catalogue {
     }
 
     /** A cell is its length, in two bytes, and its UTF-8. */
-    static byte[] cell(ByteBuffer file, int row, int cell) {
+    static byte[] cell(Bytes file, int row, int cell) {
         int at = skip(file, row, cell);
-        byte[] text = new byte[file.getChar(at)];
-        file.get(at + Character.BYTES, text);
+        byte[] text = new byte[file.at(at, Character.BYTES).getChar()];
+        file.at(at + Character.BYTES, text.length).get(text);
         return text;
     }
 
-    static int skip(ByteBuffer file, int offset, int cells) {
+    static int skip(Bytes file, int offset, int cells) {
         int at = offset;
         for (int skipped = 0; skipped < cells; skipped++) {
-            at += Character.BYTES + file.getChar(at);
+            at += Character.BYTES + file.at(at, Character.BYTES).getChar();
         }
         return at;
     }

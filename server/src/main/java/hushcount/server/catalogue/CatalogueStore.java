@@ -12,6 +12,9 @@ public interface CatalogueStore extends LocalFiles {
         void writeTo(Path file) throws IOException;
     }
 
+    /** Throws {@link hushcount.server.admin.Refusal} if a draft that has grown to this size must not go on. */
+    void requireRoom(long bytes);
+
     /**
      * Blocks until the change would survive the loss of any node. Throws {@link hushcount.server.admin.Refusal}.
      *

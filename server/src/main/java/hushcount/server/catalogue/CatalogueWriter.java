@@ -8,12 +8,14 @@ import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Writes the file of a {@link Catalogue}. Rows stream to the disk, and only {@link #finish} takes heap: 8 bytes a row. */
 public final class CatalogueWriter implements Closeable {
@@ -23,10 +25,17 @@ public final class CatalogueWriter implements Closeable {
     private final Path path;
     private final String field;
     private final DataOutputStream out;
+    private final LongConsumer roomCheck;
     private final BitSet filled = new BitSet();
     private int rows;
 
     public CatalogueWriter(Path path, String field) throws IOException {
+        this(path, field, _ -> {});
+    }
+
+    /** @param roomCheck is told the size so far, for each MiB of rows, and may throw */
+    public CatalogueWriter(Path path, String field, LongConsumer roomCheck) throws IOException {
+        this.roomCheck = roomCheck;
         this.path = path;
         this.field = field;
         out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(path), 1 << 16));
@@ -35,6 +44,7 @@ public final class CatalogueWriter implements Closeable {
 
     /** Takes the item, and then each of {@link Catalogue#DETAILS} or empty text. */
     public void add(List<String> cells) throws IOException {
+        int mebibytesBefore = out.size() >> 20;
         for (int cell = 0; cell < CELLS; cell++) {
             byte[] text = cells.get(cell).getBytes(UTF_8);
             out.writeChar(text.length);
@@ -42,6 +52,9 @@ public final class CatalogueWriter implements Closeable {
             filled.set(cell, filled.get(cell) || text.length > 0);
         }
         rows++;
+        if (out.size() >> 20 > mebibytesBefore) {
+            roomCheck.accept(out.size());
+        }
         if (out.size() + (long) rows * filled.cardinality() * Long.BYTES > (long) MOST_MEBIBYTES << 20) {
             throw new Refusal(413, "A catalogue takes at most 2,000 MiB: its text, and about 60 bytes a row.");
         }
@@ -60,7 +73,19 @@ public final class CatalogueWriter implements Closeable {
 
     public void finish() throws IOException {
         out.flush();
-        ByteBuffer written = SharedFiles.map(path).asByteBuffer();
+        try (FileChannel channel = FileChannel.open(path);
+                Arena arena = Arena.ofConfined()) {
+            writeIndexes(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
+                    .asByteBuffer()::slice);
+        }
+        byte[] summary = Json.write(new Catalogue.Summary(field, columns(), rows));
+        out.write(summary);
+        out.writeInt(summary.length);
+        out.writeInt(Catalogue.VERSION);
+        out.flush();
+    }
+
+    private void writeIndexes(Catalogue.Bytes written) throws IOException {
         long[] index = new long[rows];
         for (int cell : filled.stream().toArray()) {
             for (int row = 0, at = 0; row < rows; row++, at = Catalogue.skip(written, at, CELLS)) {
@@ -71,11 +96,6 @@ public final class CatalogueWriter implements Closeable {
                 out.writeLong(entry);
             }
         }
-        byte[] summary = Json.write(new Catalogue.Summary(field, columns(), rows));
-        out.write(summary);
-        out.writeInt(summary.length);
-        out.writeInt(Catalogue.VERSION);
-        out.flush();
     }
 
     @Override

@@ -5,28 +5,23 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.view.Cells;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Roster;
+import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,25 +52,41 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     /** A cell's heads may still be copying the file themselves. */
     private static final int TRIES_WITHIN_CELL = 5;
 
+    /** Such a file, like the empty catalogue that removes a large one, is taken even by a disk at its reserve. */
+    public static final long SMALL_BYTES = 1 << 20;
+
+    /** What waits for a file. Only releases are worth the disk's reserve, without which ingest stops. */
+    public enum Need {
+        READS,
+        RELEASES
+    }
+
     private final Environment env;
     private final Path root;
     private final Path drafts;
     private final ClusterView views;
     private final Peers peers;
     private final FileCopier copier;
+    private final DiskGuard disk;
     private final Worker worker;
-    private final Map<String, MemorySegment> held = new ConcurrentHashMap<>();
+    private final Map<String, CheckedFile> held = new ConcurrentHashMap<>();
     private final Map<String, Long> wantedNanos = new ConcurrentHashMap<>();
+    /** Those that the view has named since they were last offered, so that no change that is under way needs them. */
+    private final Set<String> onceNamed = ConcurrentHashMap.newKeySet();
+
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Map<String, Integer> misses = new HashMap<>();
     private final AtomicLong draftCount = new AtomicLong();
+    private volatile List<String> followed = List.of();
 
-    public SharedFiles(Environment env, Path directory, ClusterView views, Peers peers, FileCopier copier)
+    public SharedFiles(
+            Environment env, Path directory, ClusterView views, Peers peers, FileCopier copier, DiskGuard disk)
             throws IOException {
         this.env = env;
         this.views = views;
         this.peers = peers;
         this.copier = copier;
+        this.disk = disk;
         root = Directories.create(directory.resolve("files"));
         drafts = directory.resolve("drafts");
         Directories.deleteTree(drafts);
@@ -85,7 +96,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         worker = new Worker(env, "shared-files", this::followView);
         views.onChange(() -> {
             View view = views.current();
-            if (view != null && !held.keySet().containsAll(view.sharedFiles())) {
+            if (view != null && !view.sharedFiles().equals(followed)) {
                 worker.wake();
             }
         });
@@ -93,8 +104,8 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     }
 
     @Override
-    public Optional<MemorySegment> content(String id) {
-        return Optional.ofNullable(held.get(id));
+    public Optional<CheckedFile> content(String id) {
+        return Optional.ofNullable(held.get(id)).filter(file -> !file.isDamaged());
     }
 
     /** The listener must not block. */
@@ -109,28 +120,44 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
 
     /** Moves a draft in, durably, and returns its id. */
     public String add(Path draft) throws IOException {
-        MemorySegment content = map(draft);
-        String id = idOf(content);
         Directories.sync(draft);
-        hold(id, draft, content);
-        return id;
+        CheckedFile content = open(draft);
+        hold(draft, content);
+        return content.id();
     }
 
     /** Completes once that node has synced a copy of a file that is here. */
-    public CompletableFuture<byte[]> copyTo(String node, String id) {
-        ByteWriter request = new ByteWriter().writeByte(VERSION).writeString(id).writeString(peers.self());
+    public CompletableFuture<byte[]> copyTo(String node, String id, Need need) {
+        ByteWriter request = new ByteWriter()
+                .writeByte(VERSION)
+                .writeString(id)
+                .writeString(peers.self())
+                .writeBoolean(need == Need.RELEASES);
         return peers.call(Peers.Lane.FILES, node, PeerMethod.KEEP_SHARED_FILE, request.toByteArray(), COPY_TIMEOUT);
     }
 
     @Override
     public void close() {
         worker.close();
+        List.copyOf(held.keySet()).forEach(this::release);
     }
 
-    static MemorySegment map(Path file) throws IOException {
-        try (FileChannel channel = FileChannel.open(file)) {
-            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+    private CheckedFile open(Path file) throws IOException {
+        return CheckedFile.open(file, worker::wake);
+    }
+
+    /** Empty if the file is missing, cannot be read, or has other bytes. */
+    private Optional<CheckedFile> openIfSound(Path file, String id) {
+        try {
+            CheckedFile content = open(file);
+            if (content.id().equals(id)) {
+                return Optional.of(content);
+            }
+            content.close();
+        } catch (IOException e) {
+            LOG.debug("{} cannot be read", file, e);
         }
+        return Optional.empty();
     }
 
     private CompletableFuture<byte[]> keep(byte[] bytes) {
@@ -138,10 +165,11 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         request.expectVersion(VERSION, "a shared file's offer");
         String id = request.readString();
         String holder = request.readString();
-        wantedNanos.put(id, env.nanoTime());
+        Need need = request.readBoolean() ? Need.RELEASES : Need.READS;
+        noteOffer(id);
         return CompletableFuture.supplyAsync(
                 () -> {
-                    if (!held.containsKey(id) && !fetch(id, holder)) {
+                    if (content(id).isEmpty() && !fetch(id, holder, need)) {
                         throw new IllegalStateException(peers.self() + " could not copy the file");
                     }
                     return new byte[0];
@@ -155,37 +183,42 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
             return AFTER_MISS;
         }
         List<String> named = view.sharedFiles();
+        followed = named;
         misses.keySet().retainAll(named);
         boolean whole = true;
         for (String id : named) {
-            if (!held.containsKey(id) && !load(id) && holders(view, id).stream().noneMatch(node -> fetch(id, node))) {
+            Need need = needOf(id, view);
+            if (content(id).isEmpty()
+                    && !load(id)
+                    && holders(view, id).stream().noneMatch(node -> fetch(id, node, need))) {
                 whole = false;
                 if (misses.merge(id, 1, Integer::sum) == 2 * TRIES_WITHIN_CELL) {
-                    LOG.warn("No node that answers has the shared file {}. Releases or reads may wait for it.", id);
+                    LOG.warn(
+                            "No node that answers has the shared file {}, or this disk has no room for it. Releases or reads may wait.",
+                            id);
                 }
             }
         }
+        onceNamed.addAll(named);
         // A controller that was rolled back may have forgotten a file.
-        if (!view.progress().halted()) {
-            deleteAllBut(Set.copyOf(named));
-        }
-        return whole ? REST : AFTER_MISS;
+        boolean tidy = view.progress().halted() || deleteAllBut(Set.copyOf(named));
+        return whole && tidy ? REST : AFTER_MISS;
+    }
+
+    private static Need needOf(String id, View view) {
+        StoredCatalogue catalogue = view.schedule().catalogue();
+        return catalogue != null && catalogue.file().equals(id) ? Need.READS : Need.RELEASES;
     }
 
     /** Whether the file is on the disk, and sound. */
-    private boolean load(String id) throws IOException {
-        try {
-            MemorySegment content = map(pathOf(id));
-            if (idOf(content).equals(id)) {
-                announce(id, content);
-                return true;
-            }
+    private synchronized boolean load(String id) throws IOException {
+        Optional<CheckedFile> sound = content(id).or(() -> openIfSound(pathOf(id), id));
+        if (sound.isPresent()) {
+            announce(sound.get());
+        } else if (Files.exists(pathOf(id)) && !misses.containsKey(id)) {
             LOG.warn("{} is damaged, and will be copied again", pathOf(id));
-            Files.delete(pathOf(id));
-            return false;
-        } catch (NoSuchFileException notCopiedYet) {
-            return false;
         }
+        return sound.isPresent();
     }
 
     /** The controller's nodes are sure to have the file, but a cell's heads spare them in a large cluster. */
@@ -205,17 +238,16 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
                 .toList();
     }
 
-    private boolean fetch(String id, String node) {
+    private boolean fetch(String id, String node, Need need) {
         Path folder = draft();
         try {
             try {
-                copier.fetch(node, KIND, id, folder);
-                MemorySegment content = map(folder.resolve(id));
-                boolean sound = idOf(content).equals(id);
-                if (sound) {
-                    hold(id, folder.resolve(id), content);
+                copier.fetch(node, KIND, id, folder, bytes -> fits(bytes, need));
+                Optional<CheckedFile> sound = openIfSound(folder.resolve(id), id);
+                if (sound.isPresent()) {
+                    hold(folder.resolve(id), sound.get());
                 }
-                return sound;
+                return sound.isPresent();
             } finally {
                 Directories.deleteTree(folder);
             }
@@ -225,44 +257,60 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         }
     }
 
-    private synchronized void hold(String id, Path synced, MemorySegment content) throws IOException {
-        wantedNanos.put(id, env.nanoTime());
-        Directories.move(synced, pathOf(id));
-        announce(id, content);
+    private boolean fits(long bytes, Need need) {
+        return bytes < (need == Need.RELEASES || bytes <= SMALL_BYTES ? disk.freeBytes() : disk.roomBytes());
     }
 
-    private void announce(String id, MemorySegment content) {
-        held.put(id, content);
+    private synchronized void noteOffer(String id) {
+        wantedNanos.put(id, env.nanoTime());
+        onceNamed.remove(id);
+    }
+
+    private synchronized void hold(Path synced, CheckedFile content) throws IOException {
+        try {
+            Directories.move(synced, pathOf(content.id()));
+        } catch (IOException e) {
+            content.close();
+            throw e;
+        }
+        noteOffer(content.id());
+        announce(content);
+    }
+
+    private void announce(CheckedFile content) {
+        CheckedFile replaced = held.put(content.id(), content);
+        if (replaced != null && !replaced.equals(content)) {
+            replaced.close();
+        }
         listeners.forEach(Runnable::run);
     }
 
-    private synchronized void deleteAllBut(Set<String> named) throws IOException {
+    /** A mapping would keep a deleted file's space. */
+    private void release(String id) {
+        Optional.ofNullable(held.remove(id)).ifPresent(CheckedFile::close);
+    }
+
+    /** Returns whether no other file is left. */
+    private synchronized boolean deleteAllBut(Set<String> named) throws IOException {
         long now = env.nanoTime();
         for (Path file : Directories.list(root)) {
             String id = String.valueOf(file.getFileName());
             long wanted = wantedNanos.merge(id, now, (last, _) -> named.contains(id) ? now : last);
-            if (now - wanted > GRACE.toNanos()) {
-                held.remove(id);
+            boolean inTheWay = !named.contains(id) && onceNamed.contains(id) && !disk.hasRoom();
+            if (inTheWay || now - wanted > GRACE.toNanos()) {
+                release(id);
+                onceNamed.remove(id);
                 wantedNanos.remove(id);
                 Directories.deleteTree(file);
             }
         }
+        return named.containsAll(held.keySet());
     }
 
-    private Path pathOf(String id) throws IOException {
+    private Path pathOf(String id) {
         if (!id.matches("[0-9a-f]{64}")) {
-            throw new IOException("that is not the id of a shared file");
+            throw new IllegalArgumentException("that is not the id of a shared file");
         }
         return root.resolve(id);
-    }
-
-    private static String idOf(MemorySegment content) {
-        try {
-            MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
-            sha256.update(content.asByteBuffer());
-            return HexFormat.of().formatHex(sha256.digest());
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("every JDK has SHA-256", e);
-        }
     }
 }

@@ -3,24 +3,19 @@ package hushcount.server.control;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.CatalogueStore;
-import hushcount.server.identity.Sha256;
+import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.SequenceInputStream;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
-import java.security.DigestInputStream;
-import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.Optional;
-import tools.jackson.databind.util.ByteBufferBackedInputStream;
 
 /** The catalogue's file in a backup. Its name, which the seal covers, says when it was stored. */
 record CatalogueBackups(CatalogueStore store) {
@@ -43,27 +38,10 @@ record CatalogueBackups(CatalogueStore store) {
         if (catalogue == null || !NAME.format(catalogue.stored()).equals(file)) {
             throw new Refusal(404, file + " is not the cluster's catalogue.");
         }
-        MemorySegment content = store.content(catalogue.file())
+        CheckedFile content = store.content(catalogue.file())
                 .orElseThrow(() -> new Refusal(503, "This node has no copy of the catalogue yet."));
-        checked(content, catalogue.file()).transferTo(OutputStream.nullOutputStream());
-        return checked(content, catalogue.file());
-    }
-
-    /** Fails in place of ending, unless the bytes have that hash. */
-    private static InputStream checked(MemorySegment content, String sha256) {
-        MessageDigest digest = Sha256.start();
-        @SuppressWarnings("InputStreamSlowMultibyteRead") // It has no bytes.
-        InputStream verdict = new InputStream() {
-            @Override
-            public int read() {
-                if (!Sha256.finish(digest).equals(sha256)) {
-                    throw new Refusal(503, "This node's copy of the catalogue is damaged.");
-                }
-                return -1;
-            }
-        };
-        return new SequenceInputStream(
-                new DigestInputStream(new ByteBufferBackedInputStream(content.asByteBuffer()), digest), verdict);
+        content.stream().transferTo(OutputStream.nullOutputStream());
+        return content.stream();
     }
 
     void restore(DayBackups.Upload upload, Opener opener) throws IOException {

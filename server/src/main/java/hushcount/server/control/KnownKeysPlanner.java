@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -140,14 +141,14 @@ final class KnownKeysPlanner {
             IntStream.range(0, published.day().plan().calibration().floors().size())
                     .forEach(keyIndex -> readListed(view, published, minute, keyIndex, known));
         }
-        List<String> releases = DAYS_TO_RELEASE.stream()
+        List<String> releases = firstThatFit(DAYS_TO_RELEASE.stream()
                 .filter(_ -> fits)
                 .flatMap(ahead -> catalogue.itemsWith(Map.of(
                         Catalogue.RELEASED,
-                        LocalDate.ofEpochDay((long) day + ahead).toString())))
-                .limit(KnownKeys.MOST_IN_SET)
-                .toList();
-        List<String> all = fits && catalogue.rows() <= KnownKeys.MOST_IN_SET
+                        LocalDate.ofEpochDay((long) day + ahead).toString()))));
+        List<String> all = fits
+                        && catalogue.rows() <= KnownKeys.MOST_IN_SET
+                        && catalogue.items().mapToLong(String::length).sum() <= KnownKeys.MOST_CHARACTERS_IN_SET
                 ? catalogue.items().toList()
                 : List.of();
         try {
@@ -155,6 +156,13 @@ final class KnownKeysPlanner {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static List<String> firstThatFit(Stream<String> items) {
+        long[] characters = {0};
+        return items.takeWhile(item -> (characters[0] += item.length()) <= KnownKeys.MOST_CHARACTERS_IN_SET)
+                .limit(KnownKeys.MOST_IN_SET)
+                .toList();
     }
 
     private void readListed(View view, View.Published day, int minute, int keyIndex, KnownKeys known) {
@@ -177,7 +185,9 @@ final class KnownKeysPlanner {
                 }
             }
             String id = files.add(path);
-            Quorum.of(view.topology().roster().controller().members(), node -> files.copyTo(node, id))
+            Quorum.of(
+                            view.topology().roster().controller().members(),
+                            node -> files.copyTo(node, id, SharedFiles.Need.RELEASES))
                     .join();
             return new Choice(id, known.preferred(releases));
         } finally {

@@ -2,10 +2,10 @@ package hushcount.server.control;
 
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.CatalogueStore;
+import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.store.DiskGuard;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -15,12 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the catalogue as a shared file, which the controller names once most of its nodes have it. */
 public record SharedCatalogue(SharedFiles files, ControllerLink controller, DiskGuard disk) implements CatalogueStore {
-    /** A small one, such as the empty one that removes a large one, is taken even by a full disk. */
-    private static final long SMALL_BYTES = 1 << 20;
+    @Override
+    public Optional<CheckedFile> content(String id) {
+        return files.content(id);
+    }
 
     @Override
-    public Optional<MemorySegment> content(String id) {
-        return files.content(id);
+    public void requireRoom(long bytes) {
+        if (bytes > SharedFiles.SMALL_BYTES && !disk.hasRoom()) {
+            throw new Refusal(413, "The catalogue was not stored: it would leave this node's disk no room for events.");
+        }
     }
 
     @Override
@@ -28,10 +32,7 @@ public record SharedCatalogue(SharedFiles files, ControllerLink controller, Disk
         Path path = files.draft();
         try {
             draft.writeTo(path);
-            if (Files.size(path) > SMALL_BYTES && !disk.hasRoom()) {
-                throw new Refusal(
-                        413, "The catalogue was not stored: it would leave this node's disk no room for events.");
-            }
+            requireRoom(Files.size(path));
             String id = files.add(path);
             Quorum.of(
                             controller
@@ -41,7 +42,7 @@ public record SharedCatalogue(SharedFiles files, ControllerLink controller, Disk
                                     .roster()
                                     .controller()
                                     .members(),
-                            node -> files.copyTo(node, id))
+                            node -> files.copyTo(node, id, SharedFiles.Need.READS))
                     .join();
             controller
                     .store(new Protocol.NewCatalogue(operator, id, restoredFrom))

@@ -2,6 +2,8 @@ package hushcount.server.counter;
 
 import hushcount.env.Environment;
 import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.catalogue.CheckedFile;
+import hushcount.server.catalogue.KnownKey;
 import hushcount.server.catalogue.KnownKeysFile;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.counter.copy.Backups;
@@ -18,6 +20,7 @@ import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.store.FileCopier;
 import hushcount.server.view.ClusterView;
+import hushcount.server.view.Day;
 import hushcount.server.view.View;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -49,15 +52,7 @@ public final class CounterService implements AutoCloseable {
             PrometheusRegistry metrics) {
         KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
-        copies = new Copies(
-                env,
-                directory,
-                peers.self(),
-                hasher,
-                (day, shard) -> Optional.ofNullable(day.plan().knownKeys())
-                        .flatMap(files::content)
-                        .map(file -> KnownKeysFile.read(
-                                file, hash -> Genesis.counterShardOf(hash, day.counterShards()) == shard)));
+        copies = new Copies(env, directory, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard));
         PeerFiles peerFiles = new PeerFiles(env, peers, copier, copies::get);
         driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
         checkpointer = new Checkpointer(env, copies, views, driver::wake);
@@ -132,6 +127,17 @@ public final class CounterService implements AutoCloseable {
         maintenance.close();
         server.close();
         copies.close();
+    }
+
+    private static Optional<List<KnownKey>> knownKeys(LocalFiles files, Day day, int shard) {
+        try {
+            return Optional.ofNullable(day.plan().knownKeys())
+                    .flatMap(files::content)
+                    .map(file -> KnownKeysFile.read(
+                            file, hash -> Genesis.counterShardOf(hash, day.counterShards()) == shard));
+        } catch (CheckedFile.UnreadableException beingReplaced) {
+            return Optional.empty();
+        }
     }
 
     private long missingDays(ShardStore store) {

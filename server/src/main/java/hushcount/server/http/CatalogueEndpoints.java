@@ -60,7 +60,7 @@ record CatalogueEndpoints(Releases releases, Catalogues catalogues, CatalogueSto
         CatalogueInput input = new CatalogueInput(field, details, query.fields());
         InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);
         store.store(exchange.token().name(), null, file -> {
-            try (CatalogueWriter writer = new CatalogueWriter(file, field)) {
+            try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
                 input.copy(body, writer);
                 exchange.reserve((long) Long.BYTES * writer.rows());
                 writer.finish();

@@ -3,6 +3,7 @@ package hushcount.server.http;
 import hushcount.env.Urgency;
 import hushcount.formats.input.BadInputException;
 import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.identity.Token;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -77,6 +78,8 @@ final class Router extends Handler.Abstract {
             answer(route, Objects.requireNonNull(route.match(path)), request, reply);
         } catch (Refusal refusal) {
             reply.problem(refusal.status(), String.valueOf(refusal.getMessage()));
+        } catch (CheckedFile.UnreadableException e) {
+            reply.problem(503, "This node's copy of the catalogue is being replaced. Ask another node.");
         } catch (BadInputException e) {
             reply.problem(400, "No event was taken: " + e.getMessage() + ".");
         } catch (IOException | JacksonIOException e) {

@@ -99,7 +99,7 @@ public final class Services implements AutoCloseable {
                     new LedgerService(env, genesis, data.resolve("ledger"), raft, anyCell, link, clock, disk, metrics));
             // Replicas must stop before the ledger frees the memory that they apply entries to.
             running.keep(raft);
-            SharedFiles files = running.keep(new SharedFiles(env, data.resolve("shared"), link, peers, copier));
+            SharedFiles files = running.keep(new SharedFiles(env, data.resolve("shared"), link, peers, copier, disk));
             counter = running.keep(new CounterService(
                     env, genesis, data.resolve("counter"), link, anyCell, ledger.feed(), copier, files, metrics));
             files.onArrival(counter::wake);

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -61,6 +62,11 @@ public final class FileCopier implements AutoCloseable {
      * interrupted. A failure deletes the target, but a crash can leave a part: fetch to a scratch name, then move it.
      */
     public void fetch(String node, String kind, String name, Path target) throws IOException {
+        fetch(node, kind, name, target, _ -> true);
+    }
+
+    /** The same, but it fails before any file whose size does not fit. */
+    public void fetch(String node, String kind, String name, Path target, LongPredicate fits) throws IOException {
         Directories.deleteTree(target);
         var listing = new ByteReader(
                 call(node, PeerMethod.OPEN_FILES, request().writeString(kind).writeString(name)));
@@ -70,7 +76,11 @@ public final class FileCopier implements AutoCloseable {
             Map<Path, Integer> checksums = new HashMap<>();
             for (int number = 0; listing.hasRemaining(); number++) {
                 Path file = inside(target, listing.readString());
-                checksums.put(file, copy(node, loan, number, file, listing.readVarlong()));
+                long size = listing.readVarlong();
+                if (!fits.test(size)) {
+                    throw new IOException("the disk has no room for the " + size + " bytes of " + name);
+                }
+                checksums.put(file, copy(node, loan, number, file, size));
             }
             if (Manifest.isSealed(target)) {
                 Manifest.verify(target, checksums);

@@ -3,8 +3,6 @@ package hushcount.server.catalogue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +23,7 @@ class CatalogueFileTest {
             }
             writer.finish();
         }
-        MemorySegment content = MemorySegment.ofArray(Files.readAllBytes(file));
+        CheckedFile content = CheckedFile.open(file, () -> {});
         Catalogue catalogue = Catalogue.of("id", _ -> Optional.of(content)).orElseThrow();
 
         for (int track = 0; track < 2 * tracks; track++) {

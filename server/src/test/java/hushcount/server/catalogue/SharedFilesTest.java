@@ -1,14 +1,14 @@
 package hushcount.server.catalogue;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
+import hushcount.server.catalogue.SharedFiles.Need;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.Peers;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.MemoryNetwork;
 import hushcount.server.view.Origin;
@@ -28,6 +28,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,10 @@ class SharedFilesTest extends StagedViews {
 
     private record Running(SharedFiles files, FileCopier copier) {}
 
+    private static final long RESERVE = 10 << 20;
+
+    private final AtomicLong freeBytes = new AtomicLong(1L << 30);
+    private final DiskGuard disk = new DiskGuard(freeBytes::get, RESERVE);
     private final MemoryNetwork network = new MemoryNetwork();
     private final Map<String, Running> running = new HashMap<>();
 
@@ -53,7 +58,7 @@ class SharedFilesTest extends StagedViews {
     void aNodeTakesAFileFromAnyOtherThatHasIt() throws IOException {
         String id = add(start("n1"));
         start("n2");
-        running.get("n1").files.copyTo("n2", id).join();
+        running.get("n1").files.copyTo("n2", id, Need.READS).join();
         stop("n1");
         name(id);
 
@@ -72,20 +77,61 @@ class SharedFilesTest extends StagedViews {
     }
 
     @Test
+    void aCopyThatIsDamagedUnderARunningNodeIsNotReadAndIsReplaced() throws IOException {
+        String id = add(start("n1"));
+        name(id);
+        SharedFiles files = start("n2");
+        assertHolds(files, id);
+        CheckedFile copy = files.content(id).orElseThrow();
+        damage("n2", id);
+
+        assertThatThrownBy(() -> copy.stream().readAllBytes()).isInstanceOf(CheckedFile.UnreadableException.class);
+        assertHolds(files, id);
+    }
+
+    @Test
+    void onlyWhatReleasesNeedIsCopiedIntoTheReserve() throws IOException {
+        SharedFiles holder = start("n1");
+        String id = holder.add(Files.write(holder.draft(), new byte[4 << 20]));
+        SharedFiles taker = start("n2");
+        freeBytes.set(RESERVE + (3 << 20));
+
+        assertThatThrownBy(() -> holder.copyTo("n2", id, Need.READS).join()).hasMessageContaining("could not copy");
+        holder.copyTo("n2", id, Need.RELEASES).join();
+        assertThat(taker.content(id)).isPresent();
+    }
+
+    @Test
+    void atTheReserveAReplacedFileIsDeletedAndUnmappedButNotOneThatIsOnItsWay() throws IOException {
+        String old = add(start("n1"));
+        name(old);
+        SharedFiles files = start("n2");
+        assertHolds(files, old);
+        CheckedFile mapped = files.content(old).orElseThrow();
+        String onItsWay = files.add(Files.writeString(files.draft(), "next"));
+        name(files.add(Files.writeString(files.draft(), "")));
+        freeBytes.set(RESERVE - 1);
+
+        Eventually.await("it is deleted", () -> !Files.exists(root.resolve("n2/files/" + old)));
+        assertThatThrownBy(() -> mapped.stream().readAllBytes()).isInstanceOf(CheckedFile.UnreadableException.class);
+        assertThat(files.content(onItsWay)).isPresent();
+    }
+
+    @Test
     void aDamagedCopyIsNeverTaken() throws IOException {
         SharedFiles holder = start("n1");
         String id = add(holder);
         damage("n1", id);
         SharedFiles taker = start("n2");
 
-        assertThatThrownBy(() -> holder.copyTo("n2", id).join()).hasMessageContaining("could not copy");
+        assertThatThrownBy(() -> holder.copyTo("n2", id, Need.READS).join()).hasMessageContaining("could not copy");
         assertThat(taker.content(id)).isEmpty();
     }
 
     private SharedFiles start(String node) throws IOException {
         Peers peers = network.join(node);
         FileCopier copier = new FileCopier(Environment.SYSTEM, peers);
-        SharedFiles files = new SharedFiles(Environment.SYSTEM, root.resolve(node), this, peers, copier);
+        SharedFiles files = new SharedFiles(Environment.SYSTEM, root.resolve(node), this, peers, copier, disk);
         running.put(node, new Running(files, copier));
         return files;
     }
@@ -115,12 +161,11 @@ class SharedFilesTest extends StagedViews {
                 version,
                 new Topology(version, roster, new Origin(0, 0, List.of()), List.of(), List.of(), List.of()),
                 new Schedule(version, 0, 0, List.of()).with(new StoredCatalogue(id, Instant.EPOCH)),
-                new Progress(null, 0, 0, 1, 0)));
+                new Progress(null, 1, 0, 1, 0)));
     }
 
     private static void assertHolds(SharedFiles files, String id) {
         Eventually.await("the file arrives", () -> files.content(id).isPresent());
-        assertThat(new String(files.content(id).orElseThrow().toArray(JAVA_BYTE), UTF_8))
-                .isEqualTo(TEXT);
+        assertThat(files.content(id).orElseThrow().stream()).hasContent(TEXT);
     }
 }

@@ -1,30 +1,39 @@
 package hushcount.server.control;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.CatalogueStore;
+import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.identity.Token;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class CatalogueBackupsTest {
     private static final String CONTENT = "Adalbert";
 
-    private final byte[] copy = CONTENT.getBytes(UTF_8);
+    @TempDir
+    Path folder;
+
+    private CheckedFile copy;
     private final CatalogueBackups backups = new CatalogueBackups(new CatalogueStore() {
         @Override
-        public Optional<MemorySegment> content(String id) {
-            return Optional.of(MemorySegment.ofArray(copy));
+        public Optional<CheckedFile> content(String id) {
+            return Optional.of(copy);
         }
+
+        @Override
+        public void requireRoom(long bytes) {}
 
         @Override
         public void store(String operator, Instant restoredFrom, Draft draft) {
@@ -32,20 +41,27 @@ class CatalogueBackupsTest {
         }
     });
 
+    @BeforeEach
+    void open() throws IOException {
+        copy = CheckedFile.open(Files.writeString(folder.resolve("copy"), CONTENT), () -> {});
+    }
+
     @Test
     void aDamagedCopyIsRefusedSoThatAnotherNodeIsAsked() throws IOException {
         assertThat(read()).hasContent(CONTENT);
-        copy[0] = 'E';
-        assertThatThrownBy(this::read)
-                .isInstanceOfSatisfying(
-                        Refusal.class, refusal -> assertThat(refusal.status()).isEqualTo(503));
+        damage();
+        assertThatThrownBy(this::read).isInstanceOf(CheckedFile.UnreadableException.class);
     }
 
     @Test
     void aCopyThatIsDamagedOnItsWayOutNeverEnds() throws IOException {
         InputStream leaving = read();
-        copy[0] = 'E';
-        assertThatThrownBy(leaving::readAllBytes).hasMessageContaining("damaged");
+        damage();
+        assertThatThrownBy(leaving::readAllBytes).isInstanceOf(CheckedFile.UnreadableException.class);
+    }
+
+    private void damage() throws IOException {
+        Files.writeString(folder.resolve("copy"), "E", StandardOpenOption.WRITE);
     }
 
     private InputStream read() throws IOException {

@@ -6,6 +6,7 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.catalogue.KnownKeysFile;
 import hushcount.server.counter.file.KeyHasher;
@@ -30,8 +31,6 @@ import hushcount.server.view.View;
 import hushcount.wire.HashRange;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,7 +61,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     private final Map<Integer, Reference> references = new TreeMap<>();
     private final Map<Integer, Day> days = new TreeMap<>();
     private final Map<String, Running> running = new TreeMap<>();
-    private final Map<String, MemorySegment> sharedFiles = new ConcurrentHashMap<>();
+    private final Map<String, CheckedFile> sharedFiles = new ConcurrentHashMap<>();
     private Placement placement;
     private Origin origin;
     private Publication published;
@@ -238,8 +237,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     }
 
     void deliverKnownKeys(String node, int day) throws IOException {
-        sharedFiles.put(
-                node + "/known-" + day, MemorySegment.ofArray(Files.readAllBytes(root.resolve("known-" + day))));
+        sharedFiles.put(node + "/known-" + day, CheckedFile.open(root.resolve("known-" + day), () -> {}));
         service(node).wake();
     }
 

@@ -1,10 +1,14 @@
 package hushcount.server.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -54,6 +58,16 @@ class CatalogueTest extends WithStagedNode {
 
         assertThat(cells(node.get("/v1/top?search=" + URLEncoder.encode(sought, UTF_8)), "track"))
                 .containsExactly("b-side");
+    }
+
+    @Test
+    void aCatalogueThatRotsGivesNoAnswer() throws Exception {
+        Path file = Path.of(node.controller.catalogue.file());
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[new String(bytes, ISO_8859_1).indexOf("Ada")] ^= 4;
+        Files.write(file, bytes, StandardOpenOption.WRITE);
+
+        assertThat(node.get("/v1/counts?artist=Ada&region=US").refusal()).matches("503 .*being replaced.*");
     }
 
     @Test

@@ -1,9 +1,9 @@
 package hushcount.server.http;
 
 import hushcount.server.catalogue.CatalogueStore;
+import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.view.StoredCatalogue;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Keeps catalogues in memory, and has the staged controller name the newest. */
+/** Keeps catalogues in a folder, and has the staged controller name the newest. */
 final class StagedCatalogue implements CatalogueStore {
-    private final Map<String, MemorySegment> files = new ConcurrentHashMap<>();
+    private final Map<String, CheckedFile> files = new ConcurrentHashMap<>();
     private final StagedController controller;
     private final Path directory;
 
@@ -23,15 +23,18 @@ final class StagedCatalogue implements CatalogueStore {
     }
 
     @Override
-    public Optional<MemorySegment> content(String id) {
+    public Optional<CheckedFile> content(String id) {
         return Optional.ofNullable(files.get(id));
     }
+
+    @Override
+    public void requireRoom(long bytes) {}
 
     @Override
     public void store(String operator, Instant restoredFrom, Draft draft) throws IOException {
         Path file = Files.createTempFile(directory, "catalogue", "");
         draft.writeTo(file);
-        files.put(file.toString(), MemorySegment.ofArray(Files.readAllBytes(file)));
+        files.put(file.toString(), CheckedFile.open(file, () -> {}));
         name(file.toString());
     }
 

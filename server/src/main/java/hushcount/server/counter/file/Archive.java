@@ -31,8 +31,7 @@ public final class Archive implements AutoCloseable {
             for (Section run : log.sections(Kind.RUN)) {
                 writer.write(Kind.RUN, run.first(), run.last(), to -> numbers.writeRun(run, to));
             }
-            writer.join(
-                    log.sections(Kind.LISTINGS).stream().map(numbers::listings).toList());
+            writer.join(log.sections(Kind.LISTINGS), numbers::writeListings);
             writer.write(commit.toSection());
             writer.sync();
         }

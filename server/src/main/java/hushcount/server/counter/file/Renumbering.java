@@ -1,6 +1,5 @@
 package hushcount.server.counter.file;
 
-import hushcount.server.counter.file.Section.Kind;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.util.Arrays;
@@ -52,12 +51,11 @@ final class Renumbering {
         table.finish();
     }
 
-    Section listings(Section old) {
-        ByteWriter out = new ByteWriter();
-        Listings.read(
-                old,
-                (minute, ordinal, bytes, offset, length) -> Listings.write(
-                        out, minute, byOld[ordinal], Arrays.copyOfRange(bytes, offset, offset + length)));
-        return Section.of(Kind.LISTINGS, old.first(), old.last(), out);
+    void writeListings(Section old, Sink sink) {
+        Listings.read(old, (minute, ordinal, bytes, offset, length) -> {
+            ByteWriter out = new ByteWriter();
+            Listings.write(out, minute, byOld[ordinal], Arrays.copyOfRange(bytes, offset, offset + length));
+            sink.write(out.array(), out.size());
+        });
     }
 }

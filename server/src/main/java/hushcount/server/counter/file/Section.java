@@ -42,6 +42,12 @@ public record Section(Kind kind, int first, int last, MemorySegment content, int
         return new Section(kind, first, last, bytes, Crc.of(content.array(), 0, content.size()));
     }
 
+    /** The same section, at the start of that memory. */
+    public Section copiedTo(MemorySegment memory) {
+        return new Section(
+                kind, first, last, memory.asSlice(0, content.byteSize()).copyFrom(content), checksum);
+    }
+
     /** The whole content, verified. */
     public byte[] bytes() {
         readAhead(0, content.byteSize());

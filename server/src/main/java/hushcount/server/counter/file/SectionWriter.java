@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -29,9 +30,18 @@ final class SectionWriter {
 
     /** Writes the sections' contents as one section, unless there are none. */
     void join(List<Section> sections) throws IOException {
+        join(sections, Section::copyTo);
+    }
+
+    /** The same, with what {@code content} makes of each. */
+    void join(List<Section> sections, BiConsumer<Section, Sink> content) throws IOException {
         if (!sections.isEmpty()) {
             Section head = sections.getFirst();
-            write(head.kind(), head.first(), sections.getLast().last(), sink -> sections.forEach(s -> s.copyTo(sink)));
+            write(
+                    head.kind(),
+                    head.first(),
+                    sections.getLast().last(),
+                    sink -> sections.forEach(s -> content.accept(s, sink)));
         }
     }
 

@@ -50,7 +50,7 @@ public final class DayTally implements AutoCloseable {
     private final long[] rowSums = new long[Minutes.PER_DAY];
 
     private final List<Unsaved> unsaved = new ArrayList<>();
-    private final RunBuffers buffers = new RunBuffers();
+    private final RunBuffers buffers;
     private volatile History history;
     private volatile int stampCount;
     private int savedKeyCount;
@@ -87,6 +87,7 @@ public final class DayTally implements AutoCloseable {
         this.keys = new KeyTable(pages, identity.shard());
         Candidates candidates = new Candidates(plan, hasher, keys.entries(), pages, next - midnight);
         this.open = new OpenMinute(plan, hasher, keys, candidates, next - midnight);
+        this.buffers = new RunBuffers(pages::scratchFile);
         this.streams = new Streams(position, next);
         this.savedPosition = position;
         this.history = new History(plan, keys.index(), List.of(), null);
@@ -176,7 +177,7 @@ public final class DayTally implements AutoCloseable {
         }
         writeRun();
         byte[] position = streams.position();
-        OpenMinute.Changes changes = open.close();
+        OpenMinute.Changes changes = open.close(buffers::spill);
         NewestMinute unwritten = changes.unwritten();
         List<Section> added = changes.sections();
         if (keys.mayBePagedOut()) {

@@ -10,11 +10,11 @@ import hushcount.server.counter.file.Listings;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.shuffle.outbox.Slice;
-import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Adds rows to the counts, lists keys at the minute's end, and then writes down what changed. */
@@ -97,36 +97,26 @@ final class OpenMinute {
     }
 
     /** Ends this minute, and opens the next. Its run must be written and cleared before that takes rows or ends. */
-    Changes close() {
+    Changes close(UnaryOperator<Section> spill) {
         BitSet listed = new BitSet(0);
-        ByteWriter listings = new ByteWriter(0);
-        ByteWriter newCandidates = new ByteWriter(0);
+        ListingBlocks listings = new ListingBlocks(Kind.LISTINGS, minute, spill);
+        ListingBlocks newCandidates = new ListingBlocks(Kind.CANDIDATES, minute, spill);
         prepareKnownKeys();
 
         Candidates.Visitor list = (ordinal, key) -> {
             if (!listedToday.get(ordinal)) {
                 listedToday.set(ordinal);
                 listed.set(ordinal);
-                Listings.write(listings, minute, ordinal, key);
+                listings.add(ordinal, key);
                 counts.noteListing(ordinal);
             }
         };
-        candidates.select(
-                minute,
-                counts.bits(),
-                ROWS.get(),
-                list,
-                (ordinal, key) -> Listings.write(newCandidates, minute, ordinal, key));
+        candidates.select(minute, counts.bits(), ROWS.get(), list, newCandidates::add);
         if (knownKeys != null && KnownKeys.nextTest(minute) == minute) {
             knownKeys.select(list);
         }
-        List<Section> sections = new ArrayList<>();
-        if (listings.size() > 0) {
-            sections.add(Section.of(Kind.LISTINGS, minute, minute, listings));
-        }
-        if (newCandidates.size() > 0) {
-            sections.add(Section.of(Kind.CANDIDATES, minute, minute, newCandidates));
-        }
+        List<Section> sections = new ArrayList<>(listings.finish());
+        sections.addAll(newCandidates.finish());
         Changes changes = new Changes(counts.takeContent(), sections, new NewestMinute(minute, keys.entries(), listed));
         minute++;
         return changes;

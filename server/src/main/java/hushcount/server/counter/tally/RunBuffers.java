@@ -1,5 +1,6 @@
 package hushcount.server.counter.tally;
 
+import hushcount.server.counter.file.ScratchFile;
 import hushcount.server.counter.file.Section;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -8,11 +9,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
  * Holds runs off the heap until they are saved, where the collector would copy them in its pauses. One buffer usually
- * serves all minutes, since fresh memory is slow. Only {@link #reading} is for any thread.
+ * serves all minutes, since fresh memory is slow. Large lists of keys wait in scratch files. Only {@link #reading} is for any thread.
  */
 final class RunBuffers implements AutoCloseable {
     /** A smaller run stays on the heap: copying it costs a collection less than a buffer would cost. */
@@ -24,9 +26,27 @@ final class RunBuffers implements AutoCloseable {
     /** Their runs are saved, but a reader may still have a history that names them. */
     private final List<Buffer> retired = new ArrayList<>();
 
+    /** In the order of their minutes. */
+    private final Deque<Spilled> spilled = new ArrayDeque<>();
+
+    private final LongFunction<ScratchFile> scratchFiles;
     private final AtomicInteger readers = new AtomicInteger();
+    private int savedMinute = -1;
+
+    private record Spilled(ScratchFile file, int minute) {}
 
     private record Buffer(Arena arena, MemorySegment memory, int minute) {}
+
+    RunBuffers(LongFunction<ScratchFile> scratchFiles) {
+        this.scratchFiles = scratchFiles;
+    }
+
+    /** The same section, in memory that the system may page out. */
+    Section spill(Section section) {
+        ScratchFile file = scratchFiles.apply(section.content().byteSize());
+        spilled.add(new Spilled(file, section.first()));
+        return section.copiedTo(file.memory());
+    }
 
     /** The same run, in a buffer. */
     Section hold(Section run) {
@@ -41,12 +61,12 @@ final class RunBuffers implements AutoCloseable {
             buffer = allocate(bytes);
         }
         unsaved.add(new Buffer(buffer.arena(), buffer.memory(), run.first()));
-        MemorySegment content = buffer.memory().asSlice(0, bytes).copyFrom(run.content());
-        return new Section(run.kind(), run.first(), run.last(), content, run.checksum());
+        return run.copiedTo(buffer.memory());
     }
 
     /** To be called once new readers get a history without the runs through this minute of the day. */
     void retire(int minute) {
+        savedMinute = minute;
         while (!unsaved.isEmpty() && unsaved.getFirst().minute() <= minute) {
             retired.add(unsaved.removeFirst());
         }
@@ -70,6 +90,8 @@ final class RunBuffers implements AutoCloseable {
         unsaved.clear();
         retired.forEach(buffer -> buffer.arena().close());
         retired.clear();
+        spilled.forEach(section -> section.file().close());
+        spilled.clear();
     }
 
     /** Returns false, and frees nothing, if there is a reader. */
@@ -77,6 +99,9 @@ final class RunBuffers implements AutoCloseable {
         boolean isUnread = readers.get() == 0;
         while (isUnread && retired.size() > 1) {
             retired.removeFirst().arena().close();
+        }
+        while (isUnread && !spilled.isEmpty() && spilled.getFirst().minute() <= savedMinute) {
+            spilled.removeFirst().file().close();
         }
         return isUnread;
     }

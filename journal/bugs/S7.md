@@ -1,0 +1,16 @@
+# S7: a catalogue filled the peers' disks
+
+**Found by** a model that took the documented limits to their ends and had not written the code.
+
+
+**How it showed.** The node that took a catalogue had room, and the others copied it into their reserves. Ingest stopped, and removing the catalogue did not help for ten minutes.
+
+**Cause.** Only the first node asked its `DiskGuard`, and a replaced file always had its time of grace.
+
+**Fix.** A node copies a catalogue only if it fits beside the reserve, and at the reserve deletes a replaced one at once. Known keys may use the reserve, since releases wait for them.
+
+**Cost.** A node without room for the catalogue answers reads with 503.
+
+**Still open.** Copies of ledgers' snapshots do not ask for room.
+
+**Tests.** `SharedFilesTest.onlyWhatReleasesNeedIsCopiedIntoTheReserve` and `atTheReserveAReplacedFileIsDeletedAndUnmappedButNotOneThatIsOnItsWay`.
