@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -160,8 +160,10 @@ public final class SchemaRegistry {
         if (!login.isEmpty()) {
             request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)));
         }
-        Future<HttpResponse<byte[]>> response =
-                http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        // An asynchronous request ends on the common pool, all of whose threads may be waiting for this schema.
+        FutureTask<HttpResponse<byte[]>> response =
+                new FutureTask<>(() -> http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray()));
+        Thread.startVirtualThread(response);
         try {
             return response.get(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException e) {

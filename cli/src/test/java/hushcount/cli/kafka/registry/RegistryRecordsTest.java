@@ -11,6 +11,7 @@ import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.Value;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Loopback;
 import hushcount.formats.Json;
 import hushcount.formats.input.EventLayout;
@@ -19,12 +20,16 @@ import hushcount.formats.input.ParsedEvent;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -212,6 +217,24 @@ class RegistryRecordsTest {
                 .isThrownBy(() -> read(schema, FIRST_TYPE, "track"))
                 .isInstanceOf(RegistryRecords.NoSchema.class)
                 .withMessageContaining("cannot read the registry's PROTOBUF schema");
+    }
+
+    @Test
+    void aSchemaArrivesWhileEveryThreadOfTheCommonPoolWaitsForIt() throws Exception {
+        int schema = register("JSON", "{}");
+        int threads = ForkJoinPool.getCommonPoolParallelism();
+        AtomicInteger begun = new AtomicInteger();
+        List<Future<String>> reads = new ArrayList<>();
+        for (int thread = 0; thread < threads; thread++) {
+            reads.add(ForkJoinPool.commonPool().submit(() -> {
+                begun.incrementAndGet();
+                Eventually.await("the other threads", () -> begun.get() == threads);
+                return read(schema, ByteString.copyFromUtf8("{\"track\": \"t\"}"), "track");
+            }));
+        }
+        Eventually.await("the reads", () -> reads.stream().allMatch(Future::isDone));
+
+        assertThat(reads.getFirst().get()).isEqualTo("t");
     }
 
     /** The value at a path, or why there is none. */
