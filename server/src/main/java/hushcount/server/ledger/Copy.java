@@ -9,6 +9,7 @@ import hushcount.server.ledger.leader.LeaderFitness;
 import hushcount.server.ledger.leader.PlacementReconciler;
 import hushcount.server.ledger.leader.Proposer;
 import hushcount.server.ledger.state.DayRules;
+import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Fence;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.Replica;
@@ -110,13 +111,19 @@ final class Copy implements FeedServer.Source {
         }
     }
 
-    /** Whether anything may be added to the shard's log, a seal as much as an event. An abandoned day's copy lives on for a moment. */
-    boolean mayLog(@Nullable View view) {
-        return view != null
-                && !view.progress().halted()
-                && machine.beginsAt(view.topology().origin())
-                && conflict == null
-                && !rescueProof.isOwed(shard);
+    boolean mayJudge(@Nullable View view) {
+        return view != null && !view.progress().halted() && mayLog(view);
+    }
+
+    /** Whether anything may be added to the shard's log, even a seal. An abandoned day's copy lives on for a moment. */
+    boolean mayLog(View view) {
+        return machine.beginsAt(view.topology().origin()) && conflict == null && !rescueProof.isOwed(shard);
+    }
+
+    /** Whether logging that time would take a day's listeners past the horizon. */
+    boolean wouldForget(long timeMillis, List<DayRules> planned) {
+        Standing standing = machine.standing();
+        return standing != null && standing.forgetsDayAt(new Entry(planned, timeMillis, 0, List.of()));
     }
 
     NodeReport.LedgerCopy report(boolean memoryHasRoom, @Nullable View view) {

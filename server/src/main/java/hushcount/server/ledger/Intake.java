@@ -60,7 +60,7 @@ final class Intake {
         Copy copy = copies.get(part.shard());
         View view = cluster.current();
         if (copy != null) {
-            return copy.ingest(part.batch(), lease.holds() && copy.mayLog(view) && hasRoom.test(copy));
+            return copy.ingest(part.batch(), lease.holds() && copy.mayJudge(view) && hasRoom.test(copy));
         }
         boolean starting = view == null || replicas.gives(view, part.shard());
         return CompletableFuture.completedFuture(starting ? new Ingest.NotLeader(null) : new Ingest.StaleRoute());

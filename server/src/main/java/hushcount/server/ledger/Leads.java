@@ -109,14 +109,24 @@ final class Leads implements AutoCloseable {
         return Duration.ofNanos(restNanos);
     }
 
-    /** Null unless the copy leads and may log, and enough clocks agree on a time. */
+    /**
+     * Null unless the copy leads and may log, and enough clocks agree on a time. A halted cluster logs only the seal that
+     * erases a day's listeners. Their rows stay, so going on later loses nothing.
+     */
     private Proposer.@Nullable Orders ordersFor(Copy copy) {
-        if (!copy.mayLog(cluster.current())) {
+        View view = cluster.current();
+        if (view == null || !copy.mayLog(view)) {
             return null;
         }
         OptionalLong time = clock.agreedMillis(copy.shard.placement().members());
-        return time.isPresent() && copy.replica.isLeader()
-                ? new Proposer.Orders(time.getAsLong(), barrier.awaitedMillis(), openDays, splits.childToSplitOff(copy))
-                : null;
+        if (time.isEmpty() || !copy.replica.isLeader()) {
+            return null;
+        }
+        if (view.progress().halted()) {
+            return copy.wouldForget(time.getAsLong(), openDays)
+                    ? new Proposer.Orders(time.getAsLong(), 0, openDays, 0)
+                    : null;
+        }
+        return new Proposer.Orders(time.getAsLong(), barrier.awaitedMillis(), openDays, splits.childToSplitOff(copy));
     }
 }

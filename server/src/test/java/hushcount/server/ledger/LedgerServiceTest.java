@@ -130,6 +130,21 @@ class LedgerServiceTest {
     }
 
     @Test
+    void erasesListenersOnTimeWhileTheClusterIsHaltedAndKeepsTheirRows() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, List.of("a"))) {
+            Event event = new Event(1, 0x0123_4567_89ab_cdefL, T0, "x");
+            ledgers.send(1, event);
+            assertThat(onDisk(event.listenerHash())).isTrue();
+            long horizon = Minutes.startMillis(Minutes.firstOf(DAY + 1) + 60);
+            ledgers.set(new Progress(null, NOON, 0, horizon, 0).with(Progress.Hold.COPIED));
+            until(() -> !onDisk(event.listenerHash()));
+            assertThat(ledgers.offer("a", 1, new Event(2, 2, horizon, "x"))).isInstanceOf(Ingest.Busy.class);
+            assertThat(Fixtures.sums(minuteAfter(ledgers.on("a"), START).slices()))
+                    .isEqualTo(Map.of("x/US", 1L));
+        }
+    }
+
+    @Test
     void erasesListenersFromTheDiskOnceTheirDayIsPastTheHorizon() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, List.of("a"))) {
             Event event = new Event(1, 0x0123_4567_89ab_cdefL, T0, "x");

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.state;
 
-import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Genesis;
@@ -154,10 +153,8 @@ public final class Ledger implements AutoCloseable {
     public Effects apply(Entry entry) {
         Standing before = standing;
         standing = before.after(entry);
-        int firstKept = Minutes.day(Minutes.of(standing.horizonMillis()));
         // Refused events are in the log too, though they leave nothing in a table.
-        boolean forgotDay = days.forgetBefore(firstKept)
-                || (before.horizonMillis() > 0 && firstKept > Minutes.day(Minutes.of(before.horizonMillis())));
+        boolean forgotDay = days.forgetBefore(standing.firstKeptDay()) || before.forgetsDayBy(standing);
         days.follow(standing);
         // A seal may end a day, whose rules the new standing lacks.
         outflow.follow(before.rules());

@@ -53,6 +53,19 @@ public record Standing(
         return false;
     }
 
+    /** Whether the entry takes the horizon into a later day, so that the earlier ones' listeners must go. */
+    public boolean forgetsDayAt(Entry entry) {
+        return forgetsDayBy(after(entry));
+    }
+
+    boolean forgetsDayBy(Standing later) {
+        return horizonMillis > 0 && later.firstKeptDay() > firstKeptDay();
+    }
+
+    int firstKeptDay() {
+        return Minutes.day(Minutes.of(horizonMillis));
+    }
+
     /** A shard that was made ahead of its first minute judges nothing until the clock gets there. */
     boolean hasBegun() {
         return timeMillis >= Minutes.startMillis(openMinute);
