@@ -84,6 +84,7 @@ final class StandInNode implements AutoCloseable {
                     MEMORY,
                     ROOM_BYTES,
                     List.of(),
+                    List.of(),
                     List.of());
         }
         Topology topology = view.topology();
@@ -96,6 +97,7 @@ final class StandInNode implements AutoCloseable {
                 ClockOffset.NONE,
                 MEMORY,
                 ROOM_BYTES,
+                view.sharedFiles(),
                 topology.ledgers().stream()
                         .filter(shard -> shard.placement().heldBy(self))
                         .map(shard -> ledger(shard, view.progress().nextMinute(), over))

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A node's account of its copies, for the controller.
  *
  * @param incompatibleCallers the nodes and producers that it has lately refused for their release
+ * @param sharedFiles the ids of those that its view names, and of which it has a sound copy
  * @param roomBytes how much further copies may take, as far as both its memory and its disk allow
  */
 public record NodeReport(
@@ -20,6 +21,7 @@ public record NodeReport(
         ClockOffset clock,
         NodeMemory memory,
         long roomBytes,
+        List<String> sharedFiles,
         List<LedgerCopy> ledgers,
         List<CounterCopy> counters) {
     /**
@@ -97,6 +99,15 @@ public record NodeReport(
 
     public NodeReport withoutCounters() {
         return new NodeReport(
-                node, version, incompatibleCallers, diskNearlyFull, clock, memory, roomBytes, ledgers, List.of());
+                node,
+                version,
+                incompatibleCallers,
+                diskNearlyFull,
+                clock,
+                memory,
+                roomBytes,
+                sharedFiles,
+                ledgers,
+                List.of());
     }
 }

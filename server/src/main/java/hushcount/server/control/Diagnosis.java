@@ -238,6 +238,11 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         if (state.progress().copied() && nodeReports.isDoubted(node)) {
             problems.add(node + ": its folder is a copy, is new, or was moved away from, so it cannot vouch");
         }
+        if (new SharedFileCopies(state, nodeReports).lacksSome(node)) {
+            problems.add(
+                    node
+                            + " has no copy of the catalogue, or of the day's known keys; it needs room on its disk, and a node that has one");
+        }
         if (heard.get().diskNearlyFull()) {
             problems.add(node + " has a nearly full disk");
         }
@@ -279,7 +284,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                 + heard.get().counters().stream()
                         .filter(copy -> nodeReports.caughtUp(state.topology(), copy.shard(), node))
                         .count();
-        return working >= copies ? "up" : "starting";
+        return working >= copies && !new SharedFileCopies(state, nodeReports).lacksSome(node) ? "up" : "starting";
     }
 
     private boolean agreed(int shard, int minute) {

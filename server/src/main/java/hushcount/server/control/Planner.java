@@ -11,6 +11,7 @@ import hushcount.server.view.Topology;
 import hushcount.wire.HashRange;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -85,8 +86,11 @@ final class Planner {
         List<LedgerShard> ledgers = ledgers();
         List<Placement> counters = new CounterPlanner(state, nodeReports, pool).next();
         Placement controller = controller(controllerMembers);
-        Set<String> holders = Placements.holders(ledgers, counters, controller);
         Policy policy = state.policy();
+        Set<String> holders = new HashSet<>(Placements.holders(ledgers, counters, controller));
+        policy.draining().stream()
+                .filter(new SharedFileCopies(state, nodeReports)::isStillNeeded)
+                .forEach(holders::add);
         List<NodeAddress> nodes = old.roster().nodes().stream()
                 .filter(node ->
                         holders.contains(node.id()) || !policy.draining().contains(node.id()))

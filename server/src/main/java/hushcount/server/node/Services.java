@@ -146,6 +146,7 @@ public final class Services implements AutoCloseable {
                 clockOffset(),
                 ledger.memory(),
                 ledger.roomBytes(),
+                soundSharedFiles(),
                 ledger.report(),
                 counter.report()));
     }
@@ -169,6 +170,13 @@ public final class Services implements AutoCloseable {
                 .filter(members -> members.contains(self))
                 .findFirst()
                 .orElseGet(rosters::nearestGroup));
+    }
+
+    private List<String> soundSharedFiles() {
+        return Stream.ofNullable(link.current())
+                .flatMap(view -> view.sharedFiles().stream())
+                .filter(id -> catalogue.content(id).isPresent())
+                .toList();
     }
 
     private Duration saveTokens() throws IOException {

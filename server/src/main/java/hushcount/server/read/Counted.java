@@ -1,8 +1,8 @@
 package hushcount.server.read;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** What one unit of a count is. */
 public enum Counted {
@@ -13,10 +13,11 @@ public enum Counted {
     public static final String HEADER = "Hushcount-Counts";
 
     /** Listeners only if that holds on every day that is read. The key indexes are those of {@code shown}. */
-    static Counted by(Release shown, Set<Integer> keyIndexes, Stream<Release> days) {
-        return days.allMatch(day -> keyIndexes.stream()
-                        .map(index -> day.parameters().capsOf(day.keys().keyIndex(index, shown.keys())))
-                        .allMatch(caps -> caps.perKey() == 1))
+    static Counted by(Release shown, Set<Integer> keyIndexes, List<Release> days) {
+        return days.stream()
+                        .allMatch(day -> keyIndexes.stream()
+                                .map(index -> day.parameters().capsOf(day.keys().keyIndex(index, shown.keys())))
+                                .allMatch(caps -> caps.perKey() == 1))
                 ? LISTENERS
                 : EVENTS;
     }

@@ -188,7 +188,7 @@ public final class Listings {
                 stop.release(),
                 Set.of(filter.keyIndex()),
                 extras,
-                stop.spans().stream().map(Span::end));
+                stop.spans().stream().map(Span::end).toList());
     }
 
     private static Map<String, String> summary(Release release) {

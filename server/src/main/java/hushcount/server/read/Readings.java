@@ -126,7 +126,9 @@ final class Readings {
                 shown,
                 keyIndexes(),
                 extras,
-                partsByDay.values().stream().map(parts -> parts.getLast().span.end()));
+                partsByDay.values().stream()
+                        .map(parts -> parts.getLast().span.end())
+                        .toList());
     }
 
     Stream<Reading> at(int stop) {

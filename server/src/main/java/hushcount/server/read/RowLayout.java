@@ -40,7 +40,7 @@ final class RowLayout {
      * @param keyIndexes the keys and rollups of {@code shown} that rows may have
      * @param days a release of each day that is read
      */
-    RowLayout(Release shown, Set<Integer> keyIndexes, Set<Extra> extras, Stream<Release> days) {
+    RowLayout(Release shown, Set<Integer> keyIndexes, Set<Extra> extras, List<Release> days) {
         Parameters parameters = shown.parameters();
         counted = Counted.by(shown, keyIndexes, days);
         minuteColumn = add(extras.contains(Extra.MINUTE), List.of(MINUTE));
@@ -52,7 +52,8 @@ final class RowLayout {
                         .mapToInt(column ->
                                 columns.contains(column) ? columns.indexOf(column) : add(true, List.of(column)))
                         .toArray());
-        figures = new FigureColumns(parameters.estimation().enabled(), extras.contains(Extra.CHANGE));
+        figures = new FigureColumns(
+                days.stream().anyMatch(day -> day.parameters().estimation().enabled()), extras.contains(Extra.CHANGE));
         firstFigureColumn = add(true, figures.columns());
         listedColumn = add(extras.contains(Extra.LISTED), List.of(LISTED));
     }

@@ -55,6 +55,7 @@ final class PaperCluster {
     final Set<Map.Entry<String, Integer>> loading = new HashSet<>();
 
     final Set<String> crowded = new HashSet<>();
+    final Set<String> withoutSharedFiles = new HashSet<>();
 
     /** For each node named, the memory that its ledger copies may take in all. The others have plenty. */
     final Map<String, Long> ledgerLimits = new HashMap<>();
@@ -136,6 +137,9 @@ final class PaperCluster {
                         ClockOffset.NONE,
                         memory,
                         crowded.contains(node) ? 0 : Math.max(0, memory.roomBytes()),
+                        withoutSharedFiles.contains(node)
+                                ? List.of()
+                                : state.view().sharedFiles(),
                         topology.ledgers().stream()
                                 .filter(shard -> shard.placement().heldBy(node))
                                 .map(shard -> ledger(node, shard))

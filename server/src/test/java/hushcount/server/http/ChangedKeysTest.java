@@ -66,6 +66,18 @@ class ChangedKeysTest extends WithStagedNode {
     }
 
     @Test
+    void aSeriesFromADayWithoutEstimatesHasThoseOfLaterDays() throws Exception {
+        plan(YESTERDAY, StagedNode.parameters(KEY, List.of()));
+        plan(TODAY, Parameters.DEFAULT);
+
+        JsonNode rows = node.get("/v1/series?from=2026-03-05T23:00:00Z&step=6h&" + HIT)
+                .json()
+                .required("rows");
+        assertThat(rows.at("/0/estimate").isNull()).isTrue();
+        assertThat(rows.get(1)).isEqualTo(node.get("/v1/counts?" + HIT).json());
+    }
+
+    @Test
     void anArtistRollupLeavesEarlierDaysToTheCatalogue() throws Exception {
         node.post("operator", "/v1/catalogue", "text/csv", "track,artist\nhit,Ada\n");
         plan(TODAY, StagedNode.parameters(KEY, List.of(new KeySpec(List.of("artist"), 0.2))));
