@@ -49,7 +49,6 @@
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
-        <version>3.5.0</version>
         <configuration>
           <archive>
             <!-- This POM needs its parent. The jar carries one from src/main/resources that stands alone. -->

@@ -10,6 +10,7 @@ import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.FixedSecrets;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -41,6 +43,7 @@ import tools.jackson.databind.JsonNode;
 /** The commands of a data engineer, an analyst and an operator, on one node without noise. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@ExtendWith(FixedSecrets.class)
 class CommandsIT {
     private static final Instant START = Instant.parse("2026-03-06T05:00:00Z");
     private static final String ODD_TRACK = "Björk & co=1 +%";
@@ -65,7 +68,7 @@ class CommandsIT {
                 .nodes(1)
                 .settings(SettingsToml.parse(SETTINGS))
                 .testClock(START)
-                .javaOptions(LocalCluster.QUICK_START)
+                .javaOptions(LocalCluster.QUICK_START, FixedSecrets.javaOption())
                 .start();
         Cli cli = Cli.in(dir).with("HUSHCOUNT_URL", cluster.urls().getFirst().toString());
         producer = cli.with("HUSHCOUNT_TOKEN", cluster.token(Role.INGEST));

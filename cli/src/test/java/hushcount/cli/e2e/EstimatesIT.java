@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import hushcount.cli.api.Api;
 import hushcount.cli.local.LocalCluster;
 import hushcount.client.HushcountClient;
+import hushcount.fixtures.FixedSecrets;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
@@ -16,11 +17,13 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Caps refuse half of one region's events, none of another's and nearly all of a third's. Estimates must restore them. */
+@ExtendWith(FixedSecrets.class)
 class EstimatesIT {
     private static final Instant START = Instant.parse("2026-03-06T05:10:00Z");
     private static final Instant LATER = START.plusSeconds(20 * 60);
@@ -42,7 +45,7 @@ class EstimatesIT {
                 .nodes(1)
                 .settings(SettingsToml.parse(SETTINGS))
                 .testClock(START)
-                .javaOptions(LocalCluster.QUICK_START)
+                .javaOptions(LocalCluster.QUICK_START, FixedSecrets.javaOption())
                 .start()) {
             try (HushcountClient client = cluster.client().connect()) {
                 assertThat(new Tally().send(client, plays("US", 4))).containsOnly("counted", "capped");

@@ -7,6 +7,7 @@ import hushcount.cli.api.Api;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.client.HushcountClient;
+import hushcount.fixtures.Eventually;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
@@ -148,15 +149,17 @@ class ExactCountsIT {
     void theJobGoesOnAfterAnyOneNodeIsKilled() throws Exception {
         for (LocalNode victim : cluster.nodes()) {
             AtomicBoolean sending = new AtomicBoolean(true);
+            AtomicBoolean underWay = new AtomicBoolean();
             try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
                 Future<?> load = thread.submit(() -> {
                     do {
                         tally.send(client, traffic(200));
+                        underWay.set(true);
                     } while (sending.get());
                     return null;
                 });
                 try {
-                    Thread.sleep(200);
+                    Eventually.await("the load is under way", underWay::get);
                     victim.kill();
                     assertThat(tally.post(cluster.api(Role.INGEST), traffic(500)))
                             .contains("counted");

@@ -3,12 +3,14 @@ package hushcount.cli.e2e;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.cli.api.Api;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Lengthy;
 import hushcount.fixtures.Prerequisite;
 import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -116,7 +118,13 @@ class FullDiskIT {
         drill.await(
                 "the guards",
                 () -> drill.running().stream().allMatch(node -> drill.metric(node, "disk_nearly_full") == 1));
-        Thread.sleep(Duration.ofSeconds(1));
+        // These are too old to count, so they show when every shard has stopped judging, and change nothing.
+        byte[] probe = Play.ndjson(Play.crowd(200, "t0", "US", Instant.parse("2020-01-01T00:00:00Z")))
+                .getBytes(StandardCharsets.UTF_8);
+        drill.await("the ledgers' refusal", () -> {
+            Api.Response answer = drill.api(Role.INGEST).post("/v1/events", "application/x-ndjson", probe);
+            return answer.status() == 503 && !answer.body().contains("late");
+        });
         drill.assertTakesNoEvents();
         Instant next = drill.now().plus(ofMinutes(1));
         Thread.startVirtualThread(() -> drill.api(Role.OPERATOR).post("/v1/admin/clock", Map.of("now", next)));

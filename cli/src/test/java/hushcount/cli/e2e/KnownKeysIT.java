@@ -9,6 +9,7 @@ import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.client.HushcountClient;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.FixedSecrets;
 import hushcount.fixtures.Lengthy;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -37,6 +39,7 @@ import tools.jackson.databind.JsonNode;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Lengthy
+@ExtendWith(FixedSecrets.class)
 class KnownKeysIT {
     private static final Instant MIDNIGHT = Instant.parse("2026-03-07T00:00:00Z");
     private static final Instant EVE = MIDNIGHT.minus(ofMinutes(66));
@@ -55,7 +58,7 @@ class KnownKeysIT {
         cluster = LocalCluster.builder(work.resolve("cluster"))
                 .settings(SettingsToml.parse("privacy.epsilon = 10.0\ncaps.points = 16\ncaps.per_key = 1"))
                 .testClock(EVE)
-                .javaOptions(LocalCluster.QUICK_START)
+                .javaOptions(LocalCluster.QUICK_START, FixedSecrets.javaOption())
                 .start();
         cli = Cli.in(work);
         storeCatalogue(work.resolve("catalogue.csv.gz"));

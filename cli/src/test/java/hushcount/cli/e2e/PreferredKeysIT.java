@@ -8,6 +8,7 @@ import hushcount.cli.api.Api;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.FixedSecrets;
 import hushcount.fixtures.Lengthy;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
@@ -19,11 +20,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** An epsilon just below that of exact tests has known keys, and noise that rounds to zero. */
 @Lengthy
+@ExtendWith(FixedSecrets.class)
 class PreferredKeysIT {
     private static final Instant MIDNIGHT = Instant.parse("2026-03-07T00:00:00Z");
     private static final Instant EVE = MIDNIGHT.minus(ofMinutes(66));
@@ -45,9 +48,12 @@ class PreferredKeysIT {
                 .nodes(1)
                 .settings(SettingsToml.parse("privacy.epsilon = 9e6\ncaps.prefer_known_keys = true"))
                 .testClock(EVE)
-                .javaOptions(LocalCluster.QUICK_START)
+                .javaOptions(LocalCluster.QUICK_START, FixedSecrets.javaOption())
                 .start()) {
             send(cluster, plays(EVE, List.of("hit")));
+            // The plan waits for this release for seconds only, so it comes first.
+            cluster.setClock(EVE.plus(ofMinutes(2)));
+            cluster.awaitPublished(EVE.plus(ofMinutes(1)));
             cluster.setClock(EVE.plus(ofMinutes(6)));
             Eventually.await(
                     "tomorrow has a plan",

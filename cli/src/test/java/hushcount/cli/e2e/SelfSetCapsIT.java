@@ -5,6 +5,7 @@ import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalCluster;
+import hushcount.fixtures.FixedSecrets;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
@@ -16,11 +17,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Listeners with 600 events a day, at the default caps and without noise. */
 @Lengthy
+@ExtendWith(FixedSecrets.class)
 class SelfSetCapsIT {
     private static final Instant FIRST_DAY = Instant.parse("2026-03-05T00:00:00Z");
     private static final String EXACT = "privacy.epsilon = 1e7";
@@ -48,6 +51,7 @@ class SelfSetCapsIT {
         Files.writeString(work.resolve("exact.toml"), EXACT);
 
         Cli.in(work)
+                .with("HUSHCOUNT_JAVA_OPTS", FixedSecrets.javaOption())
                 .run("replay", "plays", "--out", "out", "--config", "exact.toml", "--test", "--every", "1d")
                 .ok();
 
@@ -73,7 +77,7 @@ class SelfSetCapsIT {
                 .nodes(1)
                 .settings(SettingsToml.parse(EXACT))
                 .testClock(FIRST_DAY.plus(ofHours(20)))
-                .javaOptions(LocalCluster.QUICK_START)
+                .javaOptions(LocalCluster.QUICK_START, FixedSecrets.javaOption())
                 .start()) {
             Cli cli =
                     Cli.in(work).with("HUSHCOUNT_URL", cluster.urls().getFirst().toString());

@@ -24,7 +24,6 @@ import hushcount.server.view.NodeMemory;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Topology;
 import hushcount.wire.Program;
-import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
@@ -70,6 +69,7 @@ final class PaperCluster {
 
     int unsavedMinutes;
     private long millis;
+    private int secretsDrawn;
 
     PaperCluster(int nodes, int zones) {
         this(nodes, zones, Settings.DEFAULT);
@@ -103,7 +103,7 @@ final class PaperCluster {
                         day -> Optional.of(new DayPlan(
                                 day,
                                 Calibration.of(state.policy().settings().privacy()),
-                                DaySecret.generate(new SecureRandom()))))
+                                new DaySecret("%064x".formatted(++secretsDrawn)))))
                 .ifPresent(next -> {
                     commit(next);
                     freeze(nowMillis);

@@ -34,7 +34,6 @@ import hushcount.wire.Verdicts;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -172,8 +171,8 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
     }
 
     private static Day day(int number, Caps caps) {
-        DayPlan plan =
-                new DayPlan(number, Fixtures.rules(number, caps).calibration(), DaySecret.generate(new SecureRandom()));
+        DayPlan plan = new DayPlan(
+                number, Fixtures.rules(number, caps).calibration(), new DaySecret("%064x".formatted(number)));
         return new Day(plan, Duration.ofHours(1), Duration.ofMinutes(5), false, null);
     }
 }

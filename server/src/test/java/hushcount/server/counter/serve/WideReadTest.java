@@ -29,7 +29,6 @@ import hushcount.server.view.Topology;
 import hushcount.server.view.View.Published;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -61,7 +60,7 @@ class WideReadTest implements Peers {
             List.of());
     private final Published day = new Published(
             new Day(
-                    new DayPlan(0, Calibration.of(Parameters.DEFAULT), DaySecret.generate(new SecureRandom())),
+                    new DayPlan(0, Calibration.of(Parameters.DEFAULT), new DaySecret("1".repeat(64))),
                     Duration.ZERO,
                     Duration.ZERO,
                     false,
