@@ -107,7 +107,7 @@ public final class Manifest {
         CRC32C crc = new CRC32C();
         ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
         try (FileChannel channel = FileChannel.open(file)) {
-            while (channel.read(buffer.clear()) >= 0) {
+            while (DiskReads.attempt(file, () -> channel.read(buffer.clear())) >= 0) {
                 crc.update(buffer.flip());
             }
         }
