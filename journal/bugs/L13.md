@@ -17,4 +17,4 @@ be in the kept copy too, and a time limit would break the runbook for a total lo
 
 **Cost.** The first start of a one-node cluster takes five seconds longer.
 
-**Test.** `RosterOffersTest`.
+**Tests.** `RosterOffersTest` and `NewDiskIT`.

@@ -56,6 +56,10 @@ final class DataFolder {
         }
     }
 
+    static boolean hasLostItsMark(Path data) {
+        return Files.notExists(mark(data));
+    }
+
     /** A damaged mark is written anew, as any damaged file of the folder is replaced. */
     private static Optional<Owner> ownerOf(Path data, FileFormat format) throws IOException {
         try {

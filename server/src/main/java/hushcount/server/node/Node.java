@@ -10,11 +10,14 @@ import hushcount.server.peer.PeerNetwork;
 import hushcount.server.raft.RatisHost;
 import hushcount.server.store.FileIdentity;
 import hushcount.server.tls.TlsFiles;
+import hushcount.server.view.Worker;
 import hushcount.wire.Program;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -82,6 +85,8 @@ public final class Node implements AutoCloseable {
                 () -> Stream.concat(peers.incompatibleCallers().stream(), producers.incompatibleCallers().stream())
                         .toList());
         running.keep(services::resign);
+        running.keep(new Worker(Environment.SYSTEM, "data-watch", () -> watch(directory.data())))
+                .start();
         var _ = services.rosters.stopped().thenAccept(failure::complete);
         LOG.info(
                 "Node {} of cluster {} runs hushcount {} on port {}",
@@ -91,7 +96,15 @@ public final class Node implements AutoCloseable {
                 self.port());
     }
 
-    /** Returns only if the node must stop for good, with the reason. */
+    /** Only a start creates all that the services need, and tells them what they have lost. */
+    private Duration watch(Path data) {
+        if (DataFolder.hasLostItsMark(data)) {
+            failure.complete(data + " was emptied while the node ran. Start the node again, and it refills.");
+        }
+        return Duration.ofSeconds(1);
+    }
+
+    /** Returns only if the node must stop, with the reason. */
     public String awaitFailure() {
         return failure.join();
     }
