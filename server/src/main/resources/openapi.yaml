@@ -34,6 +34,26 @@ paths:
           description: For producers that keep a position for each cluster, as the Kafka connector does.
           content: {application/json: {schema: {type: object, required: [cluster], properties: {cluster: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/ingest/fields:
+    get:
+      summary: The key fields of each retained or planned day (role ingest)
+      responses:
+        "200":
+          description: For producers that make event ids from the fields. Days are counted from 1970.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [days, today]
+                properties:
+                  today: {type: integer}
+                  days:
+                    type: array
+                    items:
+                      type: object
+                      required: [day, fields]
+                      properties: {day: {type: integer}, fields: {type: array, items: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/ingest/route:
     get:
       summary: The route table of the binary protocol (role ingest)
