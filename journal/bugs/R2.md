@@ -9,4 +9,4 @@
 
 **Fix.** That of [S1](S1.md): a read has at most 32 pieces, or about 2,000 keys, in flight.
 
-**Test.** `LargeReadIT.aLookUpOverManyDaysIsAnswered`.
+**Tests.** `PieceTest`. `LargeReadIT.aLookUpOverManyDaysIsAnswered` checks the answer, but passed on 2.0.0 too: whether the queue overflowed depended on the machine's speed.
