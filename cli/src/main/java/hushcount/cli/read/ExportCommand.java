@@ -155,7 +155,8 @@ public final class ExportCommand implements Callable<Integer> {
             walk.follow(Objects.requireNonNullElse(to, Instant.MAX));
             return;
         }
-        Instant latest = ReleaseWalk.latest(api);
+        Instant latest =
+                to == null ? ReleaseWalk.latest(api) : ReleaseWalk.latestUpTo(api, to.truncatedTo(ChronoUnit.MINUTES));
         if (to != null && to.truncatedTo(ChronoUnit.MINUTES).isAfter(latest)) {
             throw new Failure("the latest release is " + latest + ", before --to. Add --follow to wait for the rest.");
         }

@@ -168,10 +168,10 @@ public final class GetCommand implements Callable<Integer> {
         if (minute != null && !minute.equals("latest")) {
             return new Times.Through().convert(minute);
         }
-        Instant latest = ReleaseWalk.latest(api);
         String end = day != null ? day.toString() : to;
-        Instant last = end == null || end.equals("latest") ? latest : new Times.Through().convert(end);
-        return last.isBefore(latest) ? last : latest;
+        return end == null || end.equals("latest")
+                ? ReleaseWalk.latest(api)
+                : ReleaseWalk.latestUpTo(api, new Times.Through().convert(end));
     }
 
     private Map<String, String> options() {

@@ -43,6 +43,15 @@ public final class ReleaseWalk {
                 api.read("/v1/releases/latest").require().required("minute").asString());
     }
 
+    /** The minute itself if it is published, which a node can tell without the controller; otherwise the earlier of it and the latest. */
+    static Instant latestUpTo(Api api, Instant minute) {
+        if (api.read("/v1/top?n=1&minute=" + minute).status() == 200) {
+            return minute;
+        }
+        Instant latest = latest(api);
+        return minute.isBefore(latest) ? minute : latest;
+    }
+
     /** The last minute must be published already. */
     void through(Instant last) throws IOException {
         if (next.isAfter(last)) {

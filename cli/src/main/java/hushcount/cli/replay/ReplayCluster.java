@@ -21,6 +21,8 @@ import tools.jackson.databind.JsonNode;
 
 /** A throw-away node on a test clock, which takes sorted events. */
 final class ReplayCluster implements AutoCloseable {
+    private static final int LONGEST_STEP_MINUTES = 4 * Minutes.PER_DAY;
+
     /** The clock stands at the start of the events' minute. */
     private static final Duration EARLINESS = Duration.ofMinutes(1);
 
@@ -88,7 +90,13 @@ final class ReplayCluster implements AutoCloseable {
         moveClock(days.lastMinute() + 1);
     }
 
+    /** A long gap goes in steps, since a day's plan waits for all releases before it and one call cannot wait so long. */
     private void moveClock(int minute) {
+        while (minute - clock > LONGEST_STEP_MINUTES) {
+            clock += LONGEST_STEP_MINUTES;
+            cluster.setClock(start(clock));
+            cluster.awaitPublished(start(clock - 1));
+        }
         if (minute > clock) {
             clock = minute;
             cluster.setClock(start(minute));

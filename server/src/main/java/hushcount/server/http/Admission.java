@@ -2,21 +2,32 @@ package hushcount.server.http;
 
 import hushcount.server.admin.Refusal;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the requests of one lane and the memory that they hold. One request at a time may go beyond the budget. It
- * never waits, so requests that wait for each other's memory always get on.
+ * never waits, so requests that wait for each other's memory always get on. When one token has filled the lane, others
+ * still get a small share of it each, from a quarter more that is kept for them.
  */
 final class Admission {
     private static final Duration FOR_MEMORY = Duration.ofSeconds(3);
+    private static final int KEPT_DIVISOR = 4;
+    private static final int SHARE_DIVISOR = 16;
 
     private final int mostRequests;
     private final long budgetBytes;
     private final long mostRequestBytes;
+    private final Map<String, Share> byToken = new HashMap<>();
     private int requests;
     private long usedBytes;
     private boolean overdrawn;
+
+    private static final class Share {
+        int requests;
+        long bytes;
+    }
 
     Admission(int mostRequests, long budgetBytes, long mostRequestBytes) {
         this.mostRequests = mostRequests;
@@ -24,12 +35,20 @@ final class Admission {
         this.mostRequestBytes = mostRequestBytes;
     }
 
-    synchronized Ticket enter() {
-        if (requests == mostRequests) {
+    synchronized Ticket enter(String token) {
+        Share share = byToken.getOrDefault(token, new Share());
+        if (!fits(requests + 1L, share.requests + 1L, mostRequests)) {
             throw busy();
         }
         requests++;
-        return new Ticket();
+        share.requests++;
+        byToken.put(token, share);
+        return new Ticket(token, share);
+    }
+
+    private static boolean fits(long ofAll, long ofToken, long limit) {
+        return ofAll <= limit
+                || (ofToken <= Math.ceilDiv(limit, SHARE_DIVISOR) && ofAll <= limit + limit / KEPT_DIVISOR);
     }
 
     static Refusal busy() {
@@ -38,9 +57,16 @@ final class Admission {
 
     /** One request's share. */
     final class Ticket implements AutoCloseable {
+        private final String token;
+        private final Share share;
         private long heldBytes;
         private long budgetedBytes;
         private boolean beyondBudget;
+
+        private Ticket(String token, Share share) {
+            this.token = token;
+            this.share = share;
+        }
 
         void reserve(long bytes) throws InterruptedException {
             heldBytes += bytes;
@@ -61,27 +87,31 @@ final class Admission {
         }
 
         private boolean take(long bytes) {
-            if (usedBytes + bytes <= budgetBytes) {
-                usedBytes += bytes;
-                budgetedBytes += bytes;
+            if (fits(usedBytes + bytes, share.bytes + bytes, budgetBytes)) {
+                charge(bytes);
                 return true;
             }
             beyondBudget = !overdrawn;
             overdrawn = true;
             if (beyondBudget) {
                 // Otherwise one request that grew in steps would hold the whole budget too.
-                usedBytes -= budgetedBytes;
-                budgetedBytes = 0;
+                charge(-budgetedBytes);
                 Admission.this.notifyAll();
             }
             return beyondBudget;
         }
 
+        private void charge(long bytes) {
+            usedBytes += bytes;
+            share.bytes += bytes;
+            budgetedBytes += bytes;
+        }
+
         void release() {
             synchronized (Admission.this) {
-                usedBytes -= budgetedBytes;
+                charge(-budgetedBytes);
                 overdrawn &= !beyondBudget;
-                heldBytes = budgetedBytes = 0;
+                heldBytes = 0;
                 beyondBudget = false;
                 Admission.this.notifyAll();
             }
@@ -91,6 +121,9 @@ final class Admission {
         public void close() {
             synchronized (Admission.this) {
                 requests--;
+                if (--share.requests == 0) {
+                    byToken.remove(token);
+                }
                 release();
             }
         }

@@ -37,8 +37,10 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
  */
 public final class HttpApi implements AutoCloseable {
     private static final int MOST_CONNECTIONS = 4096;
-    /** The lanes take up to 736, and on a large machine Jetty keeps about 200 for itself. */
-    private static final int MOST_THREADS = 1024;
+    /** Beyond the limit, for those that are being accepted while old ones close. */
+    private static final int SPARE_CONNECTIONS = 256;
+    /** The lanes take up to 930, and on a large machine Jetty keeps about 200 for itself. */
+    private static final int MOST_THREADS = 1280;
     /** The longest key, percent-encoded, fits in a request line. */
     private static final int MOST_HEADER_BYTES = 32 << 10;
 
@@ -88,8 +90,10 @@ public final class HttpApi implements AutoCloseable {
                         new FileEndpoints().routes())
                 .flatMap(List::stream)
                 .toList();
+        WaitingConnections connections = new WaitingConnections(MOST_CONNECTIONS);
         Router router = new Router(
                 routes,
+                connections,
                 new Tokens(views, releases, controller, health),
                 config.genesis().onTestClock(),
                 registry);
@@ -100,8 +104,10 @@ public final class HttpApi implements AutoCloseable {
         threads.setThreadsPriority(Urgency.RELEASE.priority());
         threads.setStopTimeout(IDLE_WHEN_FULL.toMillis());
         server = new Server(threads);
-        server.addConnector(connector(server, config, host, tls));
-        NetworkConnectionLimit limit = new NetworkConnectionLimit(MOST_CONNECTIONS, server);
+        ServerConnector connector = connector(server, config, host, tls);
+        connector.getConnectionFactory(HttpConnectionFactory.class).addEventListener(connections);
+        server.addConnector(connector);
+        NetworkConnectionLimit limit = new NetworkConnectionLimit(MOST_CONNECTIONS + SPARE_CONNECTIONS, server);
         limit.setEndPointIdleTimeout(IDLE_WHEN_FULL.toMillis());
         server.addBean(limit);
         server.setHandler(router);

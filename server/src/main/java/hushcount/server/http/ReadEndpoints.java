@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** The analysts' requests. */
 final class ReadEndpoints {
     /** Two pages of rows, and a Parquet row group. */
-    static final long DOWNLOAD_HEAP_BYTES = 12 << 20;
+    private static final long DOWNLOAD_HEAP_BYTES = 12 << 20;
 
     private static final int MOST_BODY_MEBIBYTES = 32;
     /** It is read in blocks, which are then joined. */
@@ -194,7 +194,7 @@ final class ReadEndpoints {
     }
 
     /** For a read that goes through the listed rows, page by page. */
-    private static void makeRoomForPages(Exchange exchange) throws InterruptedException {
+    static void makeRoomForPages(Exchange exchange) throws InterruptedException {
         exchange.reserve(DOWNLOAD_HEAP_BYTES);
         exchange.reply().takeTurn();
     }

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,8 @@ final class ReleaseStream {
             if (minute < view.progress().nextMinute()) {
                 write(exchange, view, minute++, selection);
             } else {
+                // A node that is cut off or drained hears of no release, and must not pass for a quiet one.
+                releases.freshView();
                 reply.write('\n');
             }
             reply.push();
@@ -91,10 +94,26 @@ final class ReleaseStream {
         exchange.reply().write('\n');
     }
 
+    /** All streams want a release at the same moment. One that was admitted waits for the others, where a request gets 429. */
+    private static void awaitRoom(Exchange exchange) throws IOException, InterruptedException {
+        while (true) {
+            try {
+                ReadEndpoints.makeRoomForPages(exchange);
+                return;
+            } catch (Refusal refusal) {
+                if (refusal.status() != HttpStatus.TOO_MANY_REQUESTS_429) {
+                    throw refusal;
+                }
+                exchange.release();
+                exchange.reply().write('\n');
+                exchange.reply().push();
+            }
+        }
+    }
+
     private long writeRows(Exchange exchange, Release release, Selection selection)
             throws IOException, InterruptedException {
-        exchange.reserve(ReadEndpoints.DOWNLOAD_HEAP_BYTES);
-        exchange.reply().takeTurn();
+        awaitRoom(exchange);
         long rows = new Listings(Environment.SYSTEM, counters, catalogues.current(), new ReadRoom(exchange))
                 .all(release, selection, true)
                 .writeTo(exchange.reply(), RowFormat.NDJSON);

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -39,6 +40,7 @@ final class Router extends Handler.Abstract {
     static final String STOPPING = "This node is stopping. Ask another node.";
 
     private final List<Route> routes;
+    private final WaitingConnections connections;
     private final Tokens tokens;
     private final boolean testCluster;
     private final Map<RequestClass, Admission> admissions = new EnumMap<>(RequestClass.class);
@@ -47,8 +49,14 @@ final class Router extends Handler.Abstract {
     private final ReadPace readPace = new ReadPace(Runtime.getRuntime().availableProcessors(), System.nanoTime());
     private final Histogram seconds;
 
-    Router(List<Route> routes, Tokens tokens, boolean testCluster, PrometheusRegistry registry) {
+    Router(
+            List<Route> routes,
+            WaitingConnections connections,
+            Tokens tokens,
+            boolean testCluster,
+            PrometheusRegistry registry) {
         this.routes = routes;
+        this.connections = connections;
         this.tokens = tokens;
         this.testCluster = testCluster;
         for (RequestClass lane : RequestClass.values()) {
@@ -124,12 +132,16 @@ final class Router extends Handler.Abstract {
         }
         String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
         Token token = tokens.check(authorization, lane, ABOUT_THIS_NODE.contains(route.path()));
+        Connection connection = request.getConnectionMetaData().getConnection();
         try (Admission.Ticket ticket =
-                Objects.requireNonNull(admissions.get(lane)).enter()) {
+                Objects.requireNonNull(admissions.get(lane)).enter(token.name())) {
+            connections.noteAdmitted(connection);
             if (lane == RequestClass.READ) {
                 TimeUnit.NANOSECONDS.sleep(readPace.reserve(System.nanoTime()).toNanos());
             }
             route.endpoint().answer(new Exchange(request, segment, reply, new Exchange.Caller(token, ticket)));
+        } finally {
+            connections.noteAnswered(connection);
         }
     }
 

@@ -4,25 +4,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
     @Test
+    void aTokenThatFillsTheLaneLeavesOthersASmallShareEach() throws Exception {
+        Admission admission = new Admission(32, 1600, 5000);
+        admission.enter("greedy").reserve(1600);
+        admission.enter("greedy").reserve(5000);
+        IntStream.range(2, 32).forEach(_ -> admission.enter("greedy"));
+        assertThatThrownBy(() -> admission.enter("greedy")).hasMessageContaining("too many");
+
+        for (String token : List.of("a", "b", "c", "d")) {
+            admission.enter(token).reserve(100);
+            admission.enter(token);
+            assertThatThrownBy(() -> admission.enter(token)).hasMessageContaining("too many");
+        }
+        assertThatThrownBy(() -> admission.enter("e")).hasMessageContaining("too many");
+    }
+
+    @Test
     void aRequestThatGrowsPastTheBudgetLeavesItToOthers() throws Exception {
         Admission admission = new Admission(2, 100, 300);
-        Admission.Ticket growing = admission.enter();
+        Admission.Ticket growing = admission.enter("a");
         growing.reserve(100);
         growing.reserve(100);
-        assertThatCode(() -> admission.enter().reserve(100)).doesNotThrowAnyException();
+        assertThatCode(() -> admission.enter("a").reserve(100)).doesNotThrowAnyException();
     }
 
     @Test
     void oneRequestMayExceedTheBudgetAndTheNextWaitsForIt() throws Exception {
         Admission admission = new Admission(2, 100, 300);
-        Admission.Ticket first = admission.enter();
-        Admission.Ticket second = admission.enter();
-        assertThatThrownBy(admission::enter).hasMessageContaining("too many");
+        Admission.Ticket first = admission.enter("a");
+        Admission.Ticket second = admission.enter("a");
+        assertThatThrownBy(() -> admission.enter("a")).hasMessageContaining("too many");
         first.reserve(200);
         second.reserve(100);
         FutureTask<Boolean> growth = new FutureTask<>(() -> {

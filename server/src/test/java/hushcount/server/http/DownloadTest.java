@@ -19,6 +19,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -122,6 +123,20 @@ class DownloadTest extends WithStagedNode {
         }
         assertThat(raw("DELETE /v1/counts HTTP/1.1")).contains("405", "Allow: GET, POST");
         assertThat(raw("GET /v1/counts?track=é HTTP/1.1")).contains("\"track\":\"é\"");
+    }
+
+    @Test
+    void aStreamBreaksOnceItsNodeCanHearOfNoRelease() throws Exception {
+        Iterator<String> heartbeats = node.client
+                .send(node.request("analyst", "/v1/releases/stream").build(), BodyHandlers.ofLines())
+                .body()
+                .iterator();
+        assertThat(heartbeats.next()).isEmpty();
+        node.controller.reachable = false;
+
+        // One heartbeat may have been on its way.
+        assertThatThrownBy(() -> IntStream.range(0, 2).forEach(_ -> heartbeats.next()))
+                .isInstanceOf(UncheckedIOException.class);
     }
 
     @Test
