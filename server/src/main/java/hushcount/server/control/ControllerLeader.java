@@ -24,6 +24,7 @@ import hushcount.server.view.Publication;
 import hushcount.server.view.Roster;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
@@ -55,6 +56,7 @@ final class ControllerLeader {
     private final Office office;
     private final NodeReports nodeReports = new NodeReports();
     private final ReportAges reportAges = new ReportAges();
+    private final ClockWatch clockWatch;
     private final CapPlanner caps;
     private final KnownKeysPlanner knownKeys;
     private final WitnessedLog log;
@@ -66,6 +68,7 @@ final class ControllerLeader {
             throws ExecutionException, InterruptedException, TimeoutException {
         this.env = env;
         this.office = office;
+        clockWatch = new ClockWatch(office.clock());
         caps = new CapPlanner(env, office.counters(), nodeReports);
         knownKeys = new KnownKeysPlanner(
                 env, new KeyHasher(office.genesis().countKey()), office.counters(), office.files());
@@ -97,6 +100,7 @@ final class ControllerLeader {
         } else if (lagMillis(now) < 0 && now.isPresent()) {
             lastOnTimeMillis = steadyMillis();
         }
+        clockWatch.observe(state(), steadyMillis());
         log.commit(Retention.erase(state(), nodeReports));
         if (now.isPresent()) {
             log.commit(Calendar.freeze(state(), now.getAsLong(), day -> planOf(day, now.getAsLong())));
@@ -118,7 +122,7 @@ final class ControllerLeader {
                 // A test clock may stand exactly at the end of an unpublished minute.
                 lagMillis(now) < 0 ? 0 : Math.max(1, lagMillis(now)) / 1000.0,
                 lastReleaseLagSeconds,
-                overdue() ? diagnosis.withheld() : null,
+                overdue() ? diagnosis.withheld() : clockWatch.withheld(state(), steadyMillis()),
                 diagnosis.nodes(),
                 diagnosis.movingShards(),
                 diagnosis.leaderlessShards(),
@@ -128,7 +132,7 @@ final class ControllerLeader {
                         state().topology(),
                         nodeReports,
                         office.replica().status().members())
-                .addTo(status);
+                .addTo(clockWatch.addTo(status, clockKeepers()));
     }
 
     /** Carries out what the decider makes of the present state, unless it throws {@link Refusal}. */
@@ -188,8 +192,11 @@ final class ControllerLeader {
     }
 
     private OptionalLong now() {
-        return office.clock()
-                .agreedMillis(state().topology().roster().controller().members());
+        return office.clock().agreedMillis(clockKeepers());
+    }
+
+    private List<String> clockKeepers() {
+        return state().topology().roster().controller().members();
     }
 
     private long steadyMillis() {

@@ -118,15 +118,18 @@ final class Leads implements AutoCloseable {
         if (view == null || !copy.mayLog(view)) {
             return null;
         }
-        OptionalLong time = clock.agreedMillis(copy.shard.placement().members());
+        List<String> members = copy.shard.placement().members();
+        OptionalLong time = clock.agreedMillis(members);
         if (time.isEmpty() || !copy.replica.isLeader()) {
             return null;
         }
+        boolean disputed = clock.isDisputed(time.getAsLong(), members);
         if (view.progress().halted()) {
             return copy.wouldForget(time.getAsLong(), openDays)
-                    ? new Proposer.Orders(time.getAsLong(), 0, openDays, 0)
+                    ? new Proposer.Orders(time.getAsLong(), disputed, 0, openDays, 0)
                     : null;
         }
-        return new Proposer.Orders(time.getAsLong(), barrier.awaitedMillis(), openDays, splits.childToSplitOff(copy));
+        return new Proposer.Orders(
+                time.getAsLong(), disputed, barrier.awaitedMillis(), openDays, splits.childToSplitOff(copy));
     }
 }

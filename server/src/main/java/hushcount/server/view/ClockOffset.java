@@ -1,5 +1,6 @@
 package hushcount.server.view;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.Optional;
 
 /** How far a node's clock is ahead of its peers', in whole seconds; negative if it is behind. */
@@ -9,9 +10,18 @@ public record ClockOffset(long seconds) {
     /** A peer's reading may take a second to arrive. */
     private static final long TOLERATED_SECONDS = 1;
 
+    public static ClockOffset between(long millis, long peersMillis) {
+        return new ClockOffset((millis - peersMillis) / 1000);
+    }
+
+    @JsonIgnore
+    public boolean isTolerated() {
+        return Math.abs(seconds) <= TOLERATED_SECONDS;
+    }
+
     /** In words for the operator. */
     public Optional<String> warning() {
-        return Math.abs(seconds) <= TOLERATED_SECONDS
+        return isTolerated()
                 ? Optional.empty()
                 : Optional.of("its clock is " + Math.abs(seconds) + " s " + (seconds > 0 ? "ahead of" : "behind")
                         + " its peers'; set it right");

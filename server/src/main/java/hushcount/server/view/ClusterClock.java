@@ -10,6 +10,11 @@ public interface ClusterClock {
      */
     OptionalLong agreedMillis(List<String> nodes);
 
+    /** Whether no majority of the nodes' clocks show about that time, so that it may be far from the true one. */
+    default boolean isDisputed(long millis, List<String> nodes) {
+        return false;
+    }
+
     /** Whether it moves by itself, so that work can be timed by how far away the minute's end is. */
     default boolean flows() {
         return true;

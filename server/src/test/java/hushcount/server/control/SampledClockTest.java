@@ -36,6 +36,17 @@ class SampledClockTest {
     }
 
     @Test
+    void theTimeIsDisputedUnlessAMajorityLieTogether() {
+        assertThat(clock(NOW, Map.of("a", NOW - DAY)).isDisputed(NOW - DAY, GROUP))
+                .isTrue();
+        assertThat(clock(NOW, Map.of("a", NOW - DAY, "b", NOW + DAY)).isDisputed(NOW, GROUP))
+                .isTrue();
+        assertThat(clock(NOW, Map.of("a", NOW - DAY, "b", NOW + 900)).isDisputed(NOW, GROUP))
+                .isFalse();
+        assertThat(clock(NOW, Map.of()).isDisputed(NOW, List.of("self"))).isFalse();
+    }
+
+    @Test
     void onlyTheNodeWhoseClockIsWrongIsTold() {
         assertThat(clock(NOW - DAY, Map.of("a", NOW, "b", NOW))
                         .offsetFrom(GROUP)
@@ -64,8 +75,10 @@ class SampledClockTest {
             public CompletableFuture<byte[]> call(
                     Lane lane, String node, int method, byte[] request, Duration timeout) {
                 return others.containsKey(node)
-                        ? CompletableFuture.completedFuture(
-                                ByteBuffer.allocate(8).putLong(others.get(node)).array())
+                        ? CompletableFuture.completedFuture(ByteBuffer.allocate(16)
+                                .putLong(others.get(node))
+                                .putLong(others.get(node))
+                                .array())
                         : new CompletableFuture<>();
             }
 

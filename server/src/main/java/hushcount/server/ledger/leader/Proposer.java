@@ -7,8 +7,10 @@ import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
+import hushcount.server.view.ClockOffset;
 import hushcount.wire.EventBatch;
 import hushcount.wire.Ingest;
+import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.time.Duration;
 import java.util.List;
@@ -46,10 +48,11 @@ public final class Proposer {
     /**
      * What the cluster wants of the shard now.
      *
+     * @param disputed whether the clocks are too far apart to refuse an event by that time
      * @param awaitedMillis a time that someone waits for the shard to reach, which is logged even within a minute
      * @param days the rules of the days that are not over
      */
-    public record Orders(long timeMillis, long awaitedMillis, List<DayRules> days, int splitChild) {}
+    public record Orders(long timeMillis, boolean disputed, long awaitedMillis, List<DayRules> days, int splitChild) {}
 
     private final Environment env;
     private final Replica replica;
@@ -110,7 +113,10 @@ public final class Proposer {
             }
             pace.sent(now, parts.size(), now - parts.getFirst().arrivalNanos);
             List<EventBatch> batches = parts.stream().map(part -> part.batch).toList();
-            send(new Entry(news, orders.timeMillis(), orders.splitChild(), batches), parts);
+            send(
+                    new Entry(news, orders.timeMillis(), orders.splitChild(), batches),
+                    parts,
+                    isTimeInDoubt(committed, orders));
         }
         long untilSeal = TimeUnit.MILLISECONDS.toNanos(Minutes.startMillis(minute + 1) - orders.timeMillis());
         boolean owesTime =
@@ -142,6 +148,13 @@ public final class Proposer {
         return new Ingest.NotLeader(replica.leaderHint().orElse(null));
     }
 
+    /** The log's time never goes back, so it stays ahead of clocks that were ahead and have been set right. */
+    private static boolean isTimeInDoubt(Standing committed, Orders orders) {
+        long judgedMillis = Math.max(committed.timeMillis(), orders.timeMillis());
+        return orders.disputed()
+                || !ClockOffset.between(judgedMillis, orders.timeMillis()).isTolerated();
+    }
+
     private boolean entryIsDue(long now) {
         int waiting = backlog.bytes();
         return waiting >= FULL_ENTRY_BYTES
@@ -160,16 +173,31 @@ public final class Proposer {
         });
     }
 
-    private void send(Entry entry, List<Part> parts) {
+    private void send(Entry entry, List<Part> parts, boolean timeInDoubt) {
         CompletableFuture<byte[]> applied = replica.propose(entry.encode());
         inFlight.incrementAndGet();
         CompletableFuture<List<Verdicts>> judged = applied.whenComplete((_, _) -> {
                     inFlight.decrementAndGet();
                     wake.run();
                 })
-                .thenApply(Entry::decodeAnswer);
+                .thenApply(answer -> {
+                    List<Verdicts> verdicts = Entry.decodeAnswer(answer);
+                    if (timeInDoubt) {
+                        verdicts.forEach(Proposer::takeBackRefusalsByTime);
+                    }
+                    return verdicts;
+                });
         var _ = env.within(Duration.ofNanos(parts.getFirst().arrivalNanos + ANSWER_NANOS - env.nanoTime()), judged)
                 .whenComplete((verdicts, failure) -> answer(parts, verdicts, failure));
+    }
+
+    /** They have changed nothing in the ledger, so the events may come again. */
+    private static void takeBackRefusalsByTime(Verdicts verdicts) {
+        for (int index = 0; index < verdicts.size(); index++) {
+            if (verdicts.verdict(index) == Verdict.EARLY || verdicts.verdict(index) == Verdict.LATE) {
+                verdicts.set(index, Verdict.RETRY);
+            }
+        }
     }
 
     private void answer(List<Part> parts, @Nullable List<Verdicts> verdicts, @Nullable Throwable failure) {

@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProposerTest {
     private static final long T0 = Minutes.startMillis(NOON);
@@ -54,6 +56,22 @@ class ProposerTest {
                 .extracting(
                         outcome -> ((Ingest.Judged) outcome.join()).verdicts().size())
                 .containsExactly(2, 3);
+    }
+
+    @ParameterizedTest(name = "the clocks are {0} ms behind the log, and disputed: {1}")
+    @CsvSource({"0,false,EARLY,LATE", "1000,false,EARLY,LATE", "0,true,RETRY,RETRY", "3600000,false,RETRY,RETRY"})
+    void noEventIsRefusedByATimeThatIsInDoubt(long behindMillis, boolean disputed, Verdict early, Verdict late) {
+        var outcome = proposer.submit(batch(4, user -> user));
+        proposer.lead(STANDING, new Proposer.Orders(T0 - behindMillis, disputed, 0, RULES, 0));
+        Verdicts logged = new Verdicts(4);
+        logged.set(0, Verdict.EARLY);
+        logged.set(1, Verdict.LATE);
+        logged.set(2, Verdict.COUNTED, NOON);
+        logged.set(3, Verdict.CAPPED_POINTS);
+        answers.getLast().complete(Entry.encodeAnswer(List.of(logged)));
+
+        assertThat(IntStream.range(0, 4).mapToObj(((Ingest.Judged) outcome.join()).verdicts()::verdict))
+                .containsExactly(early, late, Verdict.COUNTED, Verdict.CAPPED_POINTS);
     }
 
     @Test
@@ -117,7 +135,7 @@ class ProposerTest {
     }
 
     private void lead(long timeMillis) {
-        proposer.lead(STANDING, new Proposer.Orders(timeMillis, 0, RULES, 0));
+        proposer.lead(STANDING, new Proposer.Orders(timeMillis, false, 0, RULES, 0));
     }
 
     private static EventBatch batch(int events, IntUnaryOperator userAt) {

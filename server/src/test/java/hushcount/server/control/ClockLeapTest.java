@@ -1,0 +1,125 @@
+package hushcount.server.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.env.Clock;
+import hushcount.rpc.RpcHandler;
+import hushcount.server.peer.Peers;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Three running nodes, whose clocks are set while they sample each other. */
+class ClockLeapTest {
+    private static final long START = 1_800_000_000_000L;
+    private static final long DAY = 86_400_000;
+    private static final List<String> GROUP = List.of("a", "b", "c");
+
+    private final Map<String, Machine> machines = new HashMap<>();
+    private long elapsedMillis;
+
+    ClockLeapTest() {
+        GROUP.forEach(node -> machines.put(node, new Machine(node)));
+        letTimePass();
+    }
+
+    @Test
+    void twoClocksThatLeapAheadBesideASteadyOneAreNamedAndMoveNoTime() {
+        machines.get("a").errorMillis = DAY;
+        machines.get("b").errorMillis = DAY;
+        letTimePass();
+
+        assertAllAgreeOn(0);
+        assertThat(GROUP)
+                .map(node -> machines.get(node).clock.offsetFrom(GROUP).seconds())
+                .containsExactly(DAY / 1000, DAY / 1000, 0L);
+    }
+
+    @Test
+    void aLeapThatAllMakeInTurnIsFollowed() {
+        for (String node : GROUP) {
+            machines.get(node).errorMillis = DAY;
+            letTimePass();
+        }
+        assertAllAgreeOn(DAY);
+    }
+
+    @Test
+    void aSlowClockThatLeapsWithAllOthersHoldsNobodyBack() {
+        machines.get("a").errorMillis = -DAY;
+        letTimePass();
+        machines.get("a").errorMillis += DAY;
+        letASecondPass();
+        machines.get("b").errorMillis += DAY;
+        machines.get("c").errorMillis += DAY;
+        letTimePass();
+        assertAllAgreeOn(DAY);
+    }
+
+    @Test
+    void aMachineThatWasSuspendedTakesTheOthersTime() {
+        elapsedMillis += DAY;
+        machines.get("a").suspendedMillis = DAY;
+        machines.get("a").errorMillis = -DAY;
+        letTimePass();
+        assertAllAgreeOn(0);
+    }
+
+    private void assertAllAgreeOn(long errorMillis) {
+        assertThat(machines.values())
+                .allSatisfy(machine ->
+                        assertThat(machine.clock.agreedMillis(GROUP)).hasValue(START + elapsedMillis + errorMillis));
+    }
+
+    private void letTimePass() {
+        for (int second = 0; second < 10; second++) {
+            letASecondPass();
+        }
+    }
+
+    private void letASecondPass() {
+        elapsedMillis += 1001;
+        machines.values().forEach(machine -> machine.clock.agreedMillis(GROUP));
+    }
+
+    private final class Machine implements Clock, Peers {
+        final String id;
+        final SampledClock clock;
+        long errorMillis;
+        long suspendedMillis;
+        private RpcHandler handler;
+
+        Machine(String id) {
+            this.id = id;
+            clock = new SampledClock(this, this);
+        }
+
+        @Override
+        public long nanoTime() {
+            return (elapsedMillis - suspendedMillis) * 1_000_000;
+        }
+
+        @Override
+        public long currentTimeMillis() {
+            return START + elapsedMillis + errorMillis;
+        }
+
+        @Override
+        public String self() {
+            return id;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
+            return machines.get(node).handler.handle(request);
+        }
+
+        @Override
+        public void register(int method, RpcHandler registered) {
+            handler = registered;
+        }
+    }
+}
