@@ -32,12 +32,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,6 +82,7 @@ public final class IngestService implements AutoCloseable {
             Peers peers,
             RpcHandler ledger,
             IntSupplier cellSize,
+            Supplier<OptionalLong> agreedMillis,
             PrometheusRegistry registry)
             throws IOException {
         this.env = env;
@@ -91,7 +94,13 @@ public final class IngestService implements AutoCloseable {
         // The node that took them over HTTP counts these verdicts.
         peers.register(PeerMethod.ENVELOPE, envelope -> door.handle("", envelope, _ -> {}));
         totals = new VerdictTotals(
-                env, genesis, peers.self(), directory.data().resolve("ingest"), directory.startMark(), views);
+                env,
+                genesis,
+                peers.self(),
+                directory.data().resolve("ingest"),
+                directory.startMark(),
+                views,
+                agreedMillis);
         events = Counter.builder()
                 .name("hushcount_ingest_events_total")
                 .help("Verdicts that this node gave to producers")

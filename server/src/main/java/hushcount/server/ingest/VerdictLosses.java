@@ -1,5 +1,7 @@
 package hushcount.server.ingest;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.formats.Json;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.DamagedFileException;
@@ -19,6 +21,8 @@ final class VerdictLosses {
     private static final int EVER = Integer.MIN_VALUE;
     private static final String CRASHED = "stopped abruptly, and may have lost its last two seconds";
     private static final String NEW_DISK = "started with an empty disk, and has lost what it had counted before";
+    private static final String OLD_DISK =
+            "started with an old copy of its disk, and has lost what it had counted since";
     private static final String DAMAGED = "found its totals damaged";
     private static final String LEFT = "has left the cluster with its share";
 
@@ -28,13 +32,20 @@ final class VerdictLosses {
      * @param lastDay the latest day that this node has seen
      * @param unlessClosed what a start that finds this file has lost from that day on; null after a clean stop
      * @param members the day on which each was first seen
+     * @param starts of this node; none in stored formats 1 and 2
      */
-    private record Saved(int lastDay, @Nullable String unlessClosed, Map<String, Integer> members, List<Loss> losses) {}
+    private record Saved(
+            int lastDay,
+            @Nullable String unlessClosed,
+            Map<String, Integer> members,
+            List<Loss> losses,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) int starts) {}
 
     private final Path file;
     private final String self;
     private final Map<String, Integer> members = new TreeMap<>();
     private final List<Loss> losses = new ArrayList<>();
+    private int starts;
     private int lastDay = EVER;
     /** A loss that ends today, while it is not yet known which day that is. */
     private @Nullable String pending;
@@ -47,6 +58,7 @@ final class VerdictLosses {
         try {
             if (Files.exists(file)) {
                 Saved found = Json.read(AtomicFile.read(file, FORMAT), Saved.class);
+                starts = found.starts;
                 lastDay = found.lastDay;
                 pending = found.unlessClosed;
                 members.putAll(found.members);
@@ -55,6 +67,18 @@ final class VerdictLosses {
         } catch (DamagedFileException e) {
             pending = DAMAGED;
         }
+    }
+
+    /** @param startsBefore as they were counted off this disk */
+    void noteStart(int startsBefore) {
+        if (startsBefore > starts && !DAMAGED.equals(pending)) {
+            pending = OLD_DISK;
+        }
+        starts = Math.max(starts, startsBefore) + 1;
+    }
+
+    int starts() {
+        return starts;
     }
 
     void noteNewDisk() {
@@ -96,7 +120,7 @@ final class VerdictLosses {
     /** @param closing whether every verdict is saved, and no more will come */
     void save(boolean closing) throws IOException {
         String unlessClosed = pending != null || closing ? pending : CRASHED;
-        Saved now = new Saved(lastDay, unlessClosed, new TreeMap<>(members), List.copyOf(losses));
+        Saved now = new Saved(lastDay, unlessClosed, new TreeMap<>(members), List.copyOf(losses), starts);
         if (!now.equals(saved)) {
             AtomicFile.write(file, FORMAT, Json.write(now));
             saved = now;

@@ -15,16 +15,19 @@ import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,35 +47,52 @@ final class VerdictTotals implements AutoCloseable {
     private final Path directory;
     private final Path startMark;
     private final ClusterView views;
+    private final Supplier<OptionalLong> agreedMillis;
     private final AtomicReference<@Nullable View> firstView = new AtomicReference<>();
     private final Map<Integer, VerdictsBySource> unsaved = new ConcurrentHashMap<>();
     // One thread reads and writes the files, so a tally is never seen in both places or in neither.
     private final ExecutorService files;
     private final VerdictLosses losses;
     private boolean newDisk;
+    private boolean marked;
     private boolean closed;
 
     /** @param losses a sentence for each share of the day's verdicts that may be lost */
     record Day(VerdictsBySource tally, List<String> losses) {}
 
-    /** @param startMark a file off the data's disk, which tells an emptied disk from a new node's */
-    VerdictTotals(Environment env, Genesis genesis, String self, Path directory, Path startMark, ClusterView views)
+    /** @param startMark a file off the data's disk, which counts the node's starts, and so shows an emptied or old disk */
+    VerdictTotals(
+            Environment env,
+            Genesis genesis,
+            String self,
+            Path directory,
+            Path startMark,
+            ClusterView views,
+            Supplier<OptionalLong> agreedMillis)
             throws IOException {
         this.env = env;
         this.genesis = genesis;
         this.self = self;
         this.startMark = startMark;
         this.views = views;
+        this.agreedMillis = agreedMillis;
         files = env.pool("verdict-totals", Urgency.BULK, 1);
         newDisk = !Files.exists(directory);
         this.directory = Directories.create(directory);
         losses = new VerdictLosses(directory.resolve("losses"), self);
+        losses.noteStart(markedStarts());
         if (newDisk && Files.exists(startMark)) {
             losses.noteNewDisk();
         }
         views.onChange(() -> firstView.compareAndSet(null, views.current()));
         save(false);
         saveSoon();
+    }
+
+    /** The mark is empty in stored formats 1 and 2, and may be after a power cut. */
+    private int markedStarts() throws IOException {
+        byte[] mark = Files.exists(startMark) ? Files.readAllBytes(startMark) : new byte[0];
+        return mark.length == Integer.BYTES ? ByteBuffer.wrap(mark).getInt() : 0;
     }
 
     private void saveSoon() {
@@ -90,7 +110,8 @@ final class VerdictTotals implements AutoCloseable {
 
     /** The day that verdicts are filed under now. */
     int today(View view) {
-        return Minutes.day(Minutes.of(view.progress().nowMillis(env)));
+        return Minutes.day(
+                Minutes.of(agreedMillis.get().orElseGet(() -> view.progress().nowMillis(env))));
     }
 
     CompletableFuture<Day> of(int day) {
@@ -132,8 +153,13 @@ final class VerdictTotals implements AutoCloseable {
                 save(day);
             }
             losses.save(closed);
-            if (!Files.exists(startMark)) {
-                Files.createFile(startMark);
+            if (!marked) {
+                Files.write(
+                        startMark,
+                        ByteBuffer.allocate(Integer.BYTES)
+                                .putInt(losses.starts())
+                                .array());
+                marked = true;
             }
         } catch (IOException | UncheckedIOException e) {
             LOG.warn("Cannot save the verdict totals: {}", e.toString());

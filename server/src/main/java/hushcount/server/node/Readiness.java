@@ -5,26 +5,26 @@ import hushcount.server.admin.NodeReport;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Whether a rolling restart may go on to the next node. A restarted replica needs its peers to get past the gate, so
- * stopping one of them too soon would stall its shard. If a peer is down anyway, the node must still serve reads, so it
- * counts as ready after a while regardless.
+ * Whether a rolling restart may go on to the next node. A restarted replica needs its peers to get past the gate, and an
+ * emptied disk needs them for its data, so stopping one too soon would stall a shard or lose days. If what it lacks is not to be
+ * had, the node must still serve reads, so it also counts as ready once it has fetched nothing for a while.
  */
 public final class Readiness implements BooleanSupplier {
-    private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
+    private static final Duration LONGEST_IDLE_WAIT = Duration.ofSeconds(30);
 
     private final Clock clock;
     private final String self;
     private final ClusterView views;
     private final BooleanSupplier controllerReady;
-    private final Supplier<List<NodeReport.LedgerCopy>> ledgers;
-    private @Nullable Long firstViewNanos;
+    private final Supplier<NodeReport> reports;
+    private final LongSupplier fetchedBytes;
+    private long seenFetchedBytes = -1;
+    private long idleSinceNanos;
     private boolean ready;
 
     Readiness(
@@ -32,29 +32,51 @@ public final class Readiness implements BooleanSupplier {
             String self,
             ClusterView views,
             BooleanSupplier controllerReady,
-            Supplier<List<NodeReport.LedgerCopy>> ledgers) {
+            Supplier<NodeReport> reports,
+            LongSupplier fetchedBytes) {
         this.clock = clock;
         this.self = self;
         this.views = views;
         this.controllerReady = controllerReady;
-        this.ledgers = ledgers;
+        this.reports = reports;
+        this.fetchedBytes = fetchedBytes;
     }
 
     @Override
     public synchronized boolean getAsBoolean() {
         View view = views.current();
         if (!ready && view != null) {
-            firstViewNanos = Objects.requireNonNullElse(firstViewNanos, clock.nanoTime());
-            ready = clock.nanoTime() - firstViewNanos > LONGEST_WAIT.toNanos() || pastEveryGate(view);
+            ready = hasWaitedIdly() || hasCaughtUp(view);
         }
         return ready && view != null && view.topology().roster().node(self).isPresent();
     }
 
-    private boolean pastEveryGate(View view) {
-        long held = view.topology().ledgers().stream()
+    private boolean hasWaitedIdly() {
+        long fetched = fetchedBytes.getAsLong();
+        if (fetched != seenFetchedBytes) {
+            seenFetchedBytes = fetched;
+            idleSinceNanos = clock.nanoTime();
+        }
+        return clock.nanoTime() - idleSinceNanos > LONGEST_IDLE_WAIT.toNanos();
+    }
+
+    private boolean hasCaughtUp(View view) {
+        NodeReport report = reports.get();
+        long ledgers = view.topology().ledgers().stream()
                 .filter(shard -> shard.placement().members().contains(self))
                 .count();
+        long counters = view.topology().counters().stream()
+                .filter(placement -> placement.heldBy(self))
+                .count();
         return (!view.topology().roster().controller().members().contains(self) || controllerReady.getAsBoolean())
-                && ledgers.get().stream().filter(NodeReport.LedgerCopy::ready).count() >= held;
+                && report.ledgers().stream()
+                                .filter(NodeReport.LedgerCopy::ready)
+                                .count()
+                        >= ledgers
+                && report.counters().stream()
+                                .filter(NodeReport.CounterCopy::complete)
+                                .count()
+                        >= counters
+                && report.sharedFiles().containsAll(view.sharedFiles());
     }
 }

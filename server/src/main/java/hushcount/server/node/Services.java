@@ -65,6 +65,8 @@ public final class Services implements AutoCloseable {
     public final SealedBackups backups;
     public final Readiness ready;
 
+    private volatile Optional<List<String>> ownLedgerGroup = Optional.empty();
+
     /** Starts the services in the order that they depend on each other. See {@link RosterKeeper} for the address book. */
     public Services(
             Environment env,
@@ -89,6 +91,7 @@ public final class Services implements AutoCloseable {
             DeadNodes.serve(peers, raft);
             link = running.keep(new ControllerLink(env, peers, rosters, directory));
             wallClock = new SampledClock(env, peers);
+            link.onChange(this::findOwnLedgerGroup);
             ClusterClock clock = TestClock.orElse(
                     wallClock,
                     genesis,
@@ -122,12 +125,13 @@ public final class Services implements AutoCloseable {
                     anyCell,
                     ledger::ingest,
                     () -> rosters.cells().sizeOf(self),
+                    () -> clock.agreedMillis(clockGroup()),
                     metrics));
             tokens = new LastKnownTokens(directory.knownTokens(), genesis.tokens());
             Worker tokenSaver = running.keep(new Worker(env, "token-saver", this::saveTokens));
             link.onChange(tokenSaver::wake);
             tokenSaver.start();
-            ready = new Readiness(env, self, link, controller::ready, ledger::report);
+            ready = new Readiness(env, self, link, controller::ready, () -> report(List.of()), copier::fetchedBytes);
             catalogue = new SharedCatalogue(files, link, disk);
             backups = new SealedBackups(genesis, authority, link, counter.backups(), catalogue);
         } catch (IOException | RuntimeException e) {
@@ -138,17 +142,21 @@ public final class Services implements AutoCloseable {
 
     /** Begins to follow the controller, and to report to it. */
     public void join(Supplier<List<String>> incompatibleCallers) {
-        link.start(() -> new NodeReport(
+        link.start(() -> report(incompatibleCallers.get()));
+    }
+
+    private NodeReport report(List<String> incompatibleCallers) {
+        return new NodeReport(
                 self,
                 Program.VERSION,
-                incompatibleCallers.get(),
+                incompatibleCallers,
                 !disk.hasRoom(),
                 clockOffset(),
                 ledger.memory(),
                 ledger.roomBytes(),
                 soundSharedFiles(),
                 ledger.report(),
-                counter.report()));
+                counter.report());
     }
 
     /** Spares the groups an election, and this node a wait for a dead peer when it returns. */
@@ -162,14 +170,21 @@ public final class Services implements AutoCloseable {
         running.close();
     }
 
-    /** Against the peers whose clocks the node samples anyway, if it has any. */
     ClockOffset clockOffset() {
-        return wallClock.offsetFrom(Stream.ofNullable(link.current())
+        return wallClock.offsetFrom(clockGroup());
+    }
+
+    /** Peers whose clocks the node samples anyway, if it has any. */
+    private List<String> clockGroup() {
+        return ownLedgerGroup.orElseGet(rosters::nearestGroup);
+    }
+
+    private void findOwnLedgerGroup() {
+        ownLedgerGroup = Stream.ofNullable(link.current())
                 .flatMap(view -> view.topology().ledgers().stream())
                 .map(shard -> shard.placement().members())
                 .filter(members -> members.contains(self))
-                .findFirst()
-                .orElseGet(rosters::nearestGroup));
+                .findFirst();
     }
 
     private List<String> soundSharedFiles() {

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
 
@@ -29,6 +30,7 @@ public final class FileCopier implements AutoCloseable {
 
     private final Peers peers;
     private final FileLender lender;
+    private final LongAdder fetchedBytes = new LongAdder();
 
     /** Finds the files that a name stands for. May block, but the caller gives up after ten seconds. */
     @FunctionalInterface
@@ -100,6 +102,11 @@ public final class FileCopier implements AutoCloseable {
         }
     }
 
+    /** Since the node started. */
+    public long fetchedBytes() {
+        return fetchedBytes.sum();
+    }
+
     @Override
     public void close() {
         lender.close();
@@ -113,6 +120,7 @@ public final class FileCopier implements AutoCloseable {
             for (long synced = 0; output.size() < size; ) {
                 var request = request().writeLong(loan).writeVarint(number).writeVarint(output.size());
                 byte[] piece = call(node, PeerMethod.READ_FILE, request);
+                fetchedBytes.add(piece.length);
                 checksum.update(piece);
                 output.write(piece);
                 if (output.size() - synced >= ChecksummedOutput.SYNC_BYTES) {

@@ -1,0 +1,85 @@
+package hushcount.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.env.Clock;
+import hushcount.server.admin.NodeReport;
+import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.ClockOffset;
+import hushcount.server.view.NodeMemory;
+import hushcount.server.view.Origin;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Progress;
+import hushcount.server.view.Roster;
+import hushcount.server.view.Schedule;
+import hushcount.server.view.StagedViews;
+import hushcount.server.view.Topology;
+import hushcount.server.view.View;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node with an emptied disk, whose one counter copy lacks its closed days. */
+class ReadinessTest extends StagedViews implements Clock {
+    private long nanos;
+    private long fetchedBytes;
+    private long lackedDays = 1;
+    private final Readiness readiness = new Readiness(this, "n1", this, () -> true, this::report, () -> fetchedBytes);
+
+    ReadinessTest() {
+        Placement here = Placement.on(List.of("n1"));
+        Roster roster = new Roster(1, List.of(new NodeAddress("n1", "host", 7700, "")), here);
+        show(new View(
+                1,
+                new Topology(1, roster, new Origin(1, 0, List.of()), List.of(), List.of(here), List.of()),
+                new Schedule(1, 1, 0, List.of()),
+                new Progress(null, 1, 0, 0, 0)));
+    }
+
+    @Test
+    void itIsNotReadyUntilItHasItsDaysHoweverLongFetchingTakes() {
+        for (int poll = 0; poll < 10; poll++) {
+            fetchedBytes++;
+            assertThat(isReadyAfter(Duration.ofSeconds(20))).isFalse();
+        }
+        lackedDays = 0;
+        assertThat(isReadyAfter(Duration.ZERO)).isTrue();
+    }
+
+    @Test
+    void itServesWithoutDaysThatNobodyGivesIt() {
+        assertThat(isReadyAfter(Duration.ZERO)).isFalse();
+        assertThat(isReadyAfter(Duration.ofSeconds(31))).isTrue();
+    }
+
+    private boolean isReadyAfter(Duration time) {
+        nanos += time.toNanos();
+        return readiness.getAsBoolean();
+    }
+
+    private NodeReport report() {
+        CounterCopy copy = new CounterCopy(0, 1, 1, List.of(), List.of(), List.of(), 0, true, lackedDays, null);
+        return new NodeReport(
+                "n1",
+                "",
+                List.of(),
+                false,
+                ClockOffset.NONE,
+                new NodeMemory(1, 1, 0),
+                0,
+                List.of(),
+                List.of(),
+                List.of(copy));
+    }
+
+    @Override
+    public long nanoTime() {
+        return nanos;
+    }
+
+    @Override
+    public long currentTimeMillis() {
+        return 0;
+    }
+}
