@@ -95,8 +95,11 @@ public final class SampledClock implements ClusterClock {
         for (String node : nodes) {
             if (node.equals(peers.self())) {
                 readings[known++] = ownMillis();
-            } else if (sampleOf(node).orElse(null) instanceof Sample sample) {
-                readings[known++] = steadyMillis() + sample.guardedLead();
+            } else {
+                Optional<Sample> sample = sampleOf(node);
+                if (sample.isPresent()) {
+                    readings[known++] = steadyMillis() + sample.get().guardedLead();
+                }
             }
         }
         Arrays.sort(readings, 0, known);
