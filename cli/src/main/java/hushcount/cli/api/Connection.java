@@ -53,12 +53,16 @@ public final class Connection {
     private @Nullable HttpClient http;
 
     public Api api(Role role) throws IOException {
+        return apiWith(token(role));
+    }
+
+    public Api apiWith(String token) throws IOException {
         List<URI> nodes = urls();
         if (http == null) {
             boolean plain = nodes.stream().allMatch(url -> url.getScheme().equals("http"));
             http = plain ? Api.plainHttpClient() : Api.httpClient(ca());
         }
-        return new Api(http, nodes, token(role));
+        return new Api(http, nodes, token);
     }
 
     /** A JVM that exits first waits 300 ms for any thread in native code, as the HTTP client's is. */

@@ -6,15 +6,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -22,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes Kafka's clients. The user's properties override our defaults, but not what the guarantees rest on. */
 public final class Kafka {
-    private static final Duration FIRST_CONTACT = Duration.ofSeconds(15);
+    public static final Duration FIRST_CONTACT = Duration.ofSeconds(15);
     private static final String OFFSET_RESET = "auto.offset.reset";
     private static final String FOR_EVER_MILLIS = Integer.toString(Integer.MAX_VALUE);
 
@@ -85,12 +89,34 @@ public final class Kafka {
         }
     }
 
+    /** Asks the brokers, where a producer or consumer would answer from its cache. */
+    public static TopicDescription describe(Admin admin, String topic, Duration patience) {
+        DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs((int) patience.toMillis());
+        try {
+            return admin.describeTopics(List.of(topic), options)
+                    .allTopicNames()
+                    .thenApply(topics -> topics.get(topic))
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof KafkaException cause ? cause : e;
+        }
+    }
+
+    /** Whether the brokers were only away. */
+    public static boolean isOutage(KafkaException problem) {
+        return causesOf(problem).anyMatch(RetriableException.class::isInstance);
+    }
+
+    private static Stream<Throwable> causesOf(KafkaException problem) {
+        return Stream.<Throwable>iterate(problem, Objects::nonNull, Throwable::getCause);
+    }
+
     /** Kafka's outer message is often just "Failed to construct kafka consumer". */
     public static Failure failure(KafkaException problem) {
-        return new Failure(Stream.<Throwable>iterate(problem, Objects::nonNull, Throwable::getCause)
-                .map(Failure::describe)
-                .distinct()
-                .collect(Collectors.joining(": ", "Kafka: ", "")));
+        return new Failure(
+                causesOf(problem).map(Failure::describe).distinct().collect(Collectors.joining(": ", "Kafka: ", "")));
     }
 
     private static Failure mustBe(String name, String value) {

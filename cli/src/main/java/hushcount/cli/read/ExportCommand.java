@@ -137,6 +137,7 @@ public final class ExportCommand implements Callable<Integer> {
                     sink.nextRelease(options.resumeAt).filter(minute -> from == null || minute.isAfter(from));
             next.ifPresent(
                     minute -> System.err.println("Going on from " + minute + ", after the topic's last release."));
+            next.ifPresent(sink::goOnFrom);
             run(api, new ReleaseWalk(api, next.orElseGet(() -> first(api)), sink));
         } catch (KafkaException e) {
             throw Kafka.failure(e);

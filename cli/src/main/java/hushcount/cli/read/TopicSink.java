@@ -3,6 +3,7 @@ package hushcount.cli.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.kafka.Kafka;
 import hushcount.formats.Json;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
@@ -32,30 +34,51 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
     private static final byte[] MARKER_KEY = "release".getBytes(UTF_8);
 
     private static final Duration POLL = Duration.ofMillis(200);
+    private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(2);
 
     private final Api api;
     private final Question question;
     private final String topic;
-    private final Producer<byte[], byte[]> producer;
-    private final Optional<Instant> lastRelease;
+    private final Kafka kafka;
+    private final Admin admin;
+    private Producer<byte[], byte[]> producer;
+    private Optional<Instant> lastRelease;
     private final boolean lostItsPlace;
+    /** Where the topic's minutes go on, unless the user has chosen to leave some out. */
+    private @Nullable Instant due;
 
     TopicSink(Api api, Question question, Kafka kafka, String topic) {
         this.api = api;
         this.question = question.with("rows", true);
+        this.kafka = kafka;
         this.topic = topic;
         try (Consumer<byte[], byte[]> consumer = kafka.consumer(null)) {
             List<TopicPartition> partitions = kafka.partitions(consumer, topic);
-            producer = kafka.producer(kafka.property("transactional.id", "hushcount-export-" + topic));
-            // This settles the transaction that a killed run left open, so it must come before the search.
-            producer.initTransactions();
-            // Partitions expire one by one, and any marker that is left is its partition's last.
-            lastRelease = partitions.stream()
-                    .flatMap(partition -> findLastMarker(consumer, partition).stream())
-                    .findFirst();
+            producer = newProducer();
+            lastRelease = takeOver(consumer, partitions);
             lostItsPlace = lastRelease.isEmpty()
                     && consumer.beginningOffsets(partitions).values().stream().anyMatch(offset -> offset > 0);
         }
+        admin = kafka.admin();
+    }
+
+    private Producer<byte[], byte[]> newProducer() {
+        return kafka.producer(kafka.property("transactional.id", "hushcount-export-" + topic));
+    }
+
+    /** Returns the topic's last release. */
+    private Optional<Instant> takeOver(Consumer<byte[], byte[]> consumer, List<TopicPartition> partitions) {
+        // This settles the transaction that an earlier producer left open, so it must come before the search.
+        producer.initTransactions();
+        // Partitions expire one by one, and any marker that is left is its partition's last.
+        return partitions.stream()
+                .flatMap(partition -> findLastMarker(consumer, partition).stream())
+                .findFirst();
+    }
+
+    /** Asks for a marker for every minute from this one on, also if the cluster begins later. */
+    void goOnFrom(Instant minute) {
+        due = minute;
     }
 
     /**
@@ -105,10 +128,65 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
 
     @Override
     public void write(Instant minute) {
+        // A cluster that was made anew knows nothing of the minutes between the old one's last and its own first.
+        for (; due != null && due.isBefore(minute); due = due.plusSeconds(60)) {
+            ObjectNode marker = Json.MAPPER
+                    .createObjectNode()
+                    .put("release", due.toString())
+                    .put("published", false);
+            publish(due, release -> release.sendMarkers(marker));
+        }
+        String stream = question.with("from", minute).with("to", minute).at("/v1/releases/stream");
+        publish(minute, release -> api.lines(stream, release::take));
+        due = minute.plusSeconds(60);
+    }
+
+    private interface Content {
+        void sendAs(Release release);
+    }
+
+    /** Waits out an outage of Kafka. Only the topic can tell whether a commit without an answer took place. */
+    private void publish(Instant minute, Content content) {
+        for (boolean broken = false; ; broken = true) {
+            try {
+                if (broken) {
+                    reconnect();
+                }
+                if (lastRelease.filter(last -> !last.isBefore(minute)).isEmpty()) {
+                    transact(minute, content);
+                }
+                System.out.println(minute);
+                return;
+            } catch (KafkaException e) {
+                if (!Kafka.isOutage(e)) {
+                    throw e;
+                }
+                System.err.println("Will try again: " + Kafka.failure(e).getMessage());
+                Deadline.sleep(OUTAGE_PAUSE);
+            }
+        }
+    }
+
+    private void reconnect() {
+        List<TopicPartition> partitions = partitions();
+        producer.close(Duration.ZERO);
+        producer = newProducer();
+        try (Consumer<byte[], byte[]> consumer = kafka.consumer(null)) {
+            lastRelease = takeOver(consumer, partitions);
+        }
+    }
+
+    private List<TopicPartition> partitions() {
+        return Kafka.describe(admin, topic, Kafka.FIRST_CONTACT).partitions().stream()
+                .map(info -> new TopicPartition(topic, info.partition()))
+                .toList();
+    }
+
+    private void transact(Instant minute, Content content) {
         Release release = new Release();
         producer.beginTransaction();
         try {
-            api.lines(question.with("from", minute).with("to", minute).at("/v1/releases/stream"), release::take);
+            content.sendAs(release);
             if (!release.marked) {
                 throw new Failure("the release " + minute + " ended without its marker");
             }
@@ -117,7 +195,6 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
             throw e;
         }
         producer.commitTransaction();
-        System.out.println(minute);
     }
 
     /** Its marker says so, and a reader sees no gap. */
@@ -128,6 +205,7 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
 
     @Override
     public void close() {
+        admin.close(Duration.ZERO);
         producer.close(Duration.ZERO);
     }
 
@@ -171,7 +249,8 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
             if (problem != null) {
                 throw new KafkaException("a row was not stored", problem);
             }
-            for (int partition = 0; partition < producer.partitionsFor(topic).size(); partition++) {
+            for (TopicPartition each : partitions()) {
+                int partition = each.partition();
                 marker.put("partition_rows", rows.getOrDefault(partition, 0L));
                 var _ = producer.send(new ProducerRecord<>(topic, partition, MARKER_KEY, Json.write(marker)));
             }

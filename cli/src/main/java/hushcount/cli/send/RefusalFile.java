@@ -5,9 +5,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import hushcount.cli.setup.PrivateFiles;
 import hushcount.formats.Json;
-import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -16,17 +16,18 @@ import java.util.Set;
 
 /** Appends each refused event to a file, as a line of JSON. Only its owner can read it: it names listeners. */
 final class RefusalFile implements Refusals {
+    private static final int BYTES_WORTH_A_WRITE = 1 << 16;
+
     private final FileChannel channel;
     private final boolean onDisk;
-    private final OutputStream out;
+    private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
 
     RefusalFile(Path file) throws IOException {
         boolean cutShort = Files.isRegularFile(file) && lacksLineEnd(file);
         channel = FileChannel.open(file, Set.of(CREATE, APPEND), PrivateFiles.OWNER_ONLY);
         onDisk = Files.isRegularFile(file);
-        out = new BufferedOutputStream(Channels.newOutputStream(channel));
         if (cutShort) {
-            out.write('\n');
+            lines.write('\n');
         }
     }
 
@@ -52,17 +53,27 @@ final class RefusalFile implements Refusals {
 
     @Override
     public void add(Refused refused) throws IOException {
-        out.write(Json.write(refused));
-        out.write('\n');
+        lines.writeBytes(Json.write(refused));
+        lines.write('\n');
+        if (lines.size() >= BYTES_WORTH_A_WRITE) {
+            flush();
+        }
     }
 
+    /** Whole lines in one write, so that another process which appends to the file cannot come between their parts. */
     @Override
     public void flush() throws IOException {
-        out.flush();
+        ByteBuffer bytes = ByteBuffer.wrap(lines.toByteArray());
+        lines.reset();
+        while (bytes.hasRemaining()) {
+            channel.write(bytes);
+        }
     }
 
     @Override
     public void close() throws IOException {
-        out.close();
+        try (channel) {
+            flush();
+        }
     }
 }

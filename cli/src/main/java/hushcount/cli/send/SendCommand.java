@@ -124,7 +124,8 @@ public final class SendCommand implements Callable<Integer> {
                     options.idsFromOffsets,
                     refusals.needsRecords()));
             TopicSource source = new TopicSource(kafka, group, options, records, refusals, dryRun);
-            try (Closeable _ = options.metrics == null ? null : TopicMetrics.serve(options.metrics, totals, source)) {
+            try (Closeable _ =
+                    options.metrics == null ? null : TopicMetrics.serve(options.metrics, totals, source, connection)) {
                 return send(source, client, refusals);
             }
         }

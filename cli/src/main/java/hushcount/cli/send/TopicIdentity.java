@@ -1,16 +1,13 @@
 package hushcount.cli.send;
 
-import hushcount.cli.api.Failure;
-import java.util.List;
-import java.util.concurrent.CompletionException;
+import hushcount.cli.kafka.Kafka;
+import java.time.Duration;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 
 /** Notices that a topic was deleted and made again. A consumer would go on at the old one's offsets. */
 final class TopicIdentity {
-    private static final int PATIENCE_MILLIS = 5_000;
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final Admin admin;
     private final String topic;
@@ -19,29 +16,13 @@ final class TopicIdentity {
     TopicIdentity(Admin admin, String topic) {
         this.topic = topic;
         this.admin = admin;
-        id = ask(new DescribeTopicsOptions());
+        id = Kafka.describe(admin, topic, Kafka.FIRST_CONTACT).topicId();
     }
 
     /** Whether the topic is another than at the last call. */
     boolean hasChanged() {
         Uuid before = id;
-        id = ask(new DescribeTopicsOptions().timeoutMs(PATIENCE_MILLIS));
+        id = Kafka.describe(admin, topic, PATIENCE).topicId();
         return !id.equals(before);
-    }
-
-    private Uuid ask(DescribeTopicsOptions options) {
-        try {
-            return admin.describeTopics(List.of(topic), options)
-                    .allTopicNames()
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join()
-                    .values()
-                    .iterator()
-                    .next()
-                    .topicId();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof KafkaException cause ? cause : new Failure("Kafka", e);
-        }
     }
 }

@@ -1,11 +1,13 @@
 package hushcount.cli.send;
 
+import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.Map;
 import org.apache.kafka.common.utils.Utils;
 
@@ -13,7 +15,7 @@ import org.apache.kafka.common.utils.Utils;
 final class TopicMetrics {
     private TopicMetrics() {}
 
-    static HTTPServer serve(String address, Totals totals, TopicSource source) {
+    static HTTPServer serve(String address, Totals totals, TopicSource source, Connection cluster) {
         PrometheusRegistry registry = new PrometheusRegistry();
         CounterWithCallback.builder()
                 .name("hushcount_send_records")
@@ -48,8 +50,14 @@ final class TopicMetrics {
             throw new Failure("--metrics takes HOST:PORT, such as 127.0.0.1:9464");
         }
         try {
+            InetAddress local = InetAddress.getByName(host);
+            if (!local.isLoopbackAddress()) {
+                throw new Failure("--metrics has no TLS, so it takes only a loopback address, such as 127.0.0.1:9464."
+                        + " To scrape from another machine, put a proxy with TLS in front of it.");
+            }
             return HTTPServer.builder()
-                    .hostname(host)
+                    .inetAddress(local)
+                    .authenticator(new MonitorTokens(cluster))
                     .port(port)
                     .registry(registry)
                     .buildAndStart();

@@ -29,7 +29,10 @@ final class TopicOptions extends KafkaOptions {
     @Nullable
     Path registryAuthority;
 
-    @Option(names = "--metrics", paramLabel = "HOST:PORT", description = "Serve /metrics for Prometheus there.")
+    @Option(
+            names = "--metrics",
+            paramLabel = "HOST:PORT",
+            description = "Serve /metrics on this loopback address, to monitor tokens.")
     @Nullable
     String metrics;
 

@@ -48,7 +48,7 @@ final class TopicRecords {
         return !sawEvent && (skipped > 0 || (invalid > 0 && !rules.keepsRefused()));
     }
 
-    void requireFittingOptions(Destination destination) throws IOException {
+    private void requireFittingOptions(Destination destination) throws IOException {
         if (isAllInvalid()) {
             // Their verdicts may show that the field which they lack was dropped.
             destination.flush().join();
@@ -88,8 +88,9 @@ final class TopicRecords {
 
     private void add(Row row, Destination destination) throws IOException {
         sawEvent |= row.problem() == null;
-        invalid += row.problem() == null ? 0 : 1;
+        invalid += row.problem() != null && row.fields().equals(fields) ? 1 : 0;
         destination.add(row);
+        requireFittingOptions(destination);
     }
 
     private void skip(Destination destination) {

@@ -89,7 +89,6 @@ final class TopicSource implements Source {
             consumer.subscribe(List.of(options.topic()), offsets);
             for (boolean atEnd = false; !stopping && !atEnd; ) {
                 atEnd = step(offsets::advance, () -> options.untilEnd && offsets.isAssigned() && isGroupAtEnd());
-                records.requireFittingOptions(destination);
                 CompletableFuture<Receipt> receipt = destination.flush();
                 if (!records.areOptionsInDoubt()) {
                     offsets.commitAfter(receipt);

@@ -2,6 +2,8 @@ package hushcount.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.cli.api.Api;
+import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.client.HushcountClient;
 import hushcount.fixtures.Eventually;
@@ -10,6 +12,8 @@ import hushcount.formats.Json;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -20,6 +24,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -204,16 +209,7 @@ class ConnectorIT {
     void aMemberThatSkipsEveryRecordDoesNotWaitForOthersThatCommitNothing() throws IOException {
         create("skipped", 2);
         produce("skipped", n -> play("a" + n, EVE, ""));
-        Map<String, Object> properties = broker.client(
-                Map.of("group.id", "skipped", "group.protocol", "consumer", "enable.auto.commit", "false"));
-        Files.write(work.resolve("login"), List.of("group.protocol=consumer"), StandardOpenOption.APPEND);
-        try (KafkaConsumer<String, String> other =
-                new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
-            other.subscribe(List.of("skipped"));
-            Eventually.await("the other member's partitions", () -> {
-                other.poll(Duration.ofMillis(50));
-                return other.assignment().size() == 2;
-            });
+        try (KafkaConsumer<String, String> other = holderOf("skipped", 2)) {
             try (Cli.Run run = send("skipped", "--until-end --json --where track=none")) {
                 assertThat(Eventually.holdsWithin(Cli.PATIENCE, () -> {
                             other.poll(Duration.ofMillis(50));
@@ -223,6 +219,79 @@ class ConnectorIT {
                 assertThat(run.finish().json().get("skipped").asInt()).isEqualTo(PLAYS / 2);
             }
         }
+    }
+
+    @Test
+    void anEventAfterAHundredInvalidRecordsDoesNotGetThemCommitted() {
+        create("unfit", 1);
+        produce("unfit", n -> play("a" + n, EVE, n < PLAYS - 1 ? "" : ", \"listener\": \"u\""));
+
+        send("unfit", "--until-end --field user=listener").finish().failsWith("none of the first 100 records");
+
+        assertThat(committed("unfit")).isZero();
+    }
+
+    @Test
+    void metricsAreForMonitorTokensOnLoopback() throws IOException {
+        create("watched", 1);
+        send("watched", "--until-end --metrics 0.0.0.0:0").finish().failsWith("loopback");
+
+        int port = FreePorts.find(1);
+        try (Cli.Run run = send("watched", "--metrics 127.0.0.1:" + port);
+                HttpClient http = Api.httpClient(null)) {
+            produce("watched", n -> play("a" + n, EVE, ""));
+            run.await(() -> committed("watched") == PLAYS);
+            Function<String, Api.Response> scrape =
+                    token -> new Api(http, List.of(URI.create("http://127.0.0.1:" + port)), token).get("/metrics");
+
+            assertThat(scrape.apply("guess").status()).isEqualTo(401);
+            assertThat(scrape.apply(cluster.token(Role.ANALYST)).status()).isEqualTo(403);
+            assertThat(scrape.apply(cluster.token(Role.MONITOR)).text()).contains("{status=\"counted\"} " + PLAYS);
+        }
+    }
+
+    @Test
+    void untilEndWaitsOutAnOutageOfKafka() throws IOException {
+        create("away", 1);
+        produce("away", n -> play("a" + n, EVE, ""));
+        Files.write(
+                work.resolve("login"),
+                List.of("default.api.timeout.ms=10000", "request.timeout.ms=10000"),
+                StandardOpenOption.APPEND);
+        try (KafkaConsumer<String, String> other = holderOf("away", 1);
+                Cli.Run run = send("away", "--until-end")) {
+            run.await(() -> join(admin.describeConsumerGroups(List.of("away")).all())
+                                    .get("away")
+                                    .members()
+                                    .size()
+                            == 2
+                    && run.err().contains("0 read"));
+            broker.signal("STOP");
+            try {
+                run.await(() -> run.err().contains("Waiting for Kafka"));
+            } finally {
+                broker.signal("CONT");
+            }
+            other.unsubscribe();
+
+            run.finish().ok();
+            assertThat(counted(EVE)).isEqualTo(PLAYS);
+        }
+    }
+
+    /** A member of the topic's group that has all of its partitions, and commits nothing. */
+    private KafkaConsumer<String, String> holderOf(String topic, int partitions) throws IOException {
+        Files.write(work.resolve("login"), List.of("group.protocol=consumer"), StandardOpenOption.APPEND);
+        KafkaConsumer<String, String> member = new KafkaConsumer<>(
+                broker.client(Map.of("group.id", topic, "group.protocol", "consumer", "enable.auto.commit", "false")),
+                new StringDeserializer(),
+                new StringDeserializer());
+        member.subscribe(List.of(topic));
+        Eventually.await("the member's partitions", () -> {
+            member.poll(Duration.ofMillis(50));
+            return member.assignment().size() == partitions;
+        });
+        return member;
     }
 
     private static void signal(Cli.Run run, String name) throws IOException {

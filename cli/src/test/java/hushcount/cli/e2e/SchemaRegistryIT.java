@@ -13,9 +13,9 @@ import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.URLConnection;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -181,10 +181,12 @@ class SchemaRegistryIT {
         }
     }
 
-    private static String metrics(int port) {
-        try (InputStream in =
-                URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
-            return new String(in.readAllBytes(), UTF_8);
+    private String metrics(int port) {
+        try {
+            URLConnection request =
+                    URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openConnection();
+            request.setRequestProperty("Authorization", "Bearer " + cluster.token(Role.MONITOR));
+            return new String(request.getInputStream().readAllBytes(), UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

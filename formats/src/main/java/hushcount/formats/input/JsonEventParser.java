@@ -4,6 +4,7 @@ import hushcount.formats.Json;
 import hushcount.formats.input.ParsedEvent.Value;
 import hushcount.wire.EventRules;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import tools.jackson.core.JacksonException;
@@ -27,6 +28,7 @@ public final class JsonEventParser {
                     .maxNameLength(1024)
                     .build())
             .build();
+    private static final byte[] MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final byte[] LINE_END = {'\n'};
     private static final int MOST_MESSAGE_CHARS = 160;
     private static final int REGISTRY_PREFIX_BYTES = 5;
@@ -55,9 +57,13 @@ public final class JsonEventParser {
         return parse(record, 0, record.length, 0);
     }
 
-    ParsedEvent parse(byte[] bytes, int from, int to, long line) {
+    ParsedEvent parse(byte[] bytes, int start, int to, long line) {
+        // Jackson takes a mark only before the first record that it is fed.
+        int from = Arrays.equals(bytes, start, Math.min(to, start + MARK.length), MARK, 0, MARK.length)
+                ? start + MARK.length
+                : start;
         event.begin(line);
-        event.setRaw(bytes, from, to);
+        event.setRaw(bytes, start, to);
         if (to - from > REGISTRY_PREFIX_BYTES && bytes[from] == 0) {
             event.refuse("the record starts with a zero byte, as a schema registry's five leading bytes do, and is not"
                     + " plain JSON. For a topic, give --schema-registry");
@@ -71,7 +77,7 @@ public final class JsonEventParser {
         try {
             if (!flat.read(bytes, from, to, event)) {
                 event.begin(line);
-                event.setRaw(bytes, from, to);
+                event.setRaw(bytes, start, to);
                 readRecord(bytes, from, to);
             }
             event.finish();

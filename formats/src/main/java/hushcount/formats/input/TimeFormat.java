@@ -181,7 +181,8 @@ public final class TimeFormat {
         if (millis.compareTo(YEAR_2000) < 0 || millis.compareTo(YEAR_2200) > 0) {
             throw refusal(text, "is not between the years 2000 and 2200 in the given unit", "check --time-unit");
         }
-        if (millis.ulp().compareTo(COARSEST_MILLIS) > 0) {
+        // Java writes an exact double with an exponent too, but without its sign.
+        if (text.contains("+") && millis.ulp().compareTo(COARSEST_MILLIS) > 0) {
             throw refusal(text, "looks rounded by a spreadsheet", "export the column with all of its digits");
         }
         return millis.longValue();

@@ -29,6 +29,15 @@ class MisleadingInputTest {
     private static final EventLayout FROM_OPTIONS =
             new EventLayout(List.of("track"), Map.of(), List.of(), TimeFormat.fromOptions(null, null, null), true);
 
+    @Test
+    void everyRecordOfATopicMayStartWithAByteOrderMark() {
+        JsonEventParser parser = new JsonEventParser(FROM_OPTIONS);
+        String record = "\uFEFF{\"event_id\": \"e\", \"user\": \"u\", \"track\": \"t\", \"time\": \"" + TIME + "\"}";
+        for (int n = 0; n < 3; n++) {
+            assertThat(parser.parse(record.getBytes(UTF_8)).problem()).isNull();
+        }
+    }
+
     /** An @ stands for a time. */
     private static List<String> read(String text) throws IOException {
         return read(text.replace("@", TIME).getBytes(UTF_8));

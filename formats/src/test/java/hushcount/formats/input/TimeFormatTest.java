@@ -32,6 +32,11 @@ class TimeFormatTest {
         }
     }
 
+    @Test
+    void aRoundDoubleAsJavaWritesItIsExact() {
+        assertThat(parse(Double.toString(1_772_773_000), Unit.S, null, null)).isEqualTo("2026-03-06T04:56:40Z");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "2026-03-06t05:00:00z,,,",
