@@ -6,7 +6,8 @@
 
 **Cause.** Asking for the group's offsets timed out, and nothing caught that.
 
-**Fix.** A timeout means that the end is not reached yet.
+**Fix.** Any error that Kafka calls retriable means that the end is not reached yet. The first fix caught only timeouts, and the newer group protocol
+also throws a lost connection.
 
 **Cost.** None.
 

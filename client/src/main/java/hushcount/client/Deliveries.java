@@ -2,6 +2,8 @@ package hushcount.client;
 
 import hushcount.env.Environment;
 import hushcount.wire.Verdicts;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -18,6 +20,8 @@ import java.util.concurrent.CountDownLatch;
 final class Deliveries {
     private final Environment env;
     private final Set<CountDownLatch> undelivered = ConcurrentHashMap.newKeySet();
+    private final Set<CountDownLatch> sentByCallbacks = Collections.synchronizedSet(new HashSet<>());
+    private final Set<Thread> delivering = ConcurrentHashMap.newKeySet();
     private final Queue<Runnable> handedOut = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> finished = new ConcurrentLinkedQueue<>();
 
@@ -30,12 +34,18 @@ final class Deliveries {
         CompletableFuture<Verdicts> verdicts = new CompletableFuture<>();
         CountDownLatch delivered = new CountDownLatch(1);
         undelivered.add(delivered);
+        if (delivering.contains(Thread.currentThread())) {
+            sentByCallbacks.add(delivered);
+        }
         var unused = result.whenComplete((judged, error) -> finished.add(() -> {
+            delivering.add(Thread.currentThread());
             if (error == null) {
                 verdicts.complete(judged);
             } else {
                 verdicts.completeExceptionally(error);
             }
+            delivering.remove(Thread.currentThread());
+            sentByCallbacks.remove(delivered);
             undelivered.remove(delivered);
             delivered.countDown();
         }));
@@ -67,6 +77,16 @@ final class Deliveries {
     void await() throws InterruptedException {
         for (CountDownLatch delivery : List.copyOf(undelivered)) {
             delivery.await();
+        }
+    }
+
+    /** Also waits for what those callbacks send, and so on. */
+    void awaitWithSequels() throws InterruptedException {
+        await();
+        while (!sentByCallbacks.isEmpty()) {
+            for (CountDownLatch delivery : List.copyOf(sentByCallbacks)) {
+                delivery.await();
+            }
         }
     }
 

@@ -87,11 +87,11 @@ public final class HushcountClient implements AutoCloseable {
         transport.close();
     }
 
-    /** Flushes, then stops. An interrupt makes it {@link #abort}. */
+    /** Flushes, also what callbacks send meanwhile, then stops. An interrupt makes it {@link #abort}. */
     @Override
     public void close() {
         try {
-            flush();
+            engine.drain();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {

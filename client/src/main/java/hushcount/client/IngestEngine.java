@@ -88,6 +88,11 @@ public final class IngestEngine implements AutoCloseable {
         deliveries.await();
     }
 
+    /** Like {@link #flush}, but also waits for what the callbacks send. */
+    void drain() throws InterruptedException {
+        deliveries.awaitWithSequels();
+    }
+
     /** Whether an {@link IngestException} has ended it. */
     public synchronized boolean hasFailed() {
         return failure != null;

@@ -41,7 +41,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
     private final HttpRoutes http;
     private final Map<Node, RpcConnection> connections = new HashMap<>();
     private List<Node> nodes = List.of();
-    private @Nullable RouteTable newest;
+    private @Nullable RouteTable followed;
     private int turn = ThreadLocalRandom.current().nextInt(1 << 20);
     private boolean closed;
 
@@ -69,7 +69,9 @@ final class NetworkTransport implements Transport, AutoCloseable {
                     return null;
                 });
         try {
-            return remember(first.get());
+            RouteTable route = first.get();
+            follow(route);
+            return route;
         } catch (ExecutionException e) {
             throw new IOException(
                     tries.stream()
@@ -92,19 +94,18 @@ final class NetworkTransport implements Transport, AutoCloseable {
 
     @Override
     public synchronized CompletableFuture<RouteTable> fetchRoute() {
-        RouteTable known = Objects.requireNonNull(newest);
+        RouteTable known = Objects.requireNonNull(followed);
         // In a cluster with cells, asking any other node would open one connection after another.
         List<Node> asked = known.cells().isEmpty() || connections.isEmpty() ? nodes : List.copyOf(connections.keySet());
         int round = ++turn / FETCHES_PER_URL_FETCH;
-        CompletableFuture<RouteTable> route = turn % FETCHES_PER_URL_FETCH == 0
+        return turn % FETCHES_PER_URL_FETCH == 0
                 ? http.fetch(urls.get(round % urls.size()), ROUTE_TIMEOUT)
                 : connection(asked.get((turn - round) % asked.size()))
                         .call(
                                 Ingest.ROUTE_METHOD,
                                 new ByteWriter().writeLong(known.version()).toByteArray(),
                                 ROUTE_TIMEOUT)
-                        .thenApply(newer -> newer.length == 0 ? known : RouteTable.decode(newer));
-        return route.thenApply(this::remember);
+                        .thenApply(other -> other.length == 0 ? known : RouteTable.decode(other));
     }
 
     private synchronized RpcConnection connection(Node node) {
@@ -116,16 +117,13 @@ final class NetworkTransport implements Transport, AutoCloseable {
         return connection;
     }
 
-    private synchronized RouteTable remember(RouteTable route) {
-        if (newest == null || route.version() > newest.version()) {
-            newest = route;
-            nodes = route.nodes();
-            Set<Node> gone = new HashSet<>(connections.keySet());
-            nodes.forEach(gone::remove);
-            gone.forEach(
-                    node -> Objects.requireNonNull(connections.remove(node)).close());
-        }
-        return route;
+    @Override
+    public synchronized void follow(RouteTable route) {
+        followed = route;
+        nodes = route.nodes();
+        Set<Node> gone = new HashSet<>(connections.keySet());
+        nodes.forEach(gone::remove);
+        gone.forEach(node -> Objects.requireNonNull(connections.remove(node)).close());
     }
 
     @Override

@@ -16,6 +16,9 @@ final class RouteKeeper {
     /** One node alone may not have heard of a new token yet. */
     private static final int REFUSALS_TO_BELIEVE = 3;
 
+    /** A cluster that was made anew counts its versions from the start again. A node that is merely behind is one of several. */
+    private static final int OLDER_ANSWERS_TO_BELIEVE = 10;
+
     private final Transport transport;
     private final Executor inbox;
     private volatile ShardIndex shards;
@@ -23,6 +26,7 @@ final class RouteKeeper {
     private boolean fetching;
     private long gapMillis = LONGEST_GAP_MILLIS;
     private int refusals;
+    private int olderAnswers;
     private @Nullable String fatalProblem;
 
     RouteKeeper(Transport transport, Executor inbox, RouteTable route) {
@@ -82,6 +86,13 @@ final class RouteKeeper {
         } else {
             refusals = 0;
             offer(fetched);
+            olderAnswers = fetched.version() < shards.route().version() ? olderAnswers + 1 : 0;
+            if (olderAnswers >= OLDER_ANSWERS_TO_BELIEVE) {
+                olderAnswers = 0;
+                replace(fetched);
+            } else if (olderAnswers > 0) {
+                doubt();
+            }
         }
     }
 
@@ -89,7 +100,12 @@ final class RouteKeeper {
     @SuppressWarnings("ReferenceEquality") // HTTP ingest offers the same table for every request
     synchronized void offer(RouteTable newer) {
         if (newer != shards.route() && newer.version() >= shards.route().version()) {
-            shards = new ShardIndex(newer);
+            replace(newer);
         }
+    }
+
+    private synchronized void replace(RouteTable route) {
+        shards = new ShardIndex(route);
+        transport.follow(route);
     }
 }

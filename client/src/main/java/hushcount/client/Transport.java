@@ -22,6 +22,9 @@ public interface Transport {
         return cell.get(new SplittableRandom(producer ^ cell.get(0).id().hashCode()).nextInt(cell.size()));
     }
 
+    /** Hears of each route that the engine takes. */
+    default void follow(RouteTable route) {}
+
     /** Fails with an {@link hushcount.rpc.RpcException} of the kind {@code UNAUTHORIZED} if the token is refused. */
     CompletableFuture<RouteTable> fetchRoute();
 }

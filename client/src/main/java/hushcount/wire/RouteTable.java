@@ -11,7 +11,7 @@ import java.util.Set;
 /**
  * All that a producer needs to send events.
  *
- * @param version a table never replaces one with a higher version
+ * @param version grows with each change, but begins again in a cluster that was made anew
  * @param fields the fields that every event needs
  * @param shards in the order of their ranges, which tile the hash space
  * @param cells sets of nodes whose requests should share {@link Envelope}s; none in a small cluster

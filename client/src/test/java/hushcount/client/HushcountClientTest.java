@@ -38,7 +38,7 @@ class HushcountClientTest {
     private final List<RpcServer> servers = new ArrayList<>();
     private final List<Node> nodes = new ArrayList<>();
     private volatile String token = "secret";
-    private FakeLedgers ledgers;
+    private volatile FakeLedgers ledgers;
     private HttpServer http;
 
     @BeforeEach
@@ -131,6 +131,37 @@ class HushcountClientTest {
 
         assertThat(acknowledged).hasValue(3000);
         assertThat(ledgers.counted).hasSize(3000);
+    }
+
+    @Test
+    void closeWaitsForWhatACallbackSends() throws Exception {
+        Thread closing = Thread.currentThread();
+        ledgers.busyShards.addAll(List.of(0, 1, 2));
+        CompletableFuture<Verdicts> sequel;
+        try (HushcountClient client = builder().connect()) {
+            sequel = client.send(events(0, 100)).thenCompose(_ -> {
+                try {
+                    Eventually.await("close", () -> closing.getState() == Thread.State.WAITING);
+                    return client.send(events(100, 200));
+                } catch (InterruptedException e) {
+                    throw new IllegalStateException(e);
+                }
+            });
+            ledgers.busyShards.clear();
+        }
+
+        assertThat(sequel.join().count(Verdict.COUNTED)).isEqualTo(100);
+    }
+
+    @Test
+    void aClientGoesOnWithAClusterThatWasMadeAnewAndCountsItsRoutesFromTheStart() throws Exception {
+        ledgers.split(0);
+        try (HushcountClient client = builder().deadline(Duration.ofSeconds(50)).connect()) {
+            ledgers = new FakeLedgers(nodes, 4);
+
+            assertThat(client.send(events(0, 100)).join().count(Verdict.COUNTED))
+                    .isEqualTo(100);
+        }
     }
 
     @Test

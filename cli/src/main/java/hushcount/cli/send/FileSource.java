@@ -6,14 +6,11 @@ import hushcount.formats.input.GzipInput;
 import hushcount.formats.input.ParsedEvent;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /** A file of events, or standard input for the name "-". Either may be compressed with gzip. */
 public record FileSource(Path file) {
@@ -37,8 +34,9 @@ public record FileSource(Path file) {
         Row row = new Row(rules.fields());
         String name = isStandardInput() ? "stdin" : file.toString();
         try (InputStream raw = openRaw();
-                InputStream in = inflated(flushingWhenIdle(raw, destination))) {
-            EventReader reader = EventReader.open(in, rules.format(), rules.layout(row.fields()));
+                PipeInput pipe = new PipeInput(raw, destination);
+                InputStream in = inflated(pipe)) {
+            EventReader reader = EventReader.open(in, rules.format(), rules.layout(row.fields()), pipe);
             for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
                 if (event.isSkipped()) {
                     destination.skip();
@@ -65,42 +63,6 @@ public record FileSource(Path file) {
 
     private InputStream openRaw() throws IOException {
         return isStandardInput() ? System.in : new FileInputStream(file.toFile());
-    }
-
-    /** Events from a slow pipe must not wait for their batch to fill, nor their failure for more input. */
-    private static InputStream flushingWhenIdle(InputStream raw, Destination destination) {
-        return new FilterInputStream(raw) {
-            @Override
-            public int read(byte[] bytes, int offset, int length) throws IOException {
-                if (available() > 0) {
-                    return raw.read(bytes, offset, length);
-                }
-                CompletableFuture<?> sent = destination.flush();
-                CompletableFuture<Integer> read = readInBackground(raw, bytes, offset, length);
-                try {
-                    CompletableFuture.anyOf(sent, read).join();
-                    return read.join();
-                } catch (CompletionException e) {
-                    if (e.getCause() instanceof IOException unreadable) {
-                        throw unreadable;
-                    }
-                    throw e;
-                }
-            }
-        };
-    }
-
-    /** A read of a pipe cannot be interrupted, only left behind. */
-    private static CompletableFuture<Integer> readInBackground(InputStream in, byte[] bytes, int offset, int length) {
-        CompletableFuture<Integer> read = new CompletableFuture<>();
-        Thread.startVirtualThread(() -> {
-            try {
-                read.complete(in.read(bytes, offset, length));
-            } catch (IOException | RuntimeException e) {
-                read.completeExceptionally(e);
-            }
-        });
-        return read;
     }
 
     private static InputStream inflated(InputStream raw) throws IOException {

@@ -2,6 +2,7 @@ package hushcount.cli.send;
 
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
+import hushcount.cli.kafka.Kafka;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,9 +16,9 @@ import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
-import org.apache.kafka.common.errors.RetriableException;
 
 /**
  * Commits an offset only once every record before it has its verdict, and the refused ones are stored. A commit that
@@ -125,7 +126,12 @@ final class Offsets implements ConsumerRebalanceListener {
             }
             consumer.commitSync(ready, COMMIT_PATIENCE);
             ready.clear();
-        } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
+        } catch (KafkaException e) {
+            if (!(e instanceof CommitFailedException
+                    || e instanceof RebalanceInProgressException
+                    || Kafka.isOutage(e))) {
+                throw e;
+            }
             Progress.note("The offsets are not committed yet: " + e.getMessage());
         } catch (IOException e) {
             throw new Failure("cannot write the refused events", e);

@@ -17,12 +17,13 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 
 /** Reads a topic of events. A dry run starts at the group's offsets, but never joins it. */
 final class TopicSource implements Source {
     private static final Duration POLL = Duration.ofMillis(200);
+    private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(1);
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
 
     private final Kafka kafka;
@@ -117,8 +118,12 @@ final class TopicSource implements Source {
                     // gap.
                     advance.accept(positions.mend(e, destination));
                 }
-            } catch (TimeoutException e) {
-                Progress.note("Waiting for Kafka: " + e.getMessage());
+            } catch (KafkaException e) {
+                if (!Kafka.isOutage(e)) {
+                    throw e;
+                }
+                Progress.note("Waiting for " + Kafka.failure(e).getMessage());
+                Deadline.sleep(OUTAGE_PAUSE);
             }
             return false;
         }

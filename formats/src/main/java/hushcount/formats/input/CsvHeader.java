@@ -108,8 +108,8 @@ final class CsvHeader {
         return names.size();
     }
 
-    /** Whether the file has the columns of counts that hushcount wrote. */
+    /** Whether the file has the columns of counts or movers that hushcount wrote. */
     boolean isOfCounts() {
-        return names.contains("count") && names.contains("stddev");
+        return names.containsAll(List.of("count", "stddev")) || names.containsAll(List.of("movement", "movement_low"));
     }
 }

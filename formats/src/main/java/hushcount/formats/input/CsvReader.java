@@ -48,8 +48,8 @@ final class CsvReader implements EventReader {
     CsvReader(Input input, EventLayout layout) throws IOException {
         this.input = input;
         this.layout = layout;
-        row = new CsvRow(input);
-        wholeRow = new CsvRow(input);
+        row = new CsvRow(input, this::holdsRows);
+        wholeRow = new CsvRow(input, this::holdsRows);
         wholeRow.forgetPadding();
         event = new ParsedEvent(layout);
         while (header == null && input.at(0) != Input.END) {
@@ -131,7 +131,9 @@ final class CsvReader implements EventReader {
             file.writeBytes(above);
             file.write('\n');
             file.writeBytes(record);
-            ParsedEvent again = new CsvReader(Input.of(new ByteArrayInputStream(file.toByteArray())), other).next();
+            ParsedEvent again = new CsvReader(
+                            Input.of(new ByteArrayInputStream(file.toByteArray()), Arrivals.CERTAIN), other)
+                    .next();
             if (again == null) {
                 throw new BadInputException("the row reads like a header");
             }
@@ -204,10 +206,10 @@ final class CsvReader implements EventReader {
         int least = row.width();
         for (int rows = 1; rows < ROWS_THAT_SHOW_THE_WIDTH && least > headerCells; rows++) {
             int next = row.length() + 1;
-            while (input.at(next) == '\n' || input.at(next) == '\r') {
+            while (input.comesSoon(next) && (input.at(next) == '\n' || input.at(next) == '\r')) {
                 next++;
             }
-            if (input.at(next) < 0 || row.scan(next, separator, headerCells) != null) {
+            if (!input.comesSoon(next) || input.at(next) < 0 || row.scan(next, separator, headerCells) != null) {
                 break;
             }
             least = row.width() < headerCells || row.filledCells() == 0 ? least : Math.min(least, row.width());
@@ -217,7 +219,7 @@ final class CsvReader implements EventReader {
     }
 
     private @Nullable String shapeFault(CsvHeader columns) {
-        if (row.lines() > 1 && line > lastDoubtfulLine && linesLikeRows(columns) > 1) {
+        if (row.lines() > 1 && line > lastDoubtfulLine && holdsRows(row.text())) {
             lastDoubtfulLine = line + row.lines() - 1;
             doubt = "a quote on line %d is closed only on line %d, but these lines look like rows; a cell that holds"
                             .formatted(line, lastDoubtfulLine)
@@ -234,21 +236,29 @@ final class CsvReader implements EventReader {
                             columns.namedColumns(),
                             tooWide ? "; a cell that holds the separator needs quotes" : "");
         }
+        if (!layout.listsKeys() && row.isSpacedUnlikeHeader()) {
+            return "a space follows each separator, but not in the header; write the header likewise, or put values"
+                    + " that start with a space in quotes";
+        }
         return null;
     }
 
-    /** How many lines of the row would each pass for one, if quotes meant nothing. */
-    private long linesLikeRows(CsvHeader columns) {
+    /** Whether several lines of a row would each pass for one, if quotes meant nothing. */
+    private boolean holdsRows(String rowText) {
+        CsvHeader columns = header;
+        if (columns == null) {
+            return false;
+        }
         Pattern cut = Pattern.compile(Pattern.quote(Character.toString(separator)));
-        return row.text()
-                .lines()
-                .map(text -> List.of(cut.split(text.replace("\"", ""), -1)))
-                .filter(cells -> cells.size() >= Math.max(2, columns.namedColumns()))
-                .filter(cells -> layout.listsKeys()
-                        || cells.stream()
-                                .skip(columns.columnOf(layout.timeSource()))
-                                .anyMatch(this::isTime))
-                .count();
+        return rowText.lines()
+                        .map(text -> List.of(cut.split(text.replace("\"", ""), -1)))
+                        .filter(cells -> cells.size() >= Math.max(2, columns.namedColumns()))
+                        .filter(cells -> layout.listsKeys()
+                                || cells.stream()
+                                        .skip(columns.columnOf(layout.timeSource()))
+                                        .anyMatch(this::isTime))
+                        .count()
+                > 1;
     }
 
     private void readRow(CsvHeader columns, @Nullable String fault) throws IOException {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hushcount.formats.input.ParsedEvent.Value;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the cells of the row at the start of the input, without consuming it, so that a bad row can be cut short. */
@@ -12,6 +13,7 @@ final class CsvRow {
     static final int MOST_COLUMNS = 1024;
 
     private final Input input;
+    private final Predicate<String> holdsRows;
     private final int[] starts = new int[MOST_COLUMNS];
     private final int[] ends = new int[MOST_COLUMNS];
     private final boolean[] quoted = new boolean[MOST_COLUMNS];
@@ -23,7 +25,9 @@ final class CsvRow {
     private int length;
     private int lines;
 
-    CsvRow(Input input) {
+    /** Takes the text of a row so far, and tells whether its lines look like rows of their own. */
+    CsvRow(Input input, Predicate<String> holdsRows) {
+        this.holdsRows = holdsRows;
         this.input = input;
     }
 
@@ -103,6 +107,10 @@ final class CsvRow {
             if (b < 0 || (b == '"' && input.at(offset + 1) != '"')) {
                 return offset;
             }
+            // In a pipe that stays open, a stray quote would hold up the rows after it for as long as no other comes.
+            if (isLineEnd(b) && !input.comesSoon(offset + 1) && holdsRows.test(text(offset))) {
+                return offset;
+            }
             offset += b == '"' ? 1 : 0;
             lines += b == '\n' || (b == '\r' && input.at(offset + 1) != '\n') ? 1 : 0;
         }
@@ -163,6 +171,20 @@ final class CsvRow {
         return width;
     }
 
+    /** Whether a space follows each separator, and the header has none, so that it would be part of the values. */
+    boolean isSpacedUnlikeHeader() {
+        boolean unlike = false;
+        for (int cell = 1; cell < filledCells; cell++) {
+            boolean empty = starts[cell] == ends[cell];
+            boolean keepsSpace = !empty && !quoted[cell] && input.bytes()[input.start() + starts[cell]] == ' ';
+            if (!empty && !keepsSpace) {
+                return false;
+            }
+            unlike |= keepsSpace;
+        }
+        return unlike;
+    }
+
     int lines() {
         return lines;
     }
@@ -172,7 +194,11 @@ final class CsvRow {
     }
 
     String text() {
-        return new String(input.bytes(), input.start(), length, UTF_8);
+        return text(length);
+    }
+
+    private String text(int end) {
+        return new String(input.bytes(), input.start(), end, UTF_8);
     }
 
     int length() {

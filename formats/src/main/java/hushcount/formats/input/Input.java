@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A window on a stream that always holds the current record whole. Offsets count from the record's start. */
 final class Input {
@@ -14,21 +15,24 @@ final class Input {
     private static final long ONES = 0x0101010101010101L;
 
     private final InputStream in;
+    private final Arrivals arrivals;
+    private Arrivals.@Nullable Patience patience;
     private byte[] bytes = new byte[32 << 10];
     private int start;
     private int end;
     private boolean ended;
 
-    private Input(InputStream in) {
+    private Input(InputStream in, Arrivals arrivals) {
+        this.arrivals = arrivals;
         this.in = in;
     }
 
-    static Input of(InputStream in) throws IOException {
+    static Input of(InputStream in, Arrivals arrivals) throws IOException {
         PushbackInputStream unread = new PushbackInputStream(in, 2);
         byte[] head = unread.readNBytes(2);
         unread.unread(head);
         int mark = head.length == 2 ? (head[0] & 0xFF) << 8 | (head[1] & 0xFF) : 0;
-        Input input = new Input(mark == 0xFFFE || mark == 0xFEFF ? new Utf16Stream(unread) : unread);
+        Input input = new Input(mark == 0xFFFE || mark == 0xFEFF ? new Utf16Stream(unread) : unread, arrivals);
         ForeignFormats.refuse(input);
         input.skipByteOrderMark();
         return input;
@@ -37,6 +41,15 @@ final class Input {
     /** The byte at an offset, {@link #END}, or {@link #TOO_FAR} past the longest record. */
     int at(int offset) throws IOException {
         return start + offset < end ? bytes[start + offset] & 0xFF : fillThrough(offset);
+    }
+
+    /** Whether {@link #at} would answer soon, for the offset after those that it has reached. Each record has one patience. */
+    boolean comesSoon(int offset) throws IOException {
+        if (start + offset < end || ended || in.available() > 0) {
+            return true;
+        }
+        patience = patience == null ? arrivals.beginPatience() : patience;
+        return patience.moreComes();
     }
 
     private int fillThrough(int offset) throws IOException {
@@ -116,6 +129,7 @@ final class Input {
     /** Starts the next record at an offset that {@link #at} has reached. */
     void consume(int count) {
         start = Math.min(start + count, end);
+        patience = null;
     }
 
     /** Drops everything up to and including the next line feed, however far it is. */

@@ -36,6 +36,11 @@ final class Utf16Stream extends InputStream {
         return count;
     }
 
+    @Override
+    public int available() throws IOException {
+        return bytes.hasRemaining() || reader.ready() ? 1 : 0;
+    }
+
     private boolean fill() throws IOException {
         try {
             while (!bytes.hasRemaining()) {

@@ -38,6 +38,28 @@ class MisleadingInputTest {
         }
     }
 
+    @Test
+    void aSpaceAfterEachCommaDoesNotBecomePartOfEveryValue() throws IOException {
+        assertThat(read("time,event_id,user,track\n@, e, u, t\n@,e,u, t"))
+                .satisfiesExactly(
+                        spaced -> assertThat(spaced).contains("a space follows each separator"),
+                        single -> assertThat(single).isEqualTo("e|u| t|" + TIME));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Connecting to db1, please wait\n", "[INFO] starting\r\n[INFO] ready\r\n"})
+    void ndjsonAfterLinesOfALogIsNdjson(String log) throws IOException {
+        assertThat(read(log + "{\"event_id\": \"e\", \"user\": \"u\", \"track\": \"t\", \"time\": \"@\"}"))
+                .hasSize((int) log.lines().count() + 1)
+                .endsWith("e|u|t|" + TIME);
+    }
+
+    @Test
+    void theCsvOfMoversIsReadWithoutItsFormulaGuards() throws IOException {
+        assertThat(readKeys("track,region,movement,movement_low\n'-aBc,US,3,0"))
+                .isEqualTo(readKeys("track,region,count,stddev\n'-aBc,US,3,0"));
+    }
+
     /** An @ stands for a time. */
     private static List<String> read(String text) throws IOException {
         return read(text.replace("@", TIME).getBytes(UTF_8));

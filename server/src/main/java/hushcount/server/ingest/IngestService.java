@@ -144,8 +144,8 @@ public final class IngestService implements AutoCloseable {
 
     /** Answers {@link Ingest#ROUTE_METHOD}. */
     public CompletableFuture<byte[]> routeAfter(byte[] request) {
-        boolean newest = request.length > 0 && new ByteReader(request).readLong() >= view().version();
-        return CompletableFuture.completedFuture(newest ? new byte[0] : encodedRoute(request.length > 0));
+        boolean same = request.length > 0 && new ByteReader(request).readLong() == view().version();
+        return CompletableFuture.completedFuture(same ? new byte[0] : encodedRoute(request.length > 0));
     }
 
     /** Answers an {@link Ingest} request from the binary port. */

@@ -1,0 +1,86 @@
+package hushcount.cli.send;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElseGet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.fixtures.Eventually;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Rows get through a pipe that stays open, also where a file would be read ahead. */
+class OpenPipeTest implements Destination {
+    private static final String HEADER = "event_id,user,time,track";
+
+    private final List<String> rows = new CopyOnWriteArrayList<>();
+    private OutputStream pipe;
+    private CompletableFuture<?> reading;
+
+    @Override
+    public void add(Row row) {
+        rows.add(requireNonNullElseGet(row.problem(), () -> row.value(Row.FIRST_FIELD)));
+    }
+
+    @Override
+    public CompletableFuture<Receipt> flush() {
+        return Receipt.FINAL.atOnce();
+    }
+
+    @BeforeEach
+    void open(@TempDir Path dir) throws Exception {
+        Path fifo = dir.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor())
+                .isZero();
+        RowRules rules = RowRules.fixed(new LayoutOptions(), List.of("track"), true);
+        reading = CompletableFuture.runAsync(
+                () -> new FileSource(fifo).sendTo(this, rules),
+                task -> Thread.ofPlatform().daemon().start(task));
+        pipe = Files.newOutputStream(fifo);
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        pipe.close();
+        reading.join();
+    }
+
+    @Test
+    void aStrayQuoteCostsOnlyItsLine() throws IOException {
+        write(HEADER + "\ne,u,@,\"Heroes\ne,u,@,a\ne,u,@,b\n");
+        awaitRows("a quote is never closed", "a", "b");
+
+        write("e,u,@,c\n");
+        awaitRows("a quote is never closed", "a", "b", "c");
+    }
+
+    @Test
+    void aFewRowsThatEndWithASeparatorAreNotHeldBack() throws IOException {
+        write(HEADER + "\ne,u,@,a,\ne,u,@,b,\n");
+        awaitRows("a", "b");
+    }
+
+    @Test
+    void linesMayEndWithACarriageReturnAlone() throws IOException {
+        write(HEADER + "\re,u,@,a\re,u,@,b\r");
+        awaitRows("a", "b");
+    }
+
+    /** An @ stands for a time. */
+    private void write(String text) throws IOException {
+        pipe.write(text.replace("@", "2026-03-06T05:00:00Z").getBytes(UTF_8));
+    }
+
+    private void awaitRows(String... expected) {
+        Eventually.await("the rows", () -> rows.size() >= expected.length);
+        assertThat(rows).containsExactly(expected);
+    }
+}
