@@ -252,6 +252,8 @@ final class Planner {
         // Each child's half takes new memory, and for a moment so does the half that stays, of one shard at a time.
         if (cargo.weight() * pool.forShards().size() <= widestShare() + Loads.TOLERANCE
                 || splitting >= MOST_SPLITS
+                // No minute ends on an abandoned day, and a shard that waits to split cannot move.
+                || Calendar.awaitsResumption(state)
                 || !members.stream().allMatch(node -> pool.forecast().fits(node, cargo.neededBytes()))) {
             return shard;
         }

@@ -8,6 +8,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Topology;
+import java.time.LocalDate;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,20 @@ class PlannerTest {
         cluster.crowded.clear();
         cluster.settle();
         assertThat(cluster.state.topology().ledgers()).hasSize(12);
+    }
+
+    @Test
+    void noSplitIsOrderedOnAnAbandonedDaySinceNoMinuteEnds() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        cluster.plan();
+        cluster.order(
+                new AdminRequest.AbandonDay(LocalDate.parse("2026-03-05")), PaperCluster.START.toEpochMilli(), true);
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(4, 0)));
+        cluster.settle();
+        assertThat(cluster.state.topology().ledgers())
+                .hasSize(3)
+                .anyMatch(shard -> shard.placement().heldBy("n5"));
     }
 
     @Test
