@@ -64,7 +64,7 @@ final class Leads implements AutoCloseable {
         List<DayRules> before = openDays;
         openDays = view.schedule().days().stream()
                 .filter(day -> !day.closed())
-                .map(DayRules::of)
+                .map(day -> DayRules.of(day, view.schedule()))
                 .toList();
         if (!openDays.equals(before)) {
             wake();

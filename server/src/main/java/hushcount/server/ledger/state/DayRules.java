@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.formats.Json;
 import hushcount.privacy.Calibration;
 import hushcount.server.view.Day;
+import hushcount.server.view.Schedule;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.util.Collection;
@@ -15,30 +16,38 @@ import java.util.stream.Stream;
  * What a ledger knows of a day: its plan without the secret.
  *
  * @param counterShards 0 for as many as the cluster was created with, as in stored format 1
+ * @param reachesBack whether its lateness holds from its start, also if that takes the horizon back. The day before must have kept
+ *     all its ids. False in stored formats 1 and 2.
  */
 public record DayRules(
         int day,
         Calibration calibration,
         long latenessMillis,
         long earlinessMillis,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) int counterShards) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int counterShards,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean reachesBack) {
     public DayRules(int day, Calibration calibration, long latenessMillis, long earlinessMillis) {
-        this(day, calibration, latenessMillis, earlinessMillis, 0);
+        this(day, calibration, latenessMillis, earlinessMillis, 0, false);
     }
 
-    public static DayRules of(Day day) {
+    public static DayRules of(Day day, Schedule schedule) {
+        boolean idsAreKept = schedule.day(day.number() - 1)
+                .filter(before -> !before.plan().calibration().parameters().hasLargeCaps(0))
+                .isPresent();
         return new DayRules(
                 day.number(),
                 day.plan().calibration(),
                 day.lateness().toMillis(),
                 day.earliness().toMillis(),
-                day.counterShards());
+                day.counterShards(),
+                idsAreKept);
     }
 
     /** Whether these logged rules are the controller's. */
     public boolean agreeWith(DayRules planned) {
         int shards = counterShards == 0 ? planned.counterShards : counterShards;
-        return planned.equals(new DayRules(day, calibration, latenessMillis, earlinessMillis, shards));
+        return planned.equals(
+                new DayRules(day, calibration, latenessMillis, earlinessMillis, shards, planned.reachesBack));
     }
 
     static void writeAll(Collection<DayRules> days, ByteWriter out) {

@@ -76,7 +76,7 @@ public record Standing(
         return Math.max(openMinute, Minutes.of(eventMillis));
     }
 
-    /** Takes in an entry's rules and time. Neither the time nor the horizon ever goes back. */
+    /** Takes in an entry's rules and time. The time never goes back, nor the horizon into a day that is forgotten. */
     Standing after(Entry entry) {
         long time = Math.max(timeMillis, entry.timeMillis());
         int open = Math.max(openMinute, Minutes.of(time));
@@ -87,7 +87,8 @@ public record Standing(
             if (day.day() >= Minutes.day(open) && known.stream().noneMatch(other -> other.day() == day.day())) {
                 known.add(day);
                 if (day.day() == Minutes.day(open)) {
-                    horizon = Math.max(horizon, time - day.latenessMillis());
+                    long earliest = day.reachesBack() ? Minutes.startMillis(Minutes.firstOf(firstKeptDay())) : horizon;
+                    horizon = Math.max(earliest, time - day.latenessMillis());
                 }
             }
         }

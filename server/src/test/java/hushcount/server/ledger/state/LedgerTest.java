@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.DaySecret;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
@@ -18,8 +20,11 @@ import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.RowSums;
+import hushcount.server.view.Day;
+import hushcount.server.view.Schedule;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerTest {
@@ -72,6 +78,28 @@ class LedgerTest {
                 .isTrue();
         assertThat(ledger.listenerBytes()).isZero();
         assertThat(judge(MIDNIGHT, event)).containsExactly(Verdict.LATE);
+    }
+
+    @ParameterizedTest(name = "after a day of {0} points")
+    @CsvSource({"10,COUNTED,DUPLICATE", "2000,LATE,LATE"})
+    void aRaisedLatenessHoldsFromMidnightIfTheIdsOfTheDayBeforeAreKept(int points, Verdict ofNew, Verdict ofResent) {
+        List<Day> days = List.of(planned(DAY, points, 1), planned(DAY + 1, points, 24));
+        Schedule schedule = new Schedule(1, NOON, 0, days);
+        ledger.apply(
+                new Entry(days.stream().map(day -> DayRules.of(day, schedule)).toList(), T0, 0, List.of()));
+        Event counted = new Event(1, 1, T0, "a");
+        Event delayed = new Event(1, 2, T0, "b");
+        assertThat(judge(T0, counted)).containsExactly(Verdict.COUNTED);
+        assertThat(judge(MIDNIGHT - 1, delayed)).containsExactly(Verdict.LATE);
+
+        assertThat(judge(MIDNIGHT + HOUR, delayed, counted)).containsExactly(ofNew, ofResent);
+        assertThat(judge(T0 + 24 * HOUR + 1, new Event(1, 3, T0, "c"))).containsExactly(Verdict.LATE);
+    }
+
+    private static Day planned(int day, int points, int latenessHours) {
+        DayPlan plan =
+                new DayPlan(day, rules(day, new Caps(points, 3, 0)).calibration(), new DaySecret("0".repeat(64)));
+        return new Day(plan, Duration.ofHours(latenessHours), Duration.ZERO, false, null);
     }
 
     @Test
