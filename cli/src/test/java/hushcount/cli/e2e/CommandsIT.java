@@ -371,7 +371,7 @@ class CommandsIT {
         assertThat(Eventually.holdsWithin(
                         Cli.PATIENCE, () -> cluster.api(Role.OPERATOR).status().withheld() != null))
                 .isTrue();
-        assertThat(operator.run("admin", "verdicts").ok()).contains("Incomplete: n1 stopped abruptly");
+        assertThat(operator.run("admin", "verdicts").ok()).contains("Incomplete: n1 started with an old copy");
         assertThat(operator.run("status").ok()).contains("WITHHELD", "rolled back", "admin abandon-day");
         assertThat(operator.run("admin", "abandon-day").ok()).contains("resumes at 2026-03-07T00:00:00Z");
 
