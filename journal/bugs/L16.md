@@ -18,4 +18,6 @@ go on. Clocks do not help, since an outage may be of any length. So no rule on t
 
 **Cost.** Copying `data/` to another disk on most nodes at once, or on a cluster's only node, now needs `declare-moved`. So does a damaged mark on a lone node. The marks of formats 1 and 2 have no identity, and are believed once.
 
+The fault checker had copied all nodes' `data` at once, to volumes and back, to cut their power. It now moves one node at a time, and restarts them on the volumes that lost power.
+
 **Tests.** `CopiedFolderTest`, `IntactMarkTest`, and `WithholdingIT.oldCopiesOfMostDataFoldersHaltTheCluster`. The other tests' old disks now imitate images, so that they still test the gate's own rule.

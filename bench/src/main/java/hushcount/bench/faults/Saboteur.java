@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -193,31 +195,41 @@ final class Saboteur {
         return this::startStopped;
     }
 
+    /** Data is copied to the volumes and back one node at a time, since a majority of copies would halt the cluster. */
     private void cutPower(List<LocalNode> victims, boolean afterHanging) throws IOException {
-        List<Volume> volumes = new ArrayList<>();
-        killAtOnce(victims);
+        Map<LocalNode, Volume> volumes = new LinkedHashMap<>();
         try {
             for (LocalNode node : victims) {
-                volumes.add(new Volume(node.directory().data()));
+                node.kill();
+                volumes.put(node, new Volume(node.directory().data()));
+                restartAndSettle();
             }
-            startStopped();
-            fleet.awaitSettled();
             if (afterHanging) {
                 trial.say("hanging the disk of " + victims.getFirst().id());
-                volumes.getFirst().hang(Duration.ofMillis(2 * OUTAGE_MILLIS));
+                volumes.values().iterator().next().hang(Duration.ofMillis(2 * OUTAGE_MILLIS));
             }
             sleep(OUTAGE_MILLIS + random.nextInt(OUTAGE_MILLIS));
-        } finally {
             killAtOnce(victims);
             trial.say("cutting the power of "
                     + victims.stream().map(LocalNode::id).toList());
-            for (Volume volume : volumes) {
+            for (Volume volume : volumes.values()) {
                 volume.cutPower();
             }
-            for (Volume volume : volumes) {
-                volume.remove();
+            for (Volume volume : volumes.values()) {
+                volume.remount();
+            }
+        } finally {
+            for (Map.Entry<LocalNode, Volume> mounted : volumes.entrySet()) {
+                restartAndSettle();
+                mounted.getKey().kill();
+                mounted.getValue().remove();
             }
         }
+    }
+
+    private void restartAndSettle() {
+        startStopped();
+        fleet.awaitSettled();
     }
 
     private void crashDuringMove(LocalNode leaver) {

@@ -80,11 +80,15 @@ final class Volume {
         }
     }
 
+    /** As after a reboot. */
+    void remount() throws IOException {
+        Disks.run("umount", folder);
+        Disks.run("mount", "-o", "loop", image, folder);
+    }
+
     /** Puts what is on the volume back into an ordinary folder. */
     void remove() throws IOException {
         Path survivors = folder.resolveSibling(folder.getFileName() + ".survivors");
-        Disks.run("umount", folder);
-        Disks.run("mount", "-o", "loop", image, folder);
         Disks.run("cp", "-a", folder, survivors);
         Disks.run("umount", folder);
         Disks.run("rm", "-r", folder, image, survivors.resolve("lost+found"));
