@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A node's account of its copies, for the controller.
  *
  * @param incompatibleCallers the nodes and producers that it has lately refused for their release
+ * @param diskFailed it has completed no write for a minute
  * @param sharedFiles the ids of those that its view names, and of which it has a sound copy
  * @param roomBytes how much further copies may take, as far as both its memory and its disk allow
  */
@@ -18,6 +19,7 @@ public record NodeReport(
         String version,
         List<String> incompatibleCallers,
         boolean diskNearlyFull,
+        boolean diskFailed,
         ClockOffset clock,
         NodeMemory memory,
         long roomBytes,
@@ -103,6 +105,7 @@ public record NodeReport(
                 version,
                 incompatibleCallers,
                 diskNearlyFull,
+                diskFailed,
                 clock,
                 memory,
                 roomBytes,

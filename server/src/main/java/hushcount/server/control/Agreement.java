@@ -95,7 +95,7 @@ final class Agreement {
     }
 
     /**
-     * The minute up to which ledgers may drop their rows. A copy that is gone or broken does not hold it back, as long
+     * The minute up to which ledgers may drop their rows. A copy that is gone, broken or stuck does not hold it back, as long
      * as a quorum of others have the rows on disk; such a copy will be rebuilt from them.
      */
     static int durableMinute(ControllerState state, NodeReports nodeReports) {
@@ -103,13 +103,11 @@ final class Agreement {
         int known = state.progress().durableMinute();
         int durable = state.progress().nextMinute() - 1;
         for (int shard = 0; shard < topology.counters().size(); shard++) {
-            List<CounterCopy> copies = nodeReports.counterCopies(topology, shard);
+            List<String> awaited = awaitedSavers(topology, shard, nodeReports);
+            List<CounterCopy> copies = nodeReports.counterCopies(topology, shard, awaited);
             List<CounterCopy> sound =
                     copies.stream().filter(copy -> copy.trouble() == null).toList();
-            long expected = topology.counters().get(shard).holders().stream()
-                    .filter(node -> !nodeReports.gone(node))
-                    .count();
-            if (copies.size() < expected || sound.size() < quorum(topology, shard)) {
+            if (copies.size() < awaited.size() || sound.size() < quorum(topology, shard)) {
                 return known;
             }
             for (CounterCopy copy : sound) {
@@ -117,6 +115,12 @@ final class Agreement {
             }
         }
         return Math.max(known, durable);
+    }
+
+    private static List<String> awaitedSavers(Topology topology, int shard, NodeReports nodeReports) {
+        return topology.counters().get(shard).holders().stream()
+                .filter(node -> !nodeReports.savesNothing(node, shard))
+                .toList();
     }
 
     /** Whether some counter shard has the newest release on no disk yet, and a copy is, or may be, on its way there. */

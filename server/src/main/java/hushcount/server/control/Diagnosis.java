@@ -243,6 +243,11 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     node
                             + " has no copy of the catalogue, or of the day's known keys; it needs room on its disk, and a node that has one");
         }
+        if (heard.get().diskFailed()) {
+            problems.add(
+                    node
+                            + ": its disk has completed no write for a minute, so its copies go to other nodes; replace the disk");
+        }
         if (heard.get().diskNearlyFull()) {
             problems.add(node + " has a nearly full disk");
         }
@@ -271,7 +276,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
 
     private String stateOf(String node, int copies) {
         Optional<NodeReport> heard = nodeReports.report(node);
-        if (heard.isEmpty()) {
+        if (heard.isEmpty() || nodeReports.gone(node)) {
             return nodeReports.gone(node) ? "gone" : "silent";
         }
         if (state.policy().draining().contains(node)) {

@@ -25,7 +25,7 @@ final class NodePool {
                 .filter(node -> !state.policy().draining().contains(node.id()))
                 .filter(node -> nodeReports
                         .report(node.id())
-                        .filter(report -> !report.diskNearlyFull())
+                        .filter(report -> !report.diskNearlyFull() && !report.diskFailed())
                         .isPresent())
                 .toList();
         forShards = roster.withoutSpared(usable);

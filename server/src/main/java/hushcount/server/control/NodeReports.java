@@ -36,6 +36,8 @@ final class NodeReports {
     /** For each node that has a ledger copy out of service, since when it has had one. */
     private final Map<String, Long> troubledSince = new HashMap<>();
 
+    private final Stragglers stragglers = new Stragglers();
+
     private List<String> doubted = List.of();
     private long nowMillis;
     private long silentAfterMillis;
@@ -68,6 +70,7 @@ final class NodeReports {
             } else {
                 troubledSince.remove(report.node());
             }
+            stragglers.hear(report, nowMillis);
             heard.put(
                     report.node(),
                     new Heard(
@@ -114,8 +117,24 @@ final class NodeReports {
                 && ledger(node, shard.id()).filter(NodeReports::isOutOfService).isPresent();
     }
 
+    /** Whether a node has been of no use for a minute: it was silent, or its disk completed no write. */
     boolean gone(String node) {
-        return silentMillis(node) > GONE_AFTER_MILLIS;
+        return silentMillis(node) > GONE_AFTER_MILLIS
+                || report(node).filter(NodeReport::diskFailed).isPresent();
+    }
+
+    /** Whether a node's counter copy is beyond waiting for. */
+    boolean savesNothing(String node, int counterShard) {
+        return gone(node) || stragglers.includes(node, counterShard, nowMillis);
+    }
+
+    /** Whether a shard's leader has left a member out of the group, which therefore gets no entries. */
+    boolean isLeftOut(String node, LedgerShard shard) {
+        return shard.placement().members().contains(node)
+                && copiesOf(shard).stream()
+                        .anyMatch(copy -> copy.leader()
+                                && !copy.members().isEmpty()
+                                && !copy.members().contains(node));
     }
 
     /** Whether enough of a shard's nodes to commit by themselves are silent, and one may still hold its lease. */
@@ -169,7 +188,12 @@ final class NodeReports {
 
     /** The copies of a counter shard that follow the topology's origin. */
     List<CounterCopy> counterCopies(Topology topology, int shard) {
-        return topology.counters().get(shard).holders().stream()
+        return counterCopies(topology, shard, topology.counters().get(shard).holders());
+    }
+
+    /** The same, on these nodes. */
+    List<CounterCopy> counterCopies(Topology topology, int shard, List<String> nodes) {
+        return nodes.stream()
                 .flatMap(node -> counter(node, shard).stream())
                 .filter(copy -> copy.origin() == topology.origin().firstMinute())
                 .toList();

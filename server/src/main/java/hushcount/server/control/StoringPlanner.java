@@ -125,6 +125,7 @@ final class StoringPlanner {
     /** When every copy is in trouble, as after a power cut, a third load would only slow the other two. */
     private boolean hasFailed(String node, LedgerShard shard, String storing) {
         return nodeReports.isSilent(node)
+                || nodeReports.isLeftOut(node, shard)
                 || (nodeReports.isBroken(node, shard)
                         && others(shard, storing).anyMatch(other -> decides(other, shard)));
     }
@@ -197,7 +198,8 @@ final class StoringPlanner {
     }
 
     private boolean decides(String node, LedgerShard shard) {
-        return nodeReports.ledger(node, shard.id()).filter(LedgerCopy::decides).isPresent();
+        return nodeReports.ledger(node, shard.id()).filter(LedgerCopy::decides).isPresent()
+                && !nodeReports.isLeftOut(node, shard);
     }
 
     private static boolean hasAllCopies(LedgerShard shard) {

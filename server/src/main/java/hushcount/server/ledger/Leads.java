@@ -98,8 +98,9 @@ final class Leads implements AutoCloseable {
             if (orders != null && standing != null) {
                 restNanos = Math.min(restNanos, copy.proposer.lead(standing, orders));
                 // Here, since a slow disk holds up the upkeep.
-                if (copy.proposer.isStrained() || !capacity.hasDisk() || !lease.holds()) {
-                    copy.reconciler.seekRelief(copy.shard);
+                boolean takesEvents = capacity.hasDisk() && lease.holds();
+                if (copy.proposer.isStrained() || !takesEvents) {
+                    copy.reconciler.seekRelief(copy.shard, takesEvents);
                 }
             } else {
                 copy.proposer.standBy();

@@ -188,6 +188,10 @@ public final class LedgerService implements AutoCloseable {
         leads.follow(view);
         for (Copy copy : copies.values()) {
             copy.outbox().trimThrough(view.progress().durableMinute());
+            // The next one is due only after more log, for which a disk that the rows have filled has no room.
+            if (copy.outbox().asksForSnapshot(copy.machine.listenerBytes())) {
+                copy.replica.snapshotSoon();
+            }
         }
         replicas.follow(view);
         lease.renew(confirmedAtNanos);

@@ -52,6 +52,7 @@ public final class Services implements AutoCloseable {
     private final String self;
     private final RaftHost raft;
     private final SampledClock wallClock;
+    private final DiskProbe diskProbe;
     final RosterKeeper rosters;
     final LastKnownTokens tokens;
 
@@ -83,7 +84,9 @@ public final class Services implements AutoCloseable {
         self = config.self().id();
         DataFolder.claim(data, genesis.clusterId(), self);
         disk = DiskGuard.of(data);
+        diskProbe = new DiskProbe(env, data.resolve("probe"));
         try {
+            running.keep(new Worker(env, "disk-probe", diskProbe::probe)).start();
             FileCopier copier = running.keep(new FileCopier(env, peers));
             raft = running.keep(replicas.open(data.resolve("raft"), copier));
             rosters = new RosterKeeper(config, directory.roster(), peers, addressBook);
@@ -151,6 +154,7 @@ public final class Services implements AutoCloseable {
                 Program.VERSION,
                 incompatibleCallers,
                 !disk.hasRoom(),
+                diskProbe.hasFailed(),
                 clockOffset(),
                 ledger.memory(),
                 ledger.roomBytes(),

@@ -53,6 +53,12 @@ final class PaperCluster {
     /** The nodes and shards of copies that were told to load, and have yet to finish. */
     final Set<Map.Entry<String, Integer>> loading = new HashSet<>();
 
+    final Set<String> failedDisks = new HashSet<>();
+    /** For each node named, the last minute that its counters save. */
+    final Map<String, Integer> stuckAt = new HashMap<>();
+    /** Nodes that are up, but that the ledgers' leaders cannot reach. */
+    final Set<String> leftOut = new HashSet<>();
+
     final Set<String> crowded = new HashSet<>();
     final Set<String> withoutSharedFiles = new HashSet<>();
 
@@ -134,6 +140,7 @@ final class PaperCluster {
                         Program.VERSION,
                         List.of(),
                         false,
+                        failedDisks.contains(node),
                         ClockOffset.NONE,
                         memory,
                         crowded.contains(node) ? 0 : Math.max(0, memory.roomBytes()),
@@ -146,7 +153,7 @@ final class PaperCluster {
                                 .toList(),
                         IntStream.range(0, topology.counters().size())
                                 .filter(shard -> topology.counters().get(shard).heldBy(node))
-                                .mapToObj(shard -> counter(shard, claims.apply(node, shard)))
+                                .mapToObj(shard -> counter(node, shard, claims.apply(node, shard)))
                                 .toList()));
             }
         }
@@ -201,7 +208,9 @@ final class PaperCluster {
                 leads,
                 !gated.contains(node),
                 !gated.contains(node) && !shard.isOnlyStoredBy(node) && !loading.contains(Map.entry(node, shard.id())),
-                members,
+                members.stream()
+                        .filter(member -> !leads || member.equals(node) || !leftOut.contains(member))
+                        .toList(),
                 state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1),
                 shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),
                 new Seals(state.progress().nextMinute(), seals.apply(shard)),
@@ -209,7 +218,7 @@ final class PaperCluster {
                 gated.contains(node) ? "waiting" : null);
     }
 
-    private CounterCopy counter(int shard, List<Agreement.Claim> claims) {
+    private CounterCopy counter(String node, int shard, List<Agreement.Claim> claims) {
         int next = state.progress().nextMinute();
         return new CounterCopy(
                 shard,
@@ -218,7 +227,7 @@ final class PaperCluster {
                 claims.stream().map(Agreement.Claim::digest).toList(),
                 claims.stream().map(Agreement.Claim::history).toList(),
                 claims.stream().map(Agreement.Claim::sum).toList(),
-                next - 1 - unsavedMinutes,
+                stuckAt.getOrDefault(node, next - 1 - unsavedMinutes),
                 true,
                 lacking.contains(shard) ? 1 : 0,
                 null);

@@ -59,6 +59,26 @@ class StoringPlannerTest {
     }
 
     @Test
+    void aStoringCopyDecidesInPlaceOfOneThatItsLeaderHasLeftOut() {
+        PaperCluster cluster = new PaperCluster(4, 0);
+        cluster.settle();
+        LedgerShard shard = ledgers(cluster).getFirst();
+        String cutOff = shard.placement().target().stream()
+                .skip(1)
+                .filter(node -> !shard.isOnlyStoredBy(node))
+                .findFirst()
+                .orElseThrow();
+
+        cluster.leftOut.add(cutOff);
+        cluster.settle();
+        assertThat(ledgers(cluster).getFirst().storing()).isIn(null, cutOff);
+
+        cluster.leftOut.clear();
+        cluster.settle();
+        assertEachShardHasAStoringFollower(cluster);
+    }
+
+    @Test
     void loadsAreCalledOffWhenTheSilentNodeTurnsOutToBeWell() {
         PaperCluster cluster = new PaperCluster(3, 0);
         List<LedgerShard> before = ledgers(cluster);

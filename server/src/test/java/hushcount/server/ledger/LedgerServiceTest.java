@@ -6,6 +6,7 @@ import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.Eventually;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.server.admin.NodeReport.LedgerCopy;
@@ -28,6 +29,7 @@ import hushcount.wire.MalformedException;
 import hushcount.wire.Stamp;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -39,6 +41,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -155,6 +158,40 @@ class LedgerServiceTest {
             until(() -> !onDisk(event.listenerHash()));
             until(() -> pull(ledgers.on("a"), START).join() == DeltaFeed.DeadEnd.TRIMMED);
         }
+    }
+
+    @Test
+    void aBacklogOfRowsLeavesTheSnapshotOnceItIsPublished() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, List.of("a"))) {
+            String padding = "x".repeat(900);
+            for (int round = 0; round < 20; round++) {
+                ledgers.send(
+                        1,
+                        IntStream.range(round * 1000, (round + 1) * 1000)
+                                .mapToObj(user -> new Event(user, user, T0, user + padding))
+                                .toArray(Event[]::new));
+            }
+            // The day's end has a snapshot taken, while all its rows still wait.
+            int horizon = Minutes.firstOf(DAY + 1) + 60;
+            ledgers.setClock(horizon);
+            until(() -> snapshotRowBytes(ledgers) > 15 << 20);
+
+            ledgers.set(new Progress(null, horizon + 1, horizon - 1, Minutes.startMillis(horizon + 1), 0));
+            Eventually.await("a snapshot without the rows", () -> {
+                // Too few entries for a snapshot to be due.
+                ledgers.send(1, new Event(1, 1, Minutes.startMillis(horizon), "x"));
+                return snapshotRowBytes(ledgers) < 1 << 20;
+            });
+        }
+    }
+
+    private static long snapshotRowBytes(BareLedgers ledgers) {
+        return Stream.of(ledgers.directoryOf("a").resolve("raft/1").toFile().listFiles())
+                .filter(folder -> folder.getName().startsWith("snapshot-"))
+                .flatMap(folder -> Stream.ofNullable(folder.listFiles()).flatMap(Stream::of))
+                .filter(file -> file.getName().endsWith(".chunks"))
+                .mapToLong(File::length)
+                .sum();
     }
 
     @Test

@@ -65,6 +65,7 @@ class ReadinessTest extends StagedViews implements Clock {
                 "",
                 List.of(),
                 false,
+                false,
                 ClockOffset.NONE,
                 new NodeMemory(1, 1, 0),
                 0,

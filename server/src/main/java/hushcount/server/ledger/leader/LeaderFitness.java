@@ -14,7 +14,7 @@ import java.util.function.IntFunction;
 
 /** Tells other nodes whether this one could lead a shard well, and asks them the same. */
 public final class LeaderFitness {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
     /** A replica that keeps up trails the leader's log by the entries in flight, and no more. */
     private static final int MOST_UNAPPLIED = 6;
@@ -66,11 +66,21 @@ public final class LeaderFitness {
 
     /** Whether that node is at ease, has applied nearly up to that entry, and has needed no relief for so long. Never fails. */
     CompletableFuture<Boolean> isFit(String node, int shard, long lastIndex, Duration rest) {
+        return ask(node, shard, lastIndex, rest, false);
+    }
+
+    /** Whether it takes events and has applied nearly up to that entry, however much it needs a rest. Never fails. */
+    CompletableFuture<Boolean> isAble(String node, int shard, long lastIndex) {
+        return ask(node, shard, lastIndex, Duration.ZERO, true);
+    }
+
+    private CompletableFuture<Boolean> ask(String node, int shard, long lastIndex, Duration rest, boolean urgent) {
         ByteWriter request = new ByteWriter()
                 .writeByte(VERSION)
                 .writeVarint(shard)
                 .writeSignedVarint(lastIndex)
-                .writeVarint(rest.toNanos());
+                .writeVarint(rest.toNanos())
+                .writeBoolean(urgent);
         return peers.call(Peers.Lane.CONTROL, node, PeerMethod.LEDGER_STAMINA, request.toByteArray(), TIMEOUT)
                 .thenApply(answer -> new ByteReader(answer).readBoolean())
                 .exceptionally(_ -> false);
@@ -88,6 +98,7 @@ public final class LeaderFitness {
         long now = clock.nanoTime();
         boolean rested = now - relievedNanos >= Math.max(restNanos, in.readVarlong())
                 && now - strainedNanos >= AT_EASE.toNanos();
-        return new ByteWriter().writeBoolean(keepsUp && rested).toByteArray();
+        boolean urgent = in.readBoolean();
+        return new ByteWriter().writeBoolean(keepsUp && (rested || urgent)).toByteArray();
     }
 }

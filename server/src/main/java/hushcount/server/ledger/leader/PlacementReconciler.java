@@ -7,6 +7,7 @@ import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.view.LedgerShard;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,32 +60,44 @@ public final class PlacementReconciler {
                 && status.membersSettled()
                 && target.containsAll(status.members())
                 && !target.getFirst().equals(fitness.self())) {
-            offerLead(shard, target.getFirst(), LeaderFitness.FULL_REST, () -> {});
+            offerLead(
+                    target.getFirst(),
+                    fitness.isFit(target.getFirst(), shard.id(), status.lastIndex(), LeaderFitness.FULL_REST),
+                    () -> {});
         }
     }
 
-    /** For a leader that gives no prompt verdicts, or has no room for events. It would hold up a seal too, so any time will do. */
-    public void seekRelief(LedgerShard shard) {
+    /**
+     * For a leader that gives no prompt verdicts, or takes no events. It would hold up a seal too, so any time will do. Each node
+     * says for itself whether it only stores, since a leader that is cut off from the controller has an old view of that.
+     */
+    public void seekRelief(LedgerShard shard, boolean takesEvents) {
         fitness.strained();
-        if (clock.nanoTime() - askedNanos >= ASKING_GAP_NANOS) {
-            askedNanos = clock.nanoTime();
-            shard.placement().target().stream()
-                    .filter(node -> !node.equals(fitness.self()) && !shard.isOnlyStoredBy(node))
-                    .forEach(node -> offerLead(shard, node, Duration.ZERO, () -> {
-                        fitness.relieved();
-                        LOG.info("This node is too slow for ledger {}, and offers its lead to {}", shard.id(), node);
-                    }));
+        if (clock.nanoTime() - askedNanos < ASKING_GAP_NANOS) {
+            return;
+        }
+        askedNanos = clock.nanoTime();
+        long lastIndex = replica.status().lastIndex();
+        for (String node : shard.placement().target()) {
+            if (!node.equals(fitness.self())) {
+                CompletableFuture<Boolean> willing = takesEvents
+                        ? fitness.isFit(node, shard.id(), lastIndex, Duration.ZERO)
+                        : fitness.isAble(node, shard.id(), lastIndex);
+                offerLead(node, willing, () -> {
+                    fitness.relieved();
+                    LOG.info("This node cannot serve ledger {} well, and offers its lead to {}", shard.id(), node);
+                });
+            }
         }
     }
 
-    private void offerLead(LedgerShard shard, String node, Duration rest, Runnable whenTried) {
-        var _ = fitness.isFit(node, shard.id(), replica.status().lastIndex(), rest)
-                .thenAccept(fit -> {
-                    if (fit && mayTryHandOver()) {
-                        whenTried.run();
-                        replica.transferLeadership(node);
-                    }
-                });
+    private void offerLead(String node, CompletableFuture<Boolean> willing, Runnable whenTried) {
+        var _ = willing.thenAccept(yes -> {
+            if (yes && mayTryHandOver()) {
+                whenTried.run();
+                replica.transferLeadership(node);
+            }
+        });
     }
 
     /** Tries ever more rarely, so that a node that keeps losing the lead does not keep getting it. */

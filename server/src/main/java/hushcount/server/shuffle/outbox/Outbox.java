@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Outbox implements AutoCloseable {
     private static final int SEGMENT_BYTES = 8 << 20;
+    /** While releases flow, a snapshot has about as many rows as the outbox. */
+    private static final int BACKLOG_FACTOR = 4;
 
     /** How a reader's cursor relates to this replica's chain. */
     public enum Relation {
@@ -54,6 +56,9 @@ public final class Outbox implements AutoCloseable {
     private @Nullable ChunkSegment writing;
     /** The segments that still have their memory, oldest first. */
     private final Deque<ChunkSegment> inMemory = new ArrayDeque<>();
+
+    private long bytesOnlyInSnapshot;
+    private int askedInMinute;
 
     private volatile Chain chain = new Chain(new TreeMap<>(), null, new MinuteSums());
     private volatile @Nullable DamagedFileException damage;
@@ -181,6 +186,7 @@ public final class Outbox implements AutoCloseable {
     public synchronized List<Path> linkInto(Path snapshot) throws IOException {
         throwIfDamaged();
         endSegment();
+        bytesOnlyInSnapshot = 0;
         List<Path> inherited = new ArrayList<>();
         for (ChunkSegment segment : chain.segments().values()) {
             boolean old = segment.isInSnapshot();
@@ -203,8 +209,25 @@ public final class Outbox implements AutoCloseable {
             chain = new Chain(
                     new TreeMap<>(chain.segments().tailMap(entry.getKey(), false)), chain.end(), chain.sums());
             inMemory.remove(oldest);
+            bytesOnlyInSnapshot += oldest.isInSnapshot() ? oldest.bytes() : 0;
             oldest.delete();
         }
+    }
+
+    /**
+     * Whether the last snapshot keeps a backlog of trimmed rows on the disk, far beyond what is usual. It says so once a minute.
+     *
+     * @param costBytes what a new snapshot would write
+     */
+    public synchronized boolean asksForSnapshot(long costBytes) {
+        Cursor end = chain.end();
+        if (end == null
+                || end.openMinute() == askedInMinute
+                || bytesOnlyInSnapshot <= SEGMENT_BYTES + costBytes + BACKLOG_FACTOR * bytes()) {
+            return false;
+        }
+        askedInMinute = end.openMinute();
+        return true;
     }
 
     /** Whether a read from this cursor would wait for the disk. */
@@ -256,6 +279,7 @@ public final class Outbox implements AutoCloseable {
         Chain closed = chain;
         chain = new Chain(new TreeMap<>(), null, new MinuteSums());
         writing = null;
+        bytesOnlyInSnapshot = 0;
         inMemory.clear();
         for (ChunkSegment segment : closed.segments().values()) {
             segment.close();

@@ -47,7 +47,7 @@ class PlacementReconcilerTest {
     @Test
     void aStrainedLeaderHandsOverToAFollowerThatKeepsUpAndIsNotHandedBack() throws InterruptedException {
         assertThat(c.isFit("a", 1, 100, Duration.ofMinutes(5)).join()).isTrue();
-        new PlacementReconciler(Environment.SYSTEM, replica(0), a).seekRelief(SHARD);
+        new PlacementReconciler(Environment.SYSTEM, replica(0), a).seekRelief(SHARD, true);
         assertThat(commands.poll(30, TimeUnit.SECONDS)).isEqualTo("transferLeadership c");
         assertThat(c.isFit("a", 1, 100, Duration.ofMinutes(5)).join()).isFalse();
     }
@@ -75,6 +75,20 @@ class PlacementReconcilerTest {
         assertThat(c.isFit("a", 1, 100, Duration.ZERO).join()).isFalse();
         clock.nanos = Duration.ofSeconds(27).toNanos();
         assertThat(c.isFit("a", 1, 100, Duration.ZERO).join()).isTrue();
+    }
+
+    @Test
+    void aLeaderThatTakesNoEventsHandsOverEvenToANodeThatRests() throws InterruptedException {
+        c.strained();
+        c.relieved();
+        new PlacementReconciler(Environment.SYSTEM, replica(0), a).seekRelief(SHARD, false);
+        assertThat(commands.poll(30, TimeUnit.SECONDS)).isEqualTo("transferLeadership c");
+    }
+
+    @Test
+    void aLeaderWithAnOldViewHandsOverToACopyThatHasLoadedSince() throws InterruptedException {
+        new PlacementReconciler(Environment.SYSTEM, replica(0), a).seekRelief(SHARD.withStoring("c"), false);
+        assertThat(commands.poll(30, TimeUnit.SECONDS)).isEqualTo("transferLeadership c");
     }
 
     @Test
