@@ -37,6 +37,7 @@ final class Courier {
     private static final int FULL_REQUEST_BYTES = 4 << 20;
 
     private final Doors doors;
+    private final Detours detours;
     private final Executor inbox;
     private final LongSupplier clockMillis;
     private final RouteKeeper routes;
@@ -45,8 +46,15 @@ final class Courier {
     private long probedMillis;
     private String lastProblem = "no answer yet";
 
-    Courier(Doors doors, Executor inbox, LongSupplier clockMillis, RouteKeeper routes, Stamper stamper) {
+    Courier(
+            Doors doors,
+            Detours detours,
+            Executor inbox,
+            LongSupplier clockMillis,
+            RouteKeeper routes,
+            Stamper stamper) {
         this.doors = doors;
+        this.detours = detours;
         this.inbox = inbox;
         this.clockMillis = clockMillis;
         this.routes = routes;
@@ -141,7 +149,7 @@ final class Courier {
             Duration timeout,
             BiConsumer<List<Outcome>, @Nullable Throwable> then) {
         int expected = parts.size();
-        var unused = doors.ingest(node, Ingest.joinRequest(parts), timeout)
+        var unused = detours.ingest(node, Ingest.joinRequest(parts), timeout)
                 .thenApply(answer -> {
                     List<Outcome> outcomes = Ingest.decodeAnswer(answer);
                     if (outcomes.size() != expected) {
@@ -185,6 +193,9 @@ final class Courier {
             lane.backoff().awaitRoute(now);
         } else if (leader != null && !leader.equals(attempt.node)) {
             lane.backoff().hurry(now);
+            if (lane.backoff().failures() >= FAILURES_TO_DOUBT_ROUTE) {
+                considerDetour(lane, leader, attempt.node);
+            }
         }
     }
 
@@ -201,7 +212,7 @@ final class Courier {
     }
 
     private void probe(Node node, List<Attempt> attempts, List<String> fields) {
-        Payload empty = new EventBatch.Joiner(fields, 0, Stamp.NONE).finish();
+        Payload empty = emptyBatch(fields);
         List<OutgoingPart> parts = attempts.stream()
                 .map(attempt -> new OutgoingPart(attempt.lane.shard().id(), empty))
                 .toList();
@@ -209,11 +220,26 @@ final class Courier {
             for (int i = 0; failure == null && i < attempts.size(); i++) {
                 Attempt attempt = attempts.get(i);
                 Node leader = leaderShownBy(outcomes.get(i), node, attempt.lane);
-                if (attempt.isCurrent() && leader != null && !leader.equals(attempt.node)) {
+                if (!attempt.isCurrent() || leader == null) {
+                    continue;
+                }
+                if (!leader.equals(attempt.node) || detours.isTakenSince(leader, attempt.sentMillis)) {
                     retry(attempt, leader, "it is silent");
+                } else if (!leader.equals(node)) {
+                    considerDetour(attempt.lane, leader, node);
                 }
             }
         });
+    }
+
+    private void considerDetour(ShardLane lane, Node leader, Node follower) {
+        OutgoingPart empty = new OutgoingPart(lane.shard().id(), emptyBatch(lane.fields()));
+        detours.consider(leader, follower, Ingest.joinRequest(List.of(empty)));
+    }
+
+    /** It only asks who leads. */
+    private static Payload emptyBatch(List<String> fields) {
+        return new EventBatch.Joiner(fields, 0, Stamp.NONE).finish();
     }
 
     /** Also doubts the route, if the outcome does not fit it. */

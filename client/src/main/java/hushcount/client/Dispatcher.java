@@ -35,6 +35,7 @@ final class Dispatcher {
     private final Lanes lanes;
     private final Pacer pacer;
     private final Doors doors;
+    private final Detours detours;
     private final Courier courier;
     private final StepPace pace = new StepPace();
     private final Set<Submission> unfinished = new LinkedHashSet<>();
@@ -58,7 +59,8 @@ final class Dispatcher {
         shards = routes.shards();
         Stamper stamper = new Stamper(producer);
         doors = new Doors(transport, inbox, clockMillis, producer);
-        courier = new Courier(doors, inbox, clockMillis, routes, stamper);
+        detours = new Detours(doors::ingest, node -> new Door(transport, inbox, clockMillis, node), inbox, clockMillis);
+        courier = new Courier(doors, detours, inbox, clockMillis, routes, stamper);
         fieldCheck = new FieldCheck(transport, inbox, routes, stuckAfterMillis);
         lanes = new Lanes(shards, stamper, fieldCheck);
         pacer = new Pacer(doors.follow(route));
@@ -111,6 +113,7 @@ final class Dispatcher {
             scan(now);
         }
         doors.flush(now);
+        detours.flush(now);
     }
 
     private void scan(long now) {

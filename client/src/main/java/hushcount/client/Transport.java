@@ -12,7 +12,7 @@ public interface Transport {
     /** Carries an encoded {@link hushcount.wire.Ingest} request, and its answer. */
     CompletableFuture<byte[]> ingest(RouteTable.Node node, Payload request, Duration timeout);
 
-    /** Carries an encoded {@link hushcount.wire.Envelope}, and its answer. Only a route with cells has it called. */
+    /** Carries an encoded {@link hushcount.wire.Envelope}, and its answer. It is called for a route with cells, and for a detour. */
     default CompletableFuture<byte[]> relay(RouteTable.Node door, Payload envelope, Duration timeout) {
         return CompletableFuture.failedFuture(new UnsupportedOperationException("this transport knows no cells"));
     }

@@ -34,6 +34,10 @@ final class Simulation implements Transport {
     final Dispatcher dispatcher;
     final Set<Node> killed = new HashSet<>();
     final Set<Node> paused = new HashSet<>();
+    /** Nodes that the producer cannot reach, though the others can. */
+    final Set<Node> cutFromProducer = new HashSet<>();
+    /** Pairs of nodes that cannot reach each other. */
+    final Set<Set<Node>> cutLinks = new HashSet<>();
     /** One for each envelope with letters. */
     final List<Node> doors = new ArrayList<>();
 
@@ -130,7 +134,13 @@ final class Simulation implements Transport {
     @Override
     public CompletableFuture<byte[]> ingest(Node node, Payload pieces, Duration timeout) {
         requests++;
-        return carry(node, pieces.toByteArray(), timeout);
+        return cutFromProducer.contains(node) ? silence(timeout) : carry(node, pieces.toByteArray(), timeout);
+    }
+
+    private CompletableFuture<byte[]> silence(Duration timeout) {
+        CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        after(timeout.toMillis(), () -> answer.completeExceptionally(new RpcException(Kind.TIMEOUT, "timed out")));
+        return answer;
     }
 
     @Override
@@ -139,11 +149,10 @@ final class Simulation implements Transport {
         if (!envelope.letters().isEmpty()) {
             doors.add(door);
         }
-        CompletableFuture<byte[]> answer = new CompletableFuture<>();
-        after(timeout.toMillis(), () -> answer.completeExceptionally(new RpcException(Kind.TIMEOUT, "timed out")));
+        CompletableFuture<byte[]> answer = silence(timeout);
         if (killed.contains(door)) {
             answer.completeExceptionally(new RpcException(Kind.UNREACHABLE, "refused"));
-        } else {
+        } else if (!cutFromProducer.contains(door)) {
             open(door, envelope, answer);
         }
         return answer;
@@ -158,9 +167,11 @@ final class Simulation implements Transport {
         Map<Integer, CompletableFuture<byte[]>> letters = untold.computeIfAbsent(ticket, _ -> new TreeMap<>());
         for (Envelope.Letter letter : envelope.letters()) {
             Node node = nodes.get(Integer.parseInt(letter.node().substring(1)));
+            Duration timeout = Duration.ofMillis(letter.timeoutMillis());
+            boolean cut = !node.equals(door) && cutLinks.contains(Set.of(door, node));
             letters.put(
                     letters.size(),
-                    carry(node, letter.request().toByteArray(), Duration.ofMillis(letter.timeoutMillis())));
+                    cut ? silence(timeout) : carry(node, letter.request().toByteArray(), timeout));
         }
         CompletableFuture<Void> due = CompletableFuture.allOf(letters.values().toArray(CompletableFuture<?>[]::new));
         after(DOOR_MILLIS, () -> due.complete(null));
@@ -186,8 +197,7 @@ final class Simulation implements Transport {
         if (killed.contains(node)) {
             return CompletableFuture.failedFuture(new RpcException(Kind.UNREACHABLE, "refused"));
         }
-        CompletableFuture<byte[]> answer = new CompletableFuture<>();
-        after(timeout.toMillis(), () -> answer.completeExceptionally(new RpcException(Kind.TIMEOUT, "timed out")));
+        CompletableFuture<byte[]> answer = silence(timeout);
         after(latency, () -> deliver(node, request, answer));
         return answer;
     }
