@@ -1,5 +1,7 @@
 package hushcount.cli.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -19,6 +21,11 @@ public final class StandardOutput extends OutputStream {
     /** As {@code head} does once it has enough. */
     public boolean hasReaderLeft() {
         return readerLeft;
+    }
+
+    /** For a command without an end, which must notice that its reader has left. */
+    public static void println(Object line) throws IOException {
+        STREAM.write((line + "\n").getBytes(UTF_8));
     }
 
     @Override

@@ -78,7 +78,11 @@ public final class ReleaseWalk {
             try {
                 if (hasBegun(api)) {
                     Instant latest = latest(api);
-                    through(latest.isBefore(last) ? latest : last);
+                    if (!latest.isBefore(last)) {
+                        through(last);
+                        return;
+                    }
+                    through(latest);
                 }
                 Deadline.sleep(POLL_PAUSE);
             } catch (Failure e) {

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
+import hushcount.cli.api.StandardOutput;
 import hushcount.cli.kafka.Kafka;
 import hushcount.formats.Json;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -127,7 +129,7 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
     }
 
     @Override
-    public void write(Instant minute) {
+    public void write(Instant minute) throws IOException {
         // A cluster that was made anew knows nothing of the minutes between the old one's last and its own first.
         for (; due != null && due.isBefore(minute); due = due.plusSeconds(60)) {
             ObjectNode marker = Json.MAPPER
@@ -146,7 +148,7 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
     }
 
     /** Waits out an outage of Kafka. Only the topic can tell whether a commit without an answer took place. */
-    private void publish(Instant minute, Content content) {
+    private void publish(Instant minute, Content content) throws IOException {
         for (boolean broken = false; ; broken = true) {
             try {
                 if (broken) {
@@ -155,7 +157,7 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
                 if (lastRelease.filter(last -> !last.isBefore(minute)).isEmpty()) {
                     transact(minute, content);
                 }
-                System.out.println(minute);
+                StandardOutput.println(minute);
                 return;
             } catch (KafkaException e) {
                 if (!Kafka.isOutage(e)) {
@@ -199,7 +201,7 @@ final class TopicSink implements ReleaseWalk.Sink, AutoCloseable {
 
     /** Its marker says so, and a reader sees no gap. */
     @Override
-    public void passUnpublished(Instant minute) {
+    public void passUnpublished(Instant minute) throws IOException {
         write(minute);
     }
 
