@@ -12,3 +12,6 @@ through the follower, until the usual way works again.
 **Cost.** About 3 s at the start of such a cut. Beside a silent leader, a producer sends two more empty requests every few seconds.
 
 **Tests.** `DetourTest`.
+
+**A changed test.** One simulated seed then got no verdicts. The simulation's producer asked only its doors for the route, and its one door was a
+detour's node that had been removed since. The real client does that only in cells, and otherwise asks every node, so the simulated one now does too.

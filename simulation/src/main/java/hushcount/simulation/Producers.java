@@ -175,13 +175,15 @@ final class Producers implements AutoCloseable {
                     Peers.Lane.REQUESTS, door.id(), SimulatedNode.ENVELOPE_METHOD, envelope.toByteArray(), timeout);
         }
 
-        /** Asks whom the real client would: a door if it has any, since it is connected to those. */
+        /** Asks whom the real client would: in cells a door if it has any, since it is connected to those. */
         @Override
         public CompletableFuture<RouteTable> fetchRoute() {
             RouteTable known = newest;
             return endpoint.call(
                             Peers.Lane.REQUESTS,
-                            doors.isEmpty() ? cluster.any().id() : world.pick(doors),
+                            known.cells().isEmpty() || doors.isEmpty()
+                                    ? cluster.any().id()
+                                    : world.pick(doors),
                             SimulatedNode.ROUTE_METHOD,
                             new ByteWriter().writeLong(known.version()).toByteArray(),
                             ROUTE_TIMEOUT)
