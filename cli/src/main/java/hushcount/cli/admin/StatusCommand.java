@@ -87,7 +87,7 @@ public final class StatusCommand implements Callable<Integer> {
     private static Optional<Status> askIfServing(Api api) {
         Api.Response answer;
         try {
-            answer = api.get("/v1/status");
+            answer = api.read("/v1/status");
         } catch (Failure unreachable) {
             return Optional.empty();
         }
