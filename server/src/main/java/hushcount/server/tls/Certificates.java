@@ -60,7 +60,8 @@ public final class Certificates {
         try {
             KeyPair keys = newKeys();
             X500Name name = name("hushcount cluster " + clusterId);
-            X509v3CertificateBuilder draft = draft(name, keys.getPublic(), name, keys.getPublic(), AUTHORITY_LIFE)
+            X509v3CertificateBuilder draft = draft(
+                            name, keys.getPublic(), name, keys.getPublic(), Instant.now(), AUTHORITY_LIFE)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
             return new Certificates(sign(draft, keys.getPrivate()), keys.getPrivate());
@@ -93,6 +94,10 @@ public final class Certificates {
      * @param hosts every DNS name and IP address by which the node is reached
      */
     public void issue(Path dir, String nodeId, List<String> hosts) throws IOException {
+        issue(dir, nodeId, hosts, Instant.now());
+    }
+
+    void issue(Path dir, String nodeId, List<String> hosts, Instant now) throws IOException {
         try {
             KeyPair keys = newKeys();
             X500Name issuer =
@@ -101,7 +106,7 @@ public final class Certificates {
                     hosts.stream().distinct().map(Certificates::hostName).toArray(GeneralName[]::new);
             KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
             X509v3CertificateBuilder draft = draft(
-                            issuer, authority.getPublicKey(), name(nodeId), keys.getPublic(), NODE_LIFE)
+                            issuer, authority.getPublicKey(), name(nodeId), keys.getPublic(), now, NODE_LIFE)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -129,9 +134,8 @@ public final class Certificates {
     }
 
     private static X509v3CertificateBuilder draft(
-            X500Name issuer, PublicKey issuerKey, X500Name subject, PublicKey subjectKey, Duration life)
+            X500Name issuer, PublicKey issuerKey, X500Name subject, PublicKey subjectKey, Instant now, Duration life)
             throws GeneralSecurityException, IOException {
-        Instant now = Instant.now();
         JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
         return new X509v3CertificateBuilder(
                         issuer,

@@ -4,12 +4,15 @@ import hushcount.rpc.TrustedCertificates;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.PublicKey;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 
 /** A node's TLS directory: the authorities it trusts, its certificate and its key. */
 public final class TlsFiles {
@@ -26,8 +29,15 @@ public final class TlsFiles {
      * are in the directory at that time, so renewing them needs no restart. A change of authorities does.
      */
     public static SSLContext load(Path dir) throws IOException {
-        return TrustedCertificates.context(
-                dir.resolve(AUTHORITY), new RenewingKeyManager(dir.resolve(CERTIFICATE), dir.resolve(KEY)));
+        KeyManager identity = new RenewingKeyManager(dir.resolve(CERTIFICATE), dir.resolve(KEY));
+        TrustManager trust = new PeerTrust(TrustedCertificates.read(dir.resolve(AUTHORITY)));
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(new KeyManager[] {identity}, new TrustManager[] {trust}, null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot set up TLS from " + dir + ": " + e.getMessage(), e);
+        }
     }
 
     /** The same with the operator's own certificate, if the directory has one or its key. */

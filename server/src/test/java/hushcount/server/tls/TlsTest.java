@@ -85,6 +85,23 @@ class TlsTest {
     }
 
     @Test
+    void aNodeWhoseClockIsYearsSlowTakesItsPeersButNoExpiredCertificate() throws IOException {
+        Duration years = Duration.ofDays(3000);
+        authority.issue(dir.resolve("later"), "n2", List.of(HOST), Instant.now().plus(years));
+        SSLContext later = TlsFiles.load(dir.resolve("later"));
+        echo(server, HOST, later);
+        try (RpcServer called = new RpcServer(ANY_PORT, later)) {
+            called.register(1, CompletableFuture::completedFuture);
+            echo(called, HOST, TlsFiles.load(dir.resolve("n1")));
+        }
+
+        authority.issue(
+                dir.resolve("expired"), "n3", List.of(HOST), Instant.now().minus(years));
+        SSLContext expired = TlsFiles.load(dir.resolve("expired"));
+        assertThatThrownBy(() -> echo(server, HOST, expired)).hasMessageContaining("RpcException");
+    }
+
+    @Test
     void clientsCheckTheAuthorityAndTheHostName() throws IOException {
         SSLContext client = TrustedCertificates.context(dir.resolve("ca.pem"));
         SSLContext elsewhere = node(Certificates.create("other"), "n9", HOST);
