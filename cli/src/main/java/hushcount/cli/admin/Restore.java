@@ -71,6 +71,12 @@ record Restore(BackupFolder backups, Api api, @Nullable Path keyFile) {
                 .sorted()
                 .forEach(taken ->
                         System.out.println("The cluster has the settings, tokens and audit log of " + taken + "."));
+        merged.stream()
+                .flatMap(part -> part.answer().renamedTokens().entrySet().stream())
+                .distinct()
+                .forEach(name -> System.out.printf(
+                        "The backup's token %s works as %s, since its name was taken.%n",
+                        name.getKey(), name.getValue()));
         System.out.println("Repeat any later change that 'hushcount admin audit' does not show.");
         if (merged.getLast().answer().halted()) {
             System.out.println("Releases are withheld. 'hushcount status' says why, and what to do.");

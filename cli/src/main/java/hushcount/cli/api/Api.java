@@ -21,6 +21,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
@@ -42,6 +43,10 @@ public final class Api {
     private static final int COPY_BYTES = 1 << 16;
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration ANSWER_TIMEOUT = Duration.ofMinutes(2);
+
+    /** A node allows an upload a second for each, and as much to each of the three holders that it may try. */
+    private static final Duration FOR_EACH_MEBIBYTE = Duration.ofSeconds(4);
+
     private static final Duration READ_PATIENCE = Duration.ofSeconds(15);
     private static final Duration ADMIN_PATIENCE = Duration.ofSeconds(45);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
@@ -115,7 +120,7 @@ public final class Api {
 
     /** One try, at the first node that takes the connection. */
     public Response get(String path) {
-        return whole(exchange(path, HttpRequest.newBuilder()));
+        return whole(exchange(path, request()));
     }
 
     /** One try, at the first node that takes the connection. */
@@ -129,7 +134,7 @@ public final class Api {
 
     /** Like {@link #get}, but goes round the nodes for a while as long as they ask to be asked again. */
     public Response read(String path) {
-        return whole(patiently(path, HttpRequest.newBuilder(), READ_PATIENCE));
+        return whole(patiently(path, request(), READ_PATIENCE));
     }
 
     /** A {@link #read} whose question is a JSON body. */
@@ -161,7 +166,7 @@ public final class Api {
     }
 
     private HttpResponse<InputStream> openBody(String path) {
-        HttpResponse<InputStream> response = patiently(path, HttpRequest.newBuilder(), READ_PATIENCE);
+        HttpResponse<InputStream> response = patiently(path, request(), READ_PATIENCE);
         if (response.statusCode() != 200) {
             throw whole(response).refusal();
         }
@@ -203,9 +208,7 @@ public final class Api {
 
     /** An {@link #upload} whose refusal is the caller's to judge. */
     public Response offer(String path, Path file, Map<String, String> headers) throws IOException {
-        HttpRequest.Builder request = HttpRequest.newBuilder()
-                .header("Content-Type", "application/octet-stream")
-                .POST(BodyPublishers.ofFile(file));
+        HttpRequest.Builder request = uploading(file);
         headers.forEach(request::header);
         return whole(patiently(path, request, ADMIN_PATIENCE));
     }
@@ -222,8 +225,19 @@ public final class Api {
         return Json.MAPPER.treeToValue(read("/v1/status").require(), Status.class);
     }
 
+    private static HttpRequest.Builder request() {
+        return HttpRequest.newBuilder().timeout(ANSWER_TIMEOUT);
+    }
+
+    static HttpRequest.Builder uploading(Path file) throws IOException {
+        return request()
+                .header("Content-Type", "application/octet-stream")
+                .timeout(ANSWER_TIMEOUT.plus(FOR_EACH_MEBIBYTE.multipliedBy(Files.size(file) >> 20)))
+                .POST(BodyPublishers.ofFile(file));
+    }
+
     private static HttpRequest.Builder posting(String contentType, byte[] body) {
-        return HttpRequest.newBuilder().header("Content-Type", contentType).POST(BodyPublishers.ofByteArray(body));
+        return request().header("Content-Type", contentType).POST(BodyPublishers.ofByteArray(body));
     }
 
     private HttpResponse<InputStream> patiently(String path, HttpRequest.Builder request, Duration patience) {
@@ -247,7 +261,7 @@ public final class Api {
     }
 
     private HttpResponse<InputStream> exchange(String path, HttpRequest.Builder request) {
-        request.setHeader("Authorization", "Bearer " + token).timeout(ANSWER_TIMEOUT);
+        request.setHeader("Authorization", "Bearer " + token);
         int first = current;
         for (int i = 0; i < urls.size(); i++) {
             int index = (first + i) % urls.size();

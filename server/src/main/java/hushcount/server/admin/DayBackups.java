@@ -58,9 +58,14 @@ public interface DayBackups {
      */
     record Upload(String file, @Nullable String fileKey, Token caller, boolean keepOwnToken) {}
 
-    /** What restoring the controller's file came to. */
+    /**
+     * What restoring the controller's file came to.
+     *
+     * @param renamedTokens the new names of the backup's tokens whose own were taken
+     */
     @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
-    record RestoredController(Instant taken, boolean ownTokenRevoked, boolean halted) {}
+    record RestoredController(
+            Instant taken, boolean ownTokenRevoked, boolean halted, Map<String, String> renamedTokens) {}
 
     Contents contents();
 

@@ -41,7 +41,7 @@ record Administration(
         Optional<LedgerShard.Place> examine(LedgerShard shard, String survivor);
     }
 
-    /** @param action for the audit log; null for reads and for the test clock */
+    /** @param action for the audit log; null for reads, for the test clock, and for an order that is only dated anew */
     record Decision(ControllerState next, @Nullable String action, Object answer) {}
 
     /** Throws {@link Refusal}. */
@@ -75,14 +75,16 @@ record Administration(
     Decision store(Protocol.NewCatalogue order) {
         StoredCatalogue old = state.schedule().catalogue();
         Instant restored = order.restoredFrom();
-        if (old != null && (old.file().equals(order.file()) || (restored != null && !restored.isAfter(old.stored())))) {
+        if (old != null && restored != null && !restored.isAfter(old.stored())) {
             return unchanged(Map.of());
         }
         long afterOld = old == null ? 0 : old.stored().toEpochMilli() + 1;
         Instant stored = restored != null ? restored : Instant.ofEpochMilli(Math.max(nowMillis, afterOld));
         return new Decision(
                 state.with(state.schedule().with(new StoredCatalogue(order.file(), stored))),
-                (restored == null ? "store" : "restore") + " the catalogue " + order.file(),
+                old != null && old.file().equals(order.file())
+                        ? null
+                        : (restored == null ? "store" : "restore") + " the catalogue " + order.file(),
                 Map.of());
     }
 
@@ -102,7 +104,8 @@ record Administration(
                 new DayBackups.RestoredController(
                         backup.taken(),
                         next.policy().revokedTokens().contains(order.caller()),
-                        next.progress().halted()));
+                        next.progress().halted(),
+                        backup.renamedIn(next)));
     }
 
     private Decision setClock(Instant now) {
@@ -326,8 +329,10 @@ record Administration(
         Policy old = state.policy();
         Instant changed =
                 Instant.ofEpochMilli(Math.max(nowMillis, old.settingsChanged().toEpochMilli() + 1));
-        ControllerState next = settings.equals(old.settings()) ? state : state.with(old.with(settings, changed));
-        return new Decision(next, "apply-config " + Json.MAPPER.writeValueAsString(settings), configuration(next));
+        // Even the same settings are dated anew, so that no older backup outranks this order.
+        ControllerState next = state.with(old.with(settings, changed));
+        String action = "apply-config " + Json.MAPPER.writeValueAsString(settings);
+        return new Decision(next, settings.equals(old.settings()) ? null : action, configuration(next));
     }
 
     private static Map<String, Object> configuration(ControllerState state) {

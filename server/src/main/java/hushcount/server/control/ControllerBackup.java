@@ -5,6 +5,7 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.ControllerState.AuditEntry;
 import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
@@ -16,6 +17,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * backup undoes nothing, and repeating it changes nothing.
  *
  * @param originMinute where the ledgers' history began
+ * @param nodes the members; none in stored format 2
  * @param secretHashes by day, to tell whether a day's plan is still the same
  */
 record ControllerBackup(
@@ -34,6 +38,7 @@ record ControllerBackup(
         Instant settingsChanged,
         List<Token> tokens,
         List<Token> revokedTokens,
+        List<String> nodes,
         List<String> removedNodes,
         List<AuditEntry> audit,
         List<Spending> spending,
@@ -41,6 +46,10 @@ record ControllerBackup(
         Map<Integer, String> secretHashes) {
     /** A restore is one entry of the controller's log. */
     private static final int MOST_AUDIT_BYTES = 2 << 20;
+
+    ControllerBackup {
+        nodes = Objects.requireNonNullElse(nodes, List.of());
+    }
 
     /** @param genesis what a cluster which is created again begins with */
     static ControllerBackup of(ControllerState state, Genesis genesis, long nowMillis) {
@@ -59,6 +68,7 @@ record ControllerBackup(
                 undated ? Instant.EPOCH.plusMillis(1) : policy.settingsChanged(),
                 tokens,
                 policy.revokedTokens(),
+                state.topology().roster().nodes().stream().map(NodeAddress::id).toList(),
                 policy.removed(),
                 newestThatFit(state.audit()),
                 state.schedule().spent().entries(),
@@ -100,7 +110,7 @@ record ControllerBackup(
     private Policy mergedPolicy(ControllerState state) {
         Policy old = state.policy();
         // A first node that was removed is a member again once the cluster is created anew.
-        Stream<String> stillGone = removedNodes.stream()
+        Stream<String> stillGone = Stream.concat(removedNodes.stream(), lostNodes(state.progress()))
                 .filter(node -> state.topology().roster().node(node).isEmpty());
         Policy merged = old.withRevoked(revokedTokens)
                 .withRemoved(Stream.concat(old.removed().stream(), stillGone)
@@ -109,15 +119,35 @@ record ControllerBackup(
         return settingsChanged.isAfter(old.settingsChanged()) ? merged.with(settings, settingsChanged) : merged;
     }
 
+    /** Members that a rollback has only forgotten may still run, with the last copies, and can be added again. */
+    private Stream<String> lostNodes(Progress progress) {
+        return progress.lostThroughMinute() > 0 || progress.copied() ? Stream.empty() : nodes.stream();
+    }
+
+    /** The names of the backup's tokens that the cluster has under another, with that one. */
+    Map<String, String> renamedIn(ControllerState state) {
+        return tokens.stream()
+                .filter(token -> !token.equals(token.setApart()))
+                .filter(token -> state.topology().tokens().contains(token.setApart()))
+                .collect(Collectors.toMap(Token::name, token -> token.setApart().name()));
+    }
+
     private List<Token> mergedTokens(List<Token> present, List<Token> revoked, @Nullable Token spared) {
-        List<Token> merged = new ArrayList<>();
-        Stream.concat(present.stream(), tokens.stream())
-                .filter(token -> token.equals(spared) || !revoked.contains(token))
-                .forEach(token -> {
-                    if (merged.stream().noneMatch(token::clashesWith)) {
-                        merged.add(token);
-                    }
-                });
+        // A revocation holds under either name.
+        Set<Token> ended = revoked.stream().map(Token::setApart).collect(Collectors.toSet());
+        List<Token> merged = present.stream()
+                .filter(token -> token.equals(spared) || !ended.contains(token.setApart()))
+                .collect(Collectors.toCollection(ArrayList::new));
+        for (Token token : tokens) {
+            // The name of a token that is only spared comes free with the next restore.
+            boolean waits = spared != null && ended.contains(spared.setApart()) && token.clashesWith(spared);
+            if (!waits && !ended.contains(token.setApart())) {
+                Stream.of(token, token.setApart())
+                        .filter(named -> merged.stream().noneMatch(named::clashesWith))
+                        .findFirst()
+                        .ifPresent(merged::add);
+            }
+        }
         if (merged.stream().noneMatch(Token::operatesForEver)) {
             throw new Refusal(
                     409, "The backup has every operator token revoked that never expires. Create another first.");

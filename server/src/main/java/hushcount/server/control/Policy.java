@@ -66,7 +66,8 @@ record Policy(
     }
 
     Policy withoutRevoked(Token created) {
-        return withRevokedTokens(revokedTokens.stream().filter(token -> !token.equals(created)));
+        return withRevokedTokens(
+                revokedTokens.stream().filter(token -> !token.setApart().equals(created.setApart())));
     }
 
     private Policy withRevokedTokens(Stream<Token> tokens) {

@@ -101,13 +101,15 @@ public final class SealedBackups implements DayBackups {
     }
 
     @Override
-    public void export(String file, OutputStream out) throws IOException {
+    public void export(String file, OutputStream out) {
         try (InputStream plain = file.endsWith(CONTROLLER_SUFFIX)
                 ? readController(file)
                 : file.endsWith(CATALOGUE_SUFFIX)
                         ? catalogues.read(file, await(controller.freshView()))
                         : read(parse(file), await(controller.freshView()))) {
             cipher.seal(file, plain, out);
+        } catch (IOException e) {
+            throw new Refusal(503, file + " cannot be read just now: " + e.getMessage() + ".");
         }
     }
 
@@ -169,17 +171,12 @@ public final class SealedBackups implements DayBackups {
         return ORIGIN.format(Instant.ofEpochMilli(Minutes.startMillis(originMinute))) + CONTROLLER_SUFFIX;
     }
 
-    private InputStream read(Part part, View view) {
+    private InputStream read(Part part, View view) throws IOException {
         Day day = closedDay(part, view);
         if (part.shard() == PLAN) {
             return new ByteArrayInputStream(Json.write(new ClosedDay(day)));
         }
-        try {
-            return archives.export(view, part.day(), part.shard());
-        } catch (IOException e) {
-            throw new Refusal(
-                    503, "Counter shard " + part.shard() + " cannot be read just now: " + e.getMessage() + ".");
-        }
+        return archives.export(view, part.day(), part.shard());
     }
 
     private static Day closedDay(Part part, View view) {

@@ -19,6 +19,7 @@ public record Token(
         Role role,
         String sha256,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant expires) {
+    private static final int LONGEST_NAME = 63;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public Token {
@@ -45,6 +46,13 @@ public record Token(
 
     public Token expiringAt(@Nullable Instant time) {
         return new Token(name, role, sha256, time);
+    }
+
+    /** Under a name that ends in a part of its hash, for when its own is taken. A second call changes nothing more. */
+    public Token setApart() {
+        String mark = "." + sha256.substring(0, 8);
+        String stem = name.substring(0, Math.min(name.length(), LONGEST_NAME - mark.length()));
+        return name.endsWith(mark) ? this : new Token(stem + mark, role, sha256, expires);
     }
 
     public boolean worksAt(long nowMillis) {

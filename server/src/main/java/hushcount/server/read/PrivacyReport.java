@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +73,8 @@ public final class PrivacyReport {
         SpentBudget spent = view.schedule().spent();
         List<Integer> doubted = view.unrecordedDaysThrough(to).boxed().toList();
         int earliest = doubted.stream().reduce(spent.byDay().firstKey(), Math::min);
-        int first = Math.max(Objects.requireNonNullElse(from, 0), earliest);
+        // Emptied disks do not know when they began.
+        int first = from == null ? earliest : view.schedule().firstMinute() == 0 ? from : Math.max(from, earliest);
         List<String> unrecorded = IntStream.rangeClosed(first, to)
                 .filter(day -> doubted.contains(day) || !spent.byDay().containsKey(day))
                 .mapToObj(Minutes::formatDay)

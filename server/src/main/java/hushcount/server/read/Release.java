@@ -1,6 +1,5 @@
 package hushcount.server.read;
 
-import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Parameters;
 import hushcount.server.view.Topology;
@@ -20,7 +19,7 @@ public record Release(View view, View.Published day, int minute) {
 
     /** The first published minute of its day. */
     public int firstOfDay() {
-        return Math.max(view.schedule().firstMinute(), Minutes.firstOf(Minutes.day(minute)));
+        return day.day().firstMinute();
     }
 
     Topology topology() {

@@ -117,7 +117,7 @@ public final class Releases {
         return switch (why) {
             case NOT_YET -> new Refusal(404, subject + " is not published yet.");
             case NEVER -> new Refusal(404, subject + " is before the cluster was created.");
-            case ABANDONED -> new Refusal(404, subject + " has no release, and never will.");
+            case ABANDONED -> new Refusal(404, subject + " has no release: it was abandoned or lost.");
             case PAST_RETENTION -> new Refusal(410, subject + " is past the retention.");
             case UNKNOWN -> new Refusal(503, UNSURE);
         };

@@ -61,7 +61,12 @@ public record Progress(
 
     /** Whether {@code published} really is the newest minute that anyone has seen. */
     public boolean latestKnown() {
-        return !copied() && lostThroughMinute <= publishedMinute();
+        return !copied() && !lostTheLatest();
+    }
+
+    /** Whether nothing has been published since a rollback. */
+    boolean lostTheLatest() {
+        return lostThroughMinute > publishedMinute();
     }
 
     /** The newest minute whose release is known to exist or to have existed; 0 if none. */

@@ -44,7 +44,16 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         Optional<Published> covering = newestOf(Minutes.day(minute))
                 .filter(newest -> newest.day().firstMinute() <= minute
                         && minute <= newest.proof().minute());
-        return covering.isPresent() ? covering.get() : Unreadable.ABANDONED;
+        if (covering.isPresent()) {
+            return covering.get();
+        }
+        return mayBeRestored(Minutes.day(minute)) ? Unreadable.UNKNOWN : Unreadable.ABANDONED;
+    }
+
+    /** The operator has until counting resumes to restore what a rollback lost. The day that was open is in no backup. */
+    private boolean mayBeRestored(int day) {
+        int lastOpen = Minutes.day(progress.nextMinute()) - (progress.halted() ? 0 : 1);
+        return progress.lostTheLatest() && day < lastOpen;
     }
 
     /** The schedule's unrecorded days, and those up to this one that the history which a halt has cut off may have run. */

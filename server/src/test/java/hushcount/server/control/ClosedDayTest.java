@@ -9,6 +9,7 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import hushcount.server.identity.Genesis;
+import hushcount.server.read.Releases;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Roster;
 import hushcount.server.view.View;
@@ -94,9 +95,27 @@ class ClosedDayTest {
         assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
     }
 
+    @Test
+    void lostMinutesThatABackupMayHoldAreNotGivenUpBeforeCountingResumes() {
+        publishThrough(LAST_OF_DAY - 10);
+        ControllerState old = cluster.state;
+        ClosedDay backup = backUp(DAY);
+        publishThrough(Minutes.firstOf(DAY + 2) + 5);
+
+        cluster.state = Calendar.noticeRollback(old, now - 1, 0).orElseThrow();
+        abandon();
+        assertThat(standing(LAST_OF_DAY)).isEqualTo(Unreadable.UNKNOWN);
+        assertThat(standing(now - 1)).as("of the day that was open").isEqualTo(Unreadable.ABANDONED);
+        restore(backup);
+        assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
+        assertThat(standing(LAST_OF_DAY + 1)).isEqualTo(Unreadable.UNKNOWN);
+        publishThrough(Minutes.firstOf(DAY + 3));
+        assertThat(standing(LAST_OF_DAY + 1)).isEqualTo(Unreadable.ABANDONED);
+    }
+
     private void assertBeginsAt(int minute) {
         assertThat(standing(minute - 1)).isInstanceOf(Unreadable.class);
-        assertThat(standing(minute)).isInstanceOf(View.Published.class);
+        assertThat(Releases.in(cluster.state.view(), minute).firstOfDay()).isEqualTo(minute);
     }
 
     private View.Standing standing(int minute) {

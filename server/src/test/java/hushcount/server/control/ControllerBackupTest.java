@@ -15,6 +15,7 @@ import hushcount.server.settings.Settings;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -171,6 +172,74 @@ class ControllerBackupTest {
         cluster.state = both;
         cluster.order(new AdminRequest.RevokeToken("successor"));
         assertThatThrownBy(() -> restore(backup)).hasMessageContaining("Create another first");
+    }
+
+    @Test
+    void aTokenWhoseNameIsTakenWorksUnderAnotherUntilThatIsRevoked() {
+        Token old = Token.of("fleet", Role.INGEST, "old");
+        Token fresh = Token.of("fleet", Role.INGEST, "fresh");
+        cluster.order(new AdminRequest.CreateToken(old));
+        ControllerBackup backup = backUp();
+        recreateAtNoonOf(4);
+        cluster.order(new AdminRequest.CreateToken(fresh));
+        restore(backup);
+        assertThat(cluster.state.topology().tokens()).map(Token::sha256).contains(old.sha256(), fresh.sha256());
+
+        cluster.order(
+                new AdminRequest.RevokeToken(backup.renamedIn(cluster.state).get("fleet")));
+        cluster.order(new AdminRequest.RevokeToken("fleet"));
+        restore(backup);
+        assertThat(cluster.state.topology().tokens()).isEqualTo(firstTokens);
+    }
+
+    @Test
+    void theSuccessorOfTheTokenThatRestoresKeepsItsName() {
+        Token rotated = Token.of("root", Role.OPERATOR, "rotated");
+        replaceFirstToken();
+        cluster.order(new AdminRequest.CreateToken(rotated));
+        ControllerBackup backup = backUp();
+        recreateAtNoonOf(4);
+        cluster.commit(backup.restoreInto(cluster.state, now, firstTokens.getFirst()));
+        restore(backup);
+        assertThat(cluster.state.topology().tokens()).containsExactly(SUCCESSOR, rotated);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatWasLostWithTheClusterIsRefusedUnlessItWasOnlyForgotten(boolean rolledBack) {
+        ControllerState first = cluster.state;
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
+        ControllerBackup backup = backUp();
+        cluster.state = rolledBack
+                ? Calendar.noticeRollback(first, PaperCluster.FIRST_MINUTE, 0).orElseThrow()
+                : first;
+        restore(backup);
+        assertThat(cluster.state.policy().removed()).isEqualTo(rolledBack ? List.of() : List.of("n4"));
+    }
+
+    @Test
+    void anOrderThatChangesNothingStillOutranksAnOlderBackup() {
+        cluster.order(new AdminRequest.ApplyConfig(epsilon(8)));
+        ControllerBackup backup = backUp();
+        recreateAtNoonOf(4);
+        cluster.order(new AdminRequest.ApplyConfig(Settings.DEFAULT), now, false);
+        restore(backup);
+        assertThat(cluster.state.policy().settings()).isEqualTo(Settings.DEFAULT);
+    }
+
+    @Test
+    void aCatalogueThatIsStoredAgainOutranksOneFromInBetween() {
+        store("same", null);
+        now = noonOf(4);
+        store("same", null);
+        store("backed up", Instant.ofEpochMilli(noonOf(2)));
+        assertThat(cluster.state.schedule().catalogue().file()).isEqualTo("same");
+    }
+
+    private void store(String catalogue, Instant restoredFrom) {
+        cluster.commit(new Administration(cluster.state, cluster.nodeReports, now, false, (_, _) -> Optional.empty())
+                .store(new Protocol.NewCatalogue("root", catalogue, restoredFrom))
+                .next());
     }
 
     private void replaceFirstToken() {

@@ -30,12 +30,13 @@ import java.util.function.IntFunction;
 /**
  * Takes a closed day's archives out of the cluster and puts them back, one shard at a time, through any node. An
  * archive holds exact counts, so it is as secret as the servers' disks. Both ways it is audited against the day's last
- * release, which the view must have. The methods block, and a node runs one at a time.
+ * release, which the view must have. The methods block, and a node runs one call of each at a time.
  */
 public final class Backups {
     private static final int VERSION = 1;
     private static final String KIND = "counter-restore";
-    private static final Duration RESTORE_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration FOR_RESTORE = Duration.ofSeconds(30);
+    private static final Duration FOR_EACH_MEBIBYTE = Duration.ofSeconds(1);
 
     private final Path scratch;
     private final Path offered;
@@ -44,6 +45,7 @@ public final class Backups {
     private final ClusterView views;
     private final KeyHasher hasher;
     private final IntFunction<Optional<ShardCopy>> copies;
+    private final Lock offering = new ReentrantLock();
     private final Lock receiving = new ReentrantLock();
 
     public interface Source {
@@ -92,7 +94,16 @@ public final class Backups {
      *
      * @throws DamageException if the bytes are not what was published of that shard and day
      */
-    public synchronized void restore(View view, int day, int shard, Source archive) throws IOException {
+    public void restore(View view, int day, int shard, Source archive) throws IOException {
+        offering.lock();
+        try {
+            offer(view, day, shard, archive);
+        } finally {
+            offering.unlock();
+        }
+    }
+
+    private void offer(View view, int day, int shard, Source archive) throws IOException {
         Directories.create(scratch);
         Files.deleteIfExists(offered);
         try {
@@ -106,17 +117,15 @@ public final class Backups {
                     .writeInt(day)
                     .writeInt(shard)
                     .toByteArray();
-            StringBuilder failures = new StringBuilder("no holder of counter shard " + shard + " took the archive");
-            for (String node : view.topology().counters().get(shard).holders()) {
+            Duration patience = FOR_RESTORE.plus(FOR_EACH_MEBIBYTE.multipliedBy(Files.size(offered) >> 20));
+            peerFiles.withAnyHolder(view.topology().counters().get(shard).holders(), shard, node -> {
                 try {
-                    peers.call(Peers.Lane.FILES, node, PeerMethod.RESTORE_COUNTS, request, RESTORE_TIMEOUT)
+                    peers.call(Peers.Lane.FILES, node, PeerMethod.RESTORE_COUNTS, request, patience)
                             .join();
-                    return;
                 } catch (CompletionException e) {
-                    failures.append("; ").append(node).append(": ").append(RpcException.describe(e));
+                    throw new IOException(RpcException.describe(e), e);
                 }
-            }
-            throw new IOException(failures.toString());
+            });
         } finally {
             Files.deleteIfExists(offered);
         }

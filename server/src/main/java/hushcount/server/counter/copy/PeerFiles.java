@@ -37,6 +37,7 @@ public final class PeerFiles {
     private static final String KIND = "counter";
     private static final String NEWEST = "newest";
     private static final String ARCHIVE = "archive";
+    private static final String NOTHING = "nothing";
 
     private final Peers peers;
     private final FileCopier copier;
@@ -44,6 +45,10 @@ public final class PeerFiles {
 
     interface Use {
         void arrived(Path file) throws IOException;
+    }
+
+    interface Errand {
+        void at(String node) throws IOException;
     }
 
     private interface Attempt<T> {
@@ -109,6 +114,11 @@ public final class PeerFiles {
         fetch(nodes, name(shard, ARCHIVE, day), scratch, use);
     }
 
+    /** Tries the nodes that answer and have the shard open, until one serves. */
+    void withAnyHolder(List<String> nodes, int shard, Errand errand) throws IOException {
+        withAnyOffer(nodes, name(shard, NOTHING, 0), errand);
+    }
+
     void copy(String node, String kind, String name, Path scratch, Use use) throws IOException {
         try {
             copier.fetch(node, kind, name, scratch);
@@ -125,9 +135,13 @@ public final class PeerFiles {
     }
 
     private void fetch(List<String> nodes, String name, Path scratch, Use use) throws IOException {
+        withAnyOffer(nodes, name, node -> copy(node, KIND, name, scratch, use));
+    }
+
+    private void withAnyOffer(List<String> nodes, String name, Errand errand) throws IOException {
         byte[] request = new ByteWriter().writeByte(VERSION).writeString(name).toByteArray();
         askAll(nodes, PeerMethod.COUNTER_FILES, request, (node, _) -> {
-            copy(node, KIND, name, scratch, use);
+            errand.at(node);
             return node;
         });
     }
@@ -203,8 +217,12 @@ public final class PeerFiles {
         String[] parts = name.split("/", 3);
         ShardCopy copy = held(Integer.parseInt(parts[0]));
         int number = Integer.parseInt(parts[2]);
-        Path file = parts[1].equals(NEWEST) ? newest(copy, number) : archive(copy.store(), number);
-        return new Offer(copy.store().directory.root(), List.of(file));
+        List<Path> files = switch (parts[1]) {
+            case NOTHING -> List.of();
+            case NEWEST -> List.of(newest(copy, number));
+            default -> List.of(archive(copy.store(), number));
+        };
+        return new Offer(copy.store().directory.root(), files);
     }
 
     private static Path newest(ShardCopy copy, int pastMinute) throws IOException {

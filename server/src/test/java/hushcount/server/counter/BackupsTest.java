@@ -1,0 +1,47 @@
+package hushcount.server.counter;
+
+import static hushcount.server.counter.CounterCluster.DAY;
+import static hushcount.server.counter.CounterCluster.MIDNIGHT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.fixtures.Eventually;
+import hushcount.privacy.Parameters;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupsTest {
+    private static final int SHARD = 2;
+
+    @Test
+    void aRestoreOffersNothingToAHolderThatIsSilent(@TempDir Path root) throws IOException {
+        try (var cluster = new CounterCluster(root, 7, Parameters.DEFAULT, MIDNIGHT + 1435, "n1", "n2", "n3")) {
+            cluster.playThrough(MIDNIGHT + 1445);
+            Eventually.await(
+                    "the archive",
+                    () -> Files.exists(cluster.file("n2", SHARD, DAY, "archive"))
+                            && !Files.exists(cluster.file("n2", SHARD, DAY, "log")));
+            cluster.stop("n1");
+            AtomicInteger offers = new AtomicInteger();
+            Peers silent = cluster.network.join("n1");
+            silent.register(PeerMethod.COUNTER_FILES, _ -> new CompletableFuture<>());
+            silent.register(PeerMethod.RESTORE_COUNTS, _ -> {
+                offers.incrementAndGet();
+                return CompletableFuture.failedFuture(new IOException("it would have hung"));
+            });
+
+            var backups = cluster.service("n2").backups();
+            try (InputStream archive = backups.export(cluster.current(), DAY, SHARD)) {
+                backups.restore(cluster.current(), DAY, SHARD, archive::transferTo);
+            }
+            assertThat(offers).hasValue(0);
+        }
+    }
+}
