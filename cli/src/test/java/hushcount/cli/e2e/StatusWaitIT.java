@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpServer;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Lengthy;
 import hushcount.server.identity.Role;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -30,7 +31,7 @@ class StatusWaitIT {
 
     @Test
     void itGoesOnFromANodeThatCannotAnswer() throws Exception {
-        HttpServer removed = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+        HttpServer removed = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         removed.createContext("/", exchange -> {
             exchange.sendResponseHeaders(503, -1);
             exchange.close();
