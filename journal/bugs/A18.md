@@ -10,6 +10,8 @@ CSV header.
 **Fix.** Such a row is refused with its cause. Trimming it would have given a listener of earlier files a second id. An input whose first line names
 no column is NDJSON if an object starts one of the next 100 lines.
 
+134 variants of a CSV, an NDJSON and a JSON file, as people save them, then gave the clean result, the value as typed, or a refusal.
+
 **Cost.** None.
 
 **Tests.** `MisleadingInputTest`: `aSpaceAfterEachCommaDoesNotBecomePartOfEveryValue` and `ndjsonAfterLinesOfALogIsNdjson`.

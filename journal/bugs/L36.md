@@ -6,7 +6,7 @@
 
 **Cause.** The guard of the first 100 was asked only after a whole poll.
 
-**Fix.** It is asked after each record.
+**Fix.** It is asked after each record. The first fix made a dry run fail there too, which must show every record.
 
 **Cost.** None.
 

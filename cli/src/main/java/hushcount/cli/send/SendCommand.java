@@ -118,11 +118,13 @@ public final class SendCommand implements Callable<Integer> {
                         : new RefusalTopic(kafka, options.refusedTopic)) {
             String group = options.group != null ? options.group : kafka.property("group.id", defaultGroup());
             System.err.println("Reading " + options.topic() + " in the consumer group " + group + ".");
-            TopicRecords records = new TopicRecords(new RecordReader.Rules(
-                    rules(client, !options.idsFromOffsets),
-                    registry(options, kafka),
-                    options.idsFromOffsets,
-                    refusals.needsRecords()));
+            TopicRecords records = new TopicRecords(
+                    new RecordReader.Rules(
+                            rules(client, !options.idsFromOffsets),
+                            registry(options, kafka),
+                            options.idsFromOffsets,
+                            refusals.needsRecords()),
+                    !dryRun);
             TopicSource source = new TopicSource(kafka, group, options, records, refusals, dryRun);
             try (Closeable _ =
                     options.metrics == null ? null : TopicMetrics.serve(options.metrics, totals, source, connection)) {

@@ -13,6 +13,7 @@ final class TopicRecords {
     private static final int SKIPPED_WORTH_A_NOTE = 10_000;
 
     private final RecordReader.Rules rules;
+    private final boolean commits;
     private List<String> fields;
 
     @SuppressWarnings("ThreadLocalUsage") // A command has one of these.
@@ -22,7 +23,8 @@ final class TopicRecords {
     private long invalid;
     private long skipped;
 
-    TopicRecords(RecordReader.Rules rules) {
+    TopicRecords(RecordReader.Rules rules, boolean commits) {
+        this.commits = commits;
         this.rules = rules;
         fields = rules.rows().fields();
         readers = readersOf(rules, fields);
@@ -62,7 +64,7 @@ final class TopicRecords {
     }
 
     private boolean isAllInvalid() {
-        return !sawEvent && !rules.keepsRefused() && invalid >= MOST_INVALID_AT_FIRST;
+        return commits && !sawEvent && !rules.keepsRefused() && invalid >= MOST_INVALID_AT_FIRST;
     }
 
     void pass(ConsumerRecords<byte[], byte[]> polled, Destination destination) throws IOException {

@@ -229,6 +229,8 @@ class ConnectorIT {
         send("unfit", "--until-end --field user=listener").finish().failsWith("none of the first 100 records");
 
         assertThat(committed("unfit")).isZero();
+        assertThat(send("unfit", "--dry-run --field user=listener").finish().exits(3))
+                .hasLineCount(1);
     }
 
     @Test
