@@ -189,8 +189,9 @@ public final class Api {
         return Failure.outage("the answer from " + response.uri().getAuthority() + " broke off", cause);
     }
 
+    /** A proxy answers 502 or 504 while its node is away. */
     private static boolean asksToRetry(int status) {
-        return status == 503 || status == 429;
+        return status == 429 || status == 502 || status == 503 || status == 504;
     }
 
     /** Carries out an operator's request, waiting out a failover: the controller makes repeats harmless. */
