@@ -1,6 +1,7 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.LeaderFitness;
 import hushcount.server.raft.RaftHost;
@@ -16,12 +17,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +47,9 @@ final class LedgerReplicas {
     private final LeaderFitness fitness;
     private final LoadGuard loads;
     private final Runnable wakeLeader;
+    /** Removals go on in the background, since a restore that is under way cannot be cut short. */
+    private final Map<Integer, CompletableFuture<Void>> leaving = new HashMap<>();
+
     private long followedVersion = NO_VERSION;
     private Set<Integer> followedShards = Set.of();
 
@@ -70,9 +77,10 @@ final class LedgerReplicas {
     }
 
     void follow(View view) throws IOException, InterruptedException {
-        if (view.version() == followedVersion) {
+        if (view.version() == followedVersion && leaving.isEmpty()) {
             return;
         }
+        leaving.values().removeIf(CompletableFuture::isDone);
         if (followedVersion == NO_VERSION && copies.isEmpty()) {
             Directories.deleteTree(scratch());
         }
@@ -81,13 +89,13 @@ final class LedgerReplicas {
             removeStrays(view.topology());
         }
         for (LedgerShard shard : view.topology().ledgers()) {
-            if (shard.placement().heldBy(self)) {
+            if (shard.placement().heldBy(self) && !leaving.containsKey(shard.id())) {
                 if (isNewHere(view, shard)) {
                     raft.expectNew(shard.id());
                 }
                 keep(view, shard);
                 // No node opens a child before the controller lists it, and this view is newer than the process.
-                if (shard.splitChild() != 0) {
+                if (shard.splitChild() != 0 && !leaving.containsKey(shard.splitChild())) {
                     raft.expectNew(shard.splitChild());
                 }
             }
@@ -126,7 +134,7 @@ final class LedgerReplicas {
         }
         if (!order.survivor().equals(self)) {
             // What this node held of the shard may go beyond the survivor's history, and must not rejoin it.
-            remove(shard.id());
+            remove(shard.id(), copies.remove(shard.id()));
         } else if (shard.placement().members().size() == 1) {
             LOG.warn("Ledger {} goes on from this node's copy alone, on the operator's order", shard.id());
             try {
@@ -183,18 +191,36 @@ final class LedgerReplicas {
         }
         for (long group : groups) {
             if (group > 0 && group <= newestListed) {
-                LOG.info("Removing this node's copy of ledger {}", group);
-                remove((int) group);
+                leaving.computeIfAbsent((int) group, this::beginRemoving);
             }
         }
     }
 
-    private void remove(int shard) throws IOException {
-        raft.remove(shard);
+    /** If it fails, the files are found again as strays. */
+    private CompletableFuture<Void> beginRemoving(int shard) {
+        LOG.info("Removing this node's copy of ledger {}", shard);
         Copy copy = copies.remove(shard);
-        if (copy != null) {
-            copy.proposer.close();
-            copy.machine.close();
+        return CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        remove(shard, copy);
+                    } catch (IOException e) {
+                        LOG.warn("Cannot remove this node's copy of ledger {}", shard, e);
+                    }
+                },
+                task -> env.threads("ledger-removal", Urgency.BULK)
+                        .newThread(task)
+                        .start());
+    }
+
+    private void remove(int shard, @Nullable Copy copy) throws IOException {
+        try {
+            raft.remove(shard);
+        } finally {
+            if (copy != null) {
+                copy.proposer.close();
+                copy.machine.close();
+            }
         }
     }
 

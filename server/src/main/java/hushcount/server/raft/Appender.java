@@ -30,6 +30,7 @@ final class Appender extends LogAppenderBase {
 
     private final ReplicaParts parts;
     private final Health health;
+    private final MemberChange change;
     private final String node;
     private final long term;
     private final long heartbeatNanos;
@@ -50,10 +51,17 @@ final class Appender extends LogAppenderBase {
     /** If it succeeds, the follower holds the leader's log up to {@code lastIndex}. */
     private record Call(long lastIndex, long sentNanos, CompletableFuture<AppendEntriesReplyProto> reply) {}
 
-    Appender(RaftServer.Division server, LeaderState state, FollowerInfo follower, ReplicaParts parts, Health health) {
+    Appender(
+            RaftServer.Division server,
+            LeaderState state,
+            FollowerInfo follower,
+            ReplicaParts parts,
+            Health health,
+            MemberChange change) {
         super(server, state, follower);
         this.parts = parts;
         this.health = health;
+        this.change = change;
         this.node = follower.getId().toString();
         this.term = server.getInfo().getCurrentTerm();
         this.heartbeatNanos = parts.link().tuning().heartbeat().toNanos();
@@ -194,7 +202,7 @@ final class Appender extends LogAppenderBase {
                 .setServerRequest(parts.link().route(parts.link().self(), node))
                 .setLeaderTerm(term)
                 .setLeaderCommit(commit)
-                .setInitializing(getLeaderState().isFollowerBootstrapping(getFollower()))
+                .setInitializing(isNewcomer())
                 .addAllEntries(entries);
         if (previous != null) {
             request.setPreviousLog(previous.toProto());
@@ -225,11 +233,11 @@ final class Appender extends LogAppenderBase {
 
     private void heartbeatAnswered(Call call) {
         AppendEntriesReplyProto reply = fromFollower(call);
+        // Ratis gives up on a silent newcomer only in this call or when idle, and changes no members until then.
+        if (isNewcomer() && (reply == null || change.isCalledOff())) {
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
         if (reply == null) {
-            // Ratis gives up on a silent newcomer only in this call or when idle, and changes no members until then.
-            if (getLeaderState().isFollowerBootstrapping(getFollower())) {
-                getLeaderState().onFollowerSuccessAppendEntries(getFollower());
-            }
             return;
         }
         awaitingHeartbeat = false;
@@ -255,9 +263,15 @@ final class Appender extends LogAppenderBase {
             }
             return null;
         }
-        getFollower().updateLastRpcResponseTime();
+        if (!change.isCalledOff() || !isNewcomer()) {
+            getFollower().updateLastRpcResponseTime();
+        }
         nextHeartbeatNanos = Math.max(nextHeartbeatNanos, call.sentNanos() + heartbeatNanos);
         return reply;
+    }
+
+    private boolean isNewcomer() {
+        return getLeaderState().isFollowerBootstrapping(getFollower());
     }
 
     private void resumeAt(long nextIndex) {

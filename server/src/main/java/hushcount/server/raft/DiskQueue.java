@@ -1,6 +1,7 @@
 package hushcount.server.raft;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -20,6 +21,7 @@ final class DiskQueue {
     private final Runnable afterSync;
     private final List<Task> waiting = new ArrayList<>();
     private boolean draining;
+    private long roundBeganNanos;
     private volatile boolean ended;
 
     DiskQueue(ReplicaParts parts, Health health, Runnable afterSync) {
@@ -34,8 +36,14 @@ final class DiskQueue {
         waiting.add(new Task(work, whenSynced));
         if (!draining) {
             draining = true;
+            roundBeganNanos = System.nanoTime();
             pool.execute(this::drain);
         }
+    }
+
+    /** Whether one round of work has been going on for so long. */
+    synchronized boolean hangs(Duration longest) {
+        return draining && System.nanoTime() - roundBeganNanos > longest.toNanos();
     }
 
     /** Works on the caller's thread, between two rounds of the queue. */
@@ -89,6 +97,7 @@ final class DiskQueue {
         List<Task> taken = List.copyOf(waiting);
         waiting.clear();
         draining = !taken.isEmpty();
+        roundBeganNanos = System.nanoTime();
         return taken;
     }
 }

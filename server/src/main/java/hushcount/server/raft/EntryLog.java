@@ -6,6 +6,7 @@ import hushcount.server.raft.EntryIndex.Slot;
 import hushcount.server.store.DamagedFileException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -192,6 +193,10 @@ final class EntryLog extends RaftLogBase {
     /** About the bytes of the entries that it holds after one index and up to another. */
     long weightBetween(long after, long through) {
         return index.weightBetween(after, through);
+    }
+
+    boolean diskHangs(Duration longest) {
+        return disk.hangs(longest);
     }
 
     /** Ends the open segment, so that it can be deleted. Returns an index that no entry written so far is beyond. */

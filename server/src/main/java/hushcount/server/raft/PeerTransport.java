@@ -37,6 +37,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
 
     private final ReplicaParts parts;
     private final Health health;
+    private final MemberChange change;
     private long askedTerm;
     private long askedNanos;
 
@@ -53,7 +54,8 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
         }
     }
 
-    PeerTransport(ReplicaParts parts, Health health) {
+    PeerTransport(ReplicaParts parts, Health health, MemberChange change) {
+        this.change = change;
         this.parts = parts;
         this.health = health;
     }
@@ -102,7 +104,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-        return new Appender(server, state, follower, parts, health);
+        return new Appender(server, state, follower, parts, health, change);
     }
 
     @Override

@@ -30,6 +30,9 @@ final class RatisReplica implements Replica {
     private final Voters voters;
     private final RaftMetrics metrics;
     private final Semaphore requests = new Semaphore(MOST_REQUESTS);
+    /** These need no disk, and the others' gates need their answers most when this one's hangs. */
+    private final Semaphore plainQuestions = new Semaphore(MOST_REQUESTS);
+
     private final AtomicReference<@Nullable Path> lentSnapshot = new AtomicReference<>();
 
     RatisReplica(
@@ -148,12 +151,14 @@ final class RatisReplica implements Replica {
     /** Answers another node. Does not block. */
     CompletableFuture<byte[]> handle(GroupLink.Method method, byte[] request) {
         var run = supervisor.run();
-        if (run.isEmpty() || !requests.tryAcquire()) {
+        Semaphore permits =
+                method == GroupLink.Method.STANDING && GroupLink.numberOf(request) == 0 ? plainQuestions : requests;
+        if (run.isEmpty() || !permits.tryAcquire()) {
             String why = run.isEmpty() ? supervisor.problem() : "it is stuck";
             return CompletableFuture.failedFuture(new IOException("the replica does not answer: " + why));
         }
         CompletableFuture<byte[]> answer = CompletableFuture.completedFuture(request)
-                .thenComposeAsync(bytes -> dispatch(run.get(), method, bytes), parts.pool());
+                .thenComposeAsync(bytes -> dispatch(run.get(), method, bytes, permits), parts.pool());
         // Ratis never completes the appends that were waiting when its log failed.
         return Environment.SYSTEM.within(parts.link().tuning().patience(), answer);
     }
@@ -177,7 +182,8 @@ final class RatisReplica implements Replica {
         }
     }
 
-    private CompletableFuture<byte[]> dispatch(RatisRun run, GroupLink.Method method, byte[] request) {
+    private CompletableFuture<byte[]> dispatch(
+            RatisRun run, GroupLink.Method method, byte[] request, Semaphore permits) {
         Inbox inbox = run.inbox();
         try {
             return switch (method) {
@@ -198,9 +204,12 @@ final class RatisReplica implements Replica {
                     voters.shrinkNow();
                     yield CompletableFuture.completedFuture(new byte[0]);
                 }
-                case STANDING ->
-                    CompletableFuture.completedFuture(
-                            run.standingFrom(GroupLink.numberOf(request)).encode());
+                case STANDING -> {
+                    voters.askedBy(GroupLink.senderOf(request), run.leaderHint());
+                    ReplicaStanding standing = run.standingFrom(GroupLink.numberOf(request));
+                    yield CompletableFuture.completedFuture(
+                            (requests.availablePermits() == 0 ? standing.asStuck() : standing).encode());
+                }
                 case DESCRIBE_SNAPSHOT ->
                     CompletableFuture.completedFuture(
                             parts.snapshotter().describe().encode());
@@ -212,7 +221,7 @@ final class RatisReplica implements Replica {
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         } finally {
-            requests.release();
+            permits.release();
         }
     }
 
@@ -259,6 +268,11 @@ final class RatisReplica implements Replica {
         @Override
         public void propose(List<String> next) {
             supervisor.run().ifPresent(run -> run.changeMembers(next));
+        }
+
+        @Override
+        public void resignTo(List<String> successors) {
+            supervisor.run().ifPresent(run -> run.resignSoon(successors));
         }
 
         @Override

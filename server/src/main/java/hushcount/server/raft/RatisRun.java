@@ -35,6 +35,7 @@ final class RatisRun implements MachineDriver.Run {
     private final ReplicaParts parts;
     private final GroupLink link;
     private final Health health = new Health();
+    private final MemberChange change;
     private final Proposals proposals;
     private final MachineDriver driver;
     private final RaftServer server;
@@ -50,6 +51,7 @@ final class RatisRun implements MachineDriver.Run {
     RatisRun(ReplicaParts parts, ReplicatedMachine machine, GroupView view) throws IOException {
         this.parts = parts;
         this.link = parts.link();
+        this.change = new MemberChange(link.tuning().patience());
         this.proposals = new Proposals(link, parts.pool(), health);
         this.driver = new MachineDriver(machine, parts, this, proposals, health);
         // Used until the log names members. Ratis wants none for a replica that is yet to be added.
@@ -61,7 +63,7 @@ final class RatisRun implements MachineDriver.Run {
                 .setStateMachine(driver)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(parts.files().directory(), link.tuning(), standsEarly))
-                .setParameters(new PeerTransport(parts, health).asParameters())
+                .setParameters(new PeerTransport(parts, health, change).asParameters())
                 .build();
         try {
             this.division = server.getDivision(link.ratisId());
@@ -193,6 +195,7 @@ final class RatisRun implements MachineDriver.Run {
                 leader,
                 parts.gate().state(),
                 parts.files().markState(),
+                log.diskHangs(link.tuning().patience()),
                 driver.appliedIndex(),
                 parts.files().snapshotLabel().position().getIndex());
     }
@@ -283,15 +286,27 @@ final class RatisRun implements MachineDriver.Run {
             return;
         }
         List<String> next = members.stepTowards(target);
+        if (change.leadsTo(next)) {
+            return;
+        }
         if (next.contains(link.self())) {
-            administer(() -> server.setConfiguration(
-                    new SetConfigurationRequest(adminId, division.getId(), link.ratisId(), 0, Membership.peers(next))));
+            administer(() -> change.overtake(() -> {
+                if (isSettled(members)) {
+                    change.begun(
+                            next,
+                            server.setConfigurationAsync(new SetConfigurationRequest(
+                                    adminId, division.getId(), link.ratisId(), 0, Membership.peers(next))));
+                }
+            }));
         } else {
             // Ratis lets a leader that removes itself stall the group for an election or two. Its successor goes on.
             // In the target's order, which puts the preferred leader first and recent newcomers last.
-            administer(() ->
-                    resignTo(next.stream().filter(members.current()::contains).toList()));
+            resignSoon(next.stream().filter(members.current()::contains).toList());
         }
+    }
+
+    void resignSoon(List<String> successors) {
+        administer(() -> resignTo(successors));
     }
 
     /** Returns how far the replica had come, even if Ratis has closed it. Forgetting that would make it wait for a dead peer. */
@@ -337,8 +352,8 @@ final class RatisRun implements MachineDriver.Run {
 
     private void transferTo(String node) throws IOException {
         long millis = link.tuning().electionTimeout().toMillis();
-        server.transferLeadership(new TransferLeadershipRequest(
-                adminId, division.getId(), link.ratisId(), 0, RaftPeerId.valueOf(node), millis));
+        change.overtake(() -> server.transferLeadership(new TransferLeadershipRequest(
+                adminId, division.getId(), link.ratisId(), 0, RaftPeerId.valueOf(node), millis)));
     }
 
     /** One at a time. A failure needs no handling, since callers repeat their wish until the status shows it. */

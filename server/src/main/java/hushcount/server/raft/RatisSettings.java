@@ -35,7 +35,7 @@ final class RatisSettings {
         }
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
                 properties, time(tuning.longestElectionTimeout()));
-        RaftServerConfigKeys.setStagingTimeout(properties, time(tuning.patience()));
+        RaftServerConfigKeys.setStagingTimeout(properties, time(tuning.voteTimeout()));
         RaftServerConfigKeys.setStagingCatchupGap(properties, CAUGHT_UP_ENTRIES);
         // By default a long pause of the process closes the server.
         RaftServerConfigKeys.setCloseThreshold(properties, time(Duration.ofDays(365)));

@@ -13,6 +13,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  * What a replica tells another about itself.
  *
  * @param last the last entry of its log or snapshot, or {@link #NOTHING}
+ * @param stuck it answers, but can sync nothing
  * @param appliedIndex -1 while it only stores
  */
 record ReplicaStanding(
@@ -22,6 +23,7 @@ record ReplicaStanding(
         boolean leader,
         Gate.State gate,
         IntactMark.State mark,
+        boolean stuck,
         long appliedIndex,
         long snapshotIndex) {
     static final TermIndex NOTHING = TermIndex.valueOf(0, -1);
@@ -43,8 +45,17 @@ record ReplicaStanding(
     ReplicaStanding trustingCopy() {
         return isCopy()
                 ? new ReplicaStanding(
-                        term, last, members, leader, gate, IntactMark.State.INTACT, appliedIndex, snapshotIndex)
+                        term, last, members, leader, gate, IntactMark.State.INTACT, stuck, appliedIndex, snapshotIndex)
                 : this;
+    }
+
+    ReplicaStanding asStuck() {
+        return new ReplicaStanding(term, last, members, leader, gate, mark, true, appliedIndex, snapshotIndex);
+    }
+
+    /** Whether it can take entries. */
+    boolean works() {
+        return gate != Gate.State.NO_FLOOR && !stuck;
     }
 
     byte[] encode() {
@@ -56,6 +67,7 @@ record ReplicaStanding(
         return out.writeBoolean(leader)
                 .writeByte(gate.code)
                 .writeString(mark.name())
+                .writeBoolean(stuck)
                 .writeSignedVarint(appliedIndex)
                 .writeSignedVarint(snapshotIndex)
                 .toByteArray();
@@ -70,6 +82,7 @@ record ReplicaStanding(
                 in.readBoolean(),
                 Gate.State.of(in.readByte()),
                 IntactMark.State.valueOf(in.readString()),
+                in.readBoolean(),
                 in.readSignedVarint(),
                 in.readSignedVarint());
     }

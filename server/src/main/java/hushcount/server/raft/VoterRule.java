@@ -29,9 +29,21 @@ final class VoterRule {
             List<String> target,
             Set<String> working,
             Set<String> longSilent) {
+        List<String> arriving = target.stream()
+                .filter(node -> !members.contains(node) && !voters.contains(node))
+                .toList();
+        List<String> mended = towards(members, voters, working, longSilent);
+        // A newcomer's copy may take any time, so the present members are seen to first.
+        boolean mendsFirst = !arriving.isEmpty()
+                && members.containsAll(voters)
+                && !Membership.of(mended).equals(Membership.of(voters))
+                && mended.stream().allMatch(node -> voters.contains(node) || target.contains(node));
+        return mendsFirst || !working.containsAll(arriving) ? mended : towards(target, voters, working, longSilent);
+    }
+
+    private static List<String> towards(
+            List<String> goal, List<String> voters, Set<String> working, Set<String> longSilent) {
         Predicate<String> absent = node -> !voters.contains(node) && !working.contains(node);
-        List<String> goal =
-                target.stream().filter(node -> !members.contains(node)).anyMatch(absent) ? members : target;
         Optional<String> leftOut = Stream.concat(
                         goal.stream().filter(absent),
                         goal.stream().filter(node -> goal.size() % 2 == 1 && longSilent.contains(node)))

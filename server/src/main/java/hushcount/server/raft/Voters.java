@@ -32,6 +32,9 @@ final class Voters {
         /** Starts a change through the log, if it leads and no other is under way. */
         void propose(List<String> voters);
 
+        /** If it leads, offers the lead to each of these in turn. */
+        void resignTo(List<String> successors);
+
         /** Changes its own log as if the group had agreed. */
         CompletableFuture<Void> impose(List<String> voters);
 
@@ -53,6 +56,7 @@ final class Voters {
     private final AtomicBoolean steering = new AtomicBoolean();
     private final AtomicBoolean imposing = new AtomicBoolean();
     private final Map<String, Silence> silences = new HashMap<>();
+    private final CallBacks callBacks;
     private volatile long surveyedNanos;
     private List<String> lastProposed = List.of();
 
@@ -63,6 +67,7 @@ final class Voters {
         this.tuning = tuning;
         this.others = others;
         this.local = local;
+        callBacks = new CallBacks(env, tuning);
         surveyedNanos = env.nanoTime() - tuning.rollCall().toNanos();
     }
 
@@ -78,6 +83,7 @@ final class Voters {
         Membership voters = own.get().members();
         var _ = survey(own.get(), target)
                 .thenApply(Voters::working)
+                .thenApply(working -> resignIfUnreachable(voters, working))
                 .thenCompose(working -> longSilent(noteSilence(voters.all(), working))
                         .thenAcceptAsync(
                                 silent -> propose(
@@ -85,6 +91,14 @@ final class Voters {
                                         VoterRule.next(voters.current(), local.members(), target, working, silent)),
                                 env::spawn))
                 .whenComplete((_, _) -> steering.set(false));
+    }
+
+    /** A follower answers its leader's roll call with a call of its own, which shows that the leader can be dialled. */
+    void askedBy(String node, Optional<String> leader) {
+        callBacks.received();
+        if (leader.equals(Optional.of(node)) && callBacks.isDue()) {
+            var _ = local.reaches(node);
+        }
     }
 
     /** On the leader, drops a voter that is silent now, however briefly, because another is about to stop. */
@@ -137,7 +151,7 @@ final class Voters {
         if (!voters.hasMajorityIn(working(answers))) {
             return false;
         }
-        if (!voters.everyMajorityMeets(theirs.keySet())) {
+        if (!voters.everyMajorityMeets(FloorRule.nodesThat(answer -> !answer.stuck(), theirs))) {
             FloorRule.nodesThat(ReplicaStanding::leader, answers).forEach(local::askToShrink);
             return true;
         }
@@ -166,7 +180,19 @@ final class Voters {
     }
 
     private static Set<String> working(Map<String, ReplicaStanding> answers) {
-        return FloorRule.nodesThat(answer -> answer.gate() != Gate.State.NO_FLOOR, answers);
+        return FloorRule.nodesThat(ReplicaStanding::works, answers);
+    }
+
+    /** Its own calls keep it elected, but no report or event reaches it. Returns the working nodes. */
+    private Set<String> resignIfUnreachable(Membership voters, Set<String> working) {
+        List<String> successors = voters.current().stream()
+                .filter(node -> !node.equals(self) && working.contains(node))
+                .toList();
+        if (callBacks.areOverdue(voters.hasMajorityIn(Set.copyOf(successors)))) {
+            LOGGER.warn("No member of group {} can call this node, so it gives up the lead", groupId);
+            local.resignTo(successors);
+        }
+        return working;
     }
 
     /** A node that answers is starting or mending its replica, and so gets longer. */

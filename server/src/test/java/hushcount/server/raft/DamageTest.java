@@ -266,6 +266,20 @@ class DamageTest {
     }
 
     @Test
+    void aFollowerWhoseDiskHangsIsLeftOut() {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            String hung = group.others(group.leader()).getFirst();
+            synchronized (((RatisReplica) group.node(hung).replica()).files().log()) {
+                group.write(2, SMALL);
+                group.awaitVoters(group.others(hung));
+            }
+            group.awaitVoters(group.members());
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
     void aDiskEmptiedUnderARunningReplicaIsRefilled() throws IOException {
         try (var group = withSnapshots("a", "b", "c")) {
             String leader = group.leader();

@@ -15,7 +15,15 @@ import org.junit.jupiter.api.Test;
 
 class FloorRuleTest {
     private static final ReplicaStanding BLANK = new ReplicaStanding(
-            0, ReplicaStanding.NOTHING, Membership.NONE, false, Gate.State.NO_FLOOR, IntactMark.State.ABSENT, -1, -1);
+            0,
+            ReplicaStanding.NOTHING,
+            Membership.NONE,
+            false,
+            Gate.State.NO_FLOOR,
+            IntactMark.State.ABSENT,
+            false,
+            -1,
+            -1);
 
     @Test
     void aNewcomerNeedsTwoOfThreeAndTheLeader() {
@@ -44,6 +52,7 @@ class FloorRuleTest {
                 true,
                 Gate.State.OPEN,
                 IntactMark.State.INTACT,
+                false,
                 -1,
                 -1);
         var answers = new HashMap<>(Map.of("a", BLANK, "b", changing, "c", follower(8, "abc")));
@@ -73,6 +82,7 @@ class FloorRuleTest {
                         false,
                         Gate.State.NO_FLOOR,
                         IntactMark.State.ABSENT,
+                        false,
                         -1,
                         -1));
         assertThat(assess("a", answers, "abcde")).isEqualTo(new Waiting("no member holds the group's state"));
@@ -94,6 +104,7 @@ class FloorRuleTest {
                 true,
                 Gate.State.OPEN,
                 IntactMark.State.INTACT,
+                false,
                 -1,
                 -1);
     }
@@ -106,6 +117,7 @@ class FloorRuleTest {
                 false,
                 Gate.State.OPEN,
                 IntactMark.State.INTACT,
+                false,
                 -1,
                 -1);
     }

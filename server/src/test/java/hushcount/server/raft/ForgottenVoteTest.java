@@ -61,6 +61,6 @@ class ForgottenVoteTest implements Clock {
 
     private static ReplicaStanding standing(long term, boolean leader) {
         return new ReplicaStanding(
-                term, LAST, Membership.of(MEMBERS), leader, Gate.State.OPEN, IntactMark.State.INTACT, -1, -1);
+                term, LAST, Membership.of(MEMBERS), leader, Gate.State.OPEN, IntactMark.State.INTACT, false, -1, -1);
     }
 }

@@ -36,6 +36,59 @@ class MembersTest extends RaftContract {
     }
 
     @Test
+    void aStuckNewcomerHoldsUpNeitherAShrinkNorAReturn() {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            String leader = group.leader();
+            String silent = group.others(leader).getFirst();
+            List<String> target = List.of(leader, silent, "d");
+            beginStuckMove(group, target);
+
+            group.stop(silent);
+            group.steer(target, group.others(silent));
+            group.start(silent);
+            group.steer(target, group.members());
+
+            group.network.heal();
+            group.changeMembers(target.toArray(String[]::new));
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void aLeaderThatIsToldToStoreDuringAStuckMoveHandsOver() {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            beginStuckMove(group, List.of("a", "b", "c", "d"));
+            group.unload(group.leader());
+            group.write(1, SMALL);
+        }
+    }
+
+    @Test
+    void aLeaderThatNobodyCanCallHandsOver() {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            String leader = group.leader();
+            group.network.dropCalls((_, to) -> to.equals(leader));
+            group.awaitVoters(group.others(leader));
+            group.network.heal();
+            group.awaitVoters(group.members());
+            group.assertNothingLost();
+        }
+    }
+
+    /** d answers, but no entry reaches it. */
+    private static void beginStuckMove(TestGroup group, List<String> target) {
+        group.write(40, SMALL);
+        group.assertNothingLost();
+        group.network.dropCalls((lane, to) -> lane == Peers.Lane.REPLICATION && to.equals("d"));
+        group.start("d");
+        group.await("the move to begin", () -> {
+            group.running().forEach(id -> group.node(id).replica().changeMembers(target));
+            return group.node("d").replica().leaderHint().isPresent();
+        });
+    }
+
+    @Test
     void aLeaderDoesNotResignToAMemberThatHasYetToApplyItsLog() {
         try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
             group.assertNothingLost();

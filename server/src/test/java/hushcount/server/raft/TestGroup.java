@@ -268,7 +268,8 @@ final class TestGroup implements AutoCloseable {
         running().forEach(name -> node(name).host().goOnWithout(Set.of(dead)));
     }
 
-    private void steer(List<String> target, List<String> voters) {
+    /** Repeats the target to the leader until these vote. */
+    void steer(List<String> target, List<String> voters) {
         var sorted = voters.stream().sorted().toList();
         await(
                 "voters " + sorted,

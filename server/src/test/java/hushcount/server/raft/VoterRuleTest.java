@@ -25,6 +25,10 @@ class VoterRuleTest {
         "a dead member is replaced,              ab,    abc,   abd,   abd,  '', abd",
         "a silent newcomer holds up no shrink,   abc,   abc,   abd,   ac,   b,  ac",
         "nor a return,                           ab,    abc,   abd,   abc,  '', abc",
+        "nor does a slow one,                    abc,   abc,   abd,   acd,  b,  ac",
+        "and a return goes first too,            ac,    abc,   abd,   abcd, '', abc",
+        "unless that member is to leave,         ab,    abc,   abd,   abcd, '', abd",
+        "a move by steps is not undone,          ab,    a,     abc,   abc,  '', abc",
         "a group grows past a dead member,       ab,    abc,   abcd,  abd,  '', abd",
         "no change leads to a silent majority,   abc,   abc,   bcd,   ad,   '', abc"
     })
@@ -58,6 +62,7 @@ class VoterRuleTest {
                 false,
                 Gate.State.NO_FLOOR,
                 IntactMark.State.ABSENT,
+                false,
                 -1,
                 -1);
         assertThat(afterDeaths("c", Map.of("b", emptied, "c", log(3, "ab")), "abc", "a"))
@@ -78,6 +83,7 @@ class VoterRuleTest {
                 false,
                 Gate.State.OPEN,
                 IntactMark.State.INTACT,
+                false,
                 -1,
                 -1);
     }

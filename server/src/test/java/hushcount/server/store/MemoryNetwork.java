@@ -16,8 +16,8 @@ import java.util.function.BiPredicate;
 public final class MemoryNetwork {
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();
     private volatile BiPredicate<String, String> cut = (_, _) -> false;
-    private volatile Peers.Lane droppedLane;
     private final Environment env;
+    private volatile BiPredicate<Peers.Lane, String> dropped = (_, _) -> false;
 
     public MemoryNetwork() {
         this(Environment.SYSTEM);
@@ -48,11 +48,16 @@ public final class MemoryNetwork {
     }
 
     public void dropLane(Peers.Lane lane) {
-        droppedLane = lane;
+        dropCalls((used, _) -> used == lane);
+    }
+
+    /** As a firewall does: these calls are lost, while the called node's own still get their answers. */
+    public void dropCalls(BiPredicate<Peers.Lane, String> laneTo) {
+        dropped = laneTo;
     }
 
     public void heal() {
-        droppedLane = null;
+        dropCalls((_, _) -> false);
         cut((_, _) -> false);
     }
 
@@ -78,7 +83,7 @@ public final class MemoryNetwork {
                 return CompletableFuture.failedFuture(new RpcException(RpcException.Kind.UNREACHABLE, to + " is down"));
             }
             var answer = new CompletableFuture<byte[]>();
-            if (lane != droppedLane && reaches(target)) {
+            if (!dropped.test(lane, to) && reaches(target)) {
                 Executor inOrder = lanes.computeIfAbsent(lane + to, _ -> env.pool("lane", Urgency.BULK, 1));
                 var _ = CompletableFuture.completedFuture(request)
                         .thenComposeAsync(handler::handle, inOrder)

@@ -122,6 +122,7 @@ final class ModelReplica implements Replica {
                 return voter.vote(sender, term, in);
             }
             case STANDING -> {
+                voters.askedBy(sender, voter.leaderHint());
                 voter.observe(term);
                 return voter.sync().thenApply(_ -> standing(voter).encode());
             }
@@ -249,6 +250,7 @@ final class ModelReplica implements Replica {
                 voter.asLeader().isPresent(),
                 gate.state(),
                 files.markState(),
+                false,
                 voter.reportedIndex(),
                 files.snapshotLabel().position().getIndex());
     }
@@ -465,6 +467,11 @@ final class ModelReplica implements Replica {
         @Override
         public void propose(List<String> next) {
             leading().ifPresent(leader -> leader.changeMembers(next));
+        }
+
+        @Override
+        public void resignTo(List<String> successors) {
+            leading().ifPresent(leader -> leader.resignTo(successors));
         }
 
         @Override

@@ -1,0 +1,12 @@
+# H8: a slow or stuck newcomer blocked every shrink
+
+Seen on real machines, where a shard had no leader for 290 s. A model that tested replication, and had not written it, showed it with a newcomer that could not write a snapshot.
+
+**Causes.** A dead node was left out of the move's target, so the shrink waited for the newcomer. And while a newcomer catches up, Ratis starts no other change, and gives up only on one that is silent.
+
+**Fix.** The present members are seen to first: a dead one is left out, and one that stays is taken back, before the move goes on. Any other change or hand-over calls off the one under way. Ratis has no call for that, so the leader stops
+reporting the newcomer's answers, and Ratis gives up after 1.9 s, which was 8.4 s. The newcomer keeps what it has copied.
+
+**Not fixed.** The controller does not give up a move whose newcomer is stuck. It holds up nothing else in the group, and draining that node ends it.
+
+**Tests.** `MembersTest.aStuckNewcomerHoldsUpNeitherAShrinkNorAReturn`, and four rows of `VoterRuleTest`.
