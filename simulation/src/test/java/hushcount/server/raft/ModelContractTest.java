@@ -12,8 +12,13 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
+import org.junit.jupiter.api.parallel.Isolated;
 
-/** Holds the model of Raft to the tests that Ratis passes. */
+/**
+ * Holds the model of Raft to the tests that Ratis passes. They run one at a time, since through a library's shared lock
+ * one simulation would wake another's threads.
+ */
+@Isolated
 @ExtendWith(ModelContractTest.OnTheModel.class)
 class ModelContractTest {
     @Nested
