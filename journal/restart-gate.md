@@ -66,6 +66,6 @@ To check the tests, three bugs were planted in turn: no gate, votes below the fl
 
 - In a group of three with one member dead, a second restart stopped the group, until groups learnt to [shrink](dead-member.md).
 - A vote that only the candidate knows of could be given twice, if the voter's disk is rolled back, and the candidate is
-  both silent and still counting votes after the voter has restarted. It needs a group of five.
-- A damaged last entry of the log, or a blank sector in its last write, cannot be told from a torn write. Other copies cover it; a one-node cluster loses it.
+  both silent and still counting votes after the voter has restarted. It needs a group of five. [Since fixed](bugs/L27.md).
+- A damaged last entry of the log, or a blank sector in its last write, cannot be told from a torn write. Other copies cover it; a one-node cluster loses it. [Since fixed](bugs/L17.md).
 - The soak test stops nodes by cutting their network and closing them. Power cuts are imitated only by editing files.
