@@ -4,6 +4,7 @@ import static hushcount.server.raft.TestGroup.LARGE;
 import static hushcount.server.raft.TestGroup.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.Lengthy;
 import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -266,6 +267,7 @@ class DamageTest {
     }
 
     @Test
+    @Lengthy
     void aFollowerWhoseDiskHangsIsLeftOut() {
         try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
             group.assertNothingLost();
