@@ -11,6 +11,7 @@ import hushcount.server.view.Origin;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Schedule;
+import hushcount.server.view.SpentBudget;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import java.time.Duration;
@@ -58,12 +59,30 @@ final class Calendar {
     static Optional<ControllerState> freeze(
             ControllerState state, long nowMillis, IntFunction<Optional<DayPlan>> plans) {
         int number = firstUnfrozenDay(state);
-        // A hold ends every day that has a plan, and tomorrow can still be spared.
+        // A hold may end every day that has a plan, and tomorrow can still be spared.
         long ahead = state.progress().holds().isEmpty() ? FREEZE_AHEAD_MILLIS : 0;
-        if (nowMillis < Minutes.startMillis(Minutes.firstOf(number)) - ahead) {
+        if (nowMillis < Minutes.startMillis(Minutes.firstOf(number)) - ahead && !lacksRestoredFields(state)) {
             return Optional.empty();
         }
         return plans.apply(number).map(plan -> add(state, plan));
+    }
+
+    /** Producers go by the newest plan, so until one has the restored fields their events would be invalid. */
+    private static boolean lacksRestoredFields(ControllerState state) {
+        return state.progress().holds().contains(Progress.Hold.RESTORED)
+                && !hasFieldsOf(
+                        state.policy().settings(), state.schedule().days().getLast());
+    }
+
+    /** Whether a plan that was frozen under other settings may go on: it spends no more, and needs no other field. */
+    static boolean allows(Settings settings, Day day) {
+        return SpentBudget.covers(settings.privacy(), day.spending().parameters()) && hasFieldsOf(settings, day);
+    }
+
+    private static boolean hasFieldsOf(Settings settings, Day day) {
+        return settings.privacy()
+                .fields()
+                .containsAll(day.spending().parameters().fields());
     }
 
     private static ControllerState add(ControllerState state, DayPlan plan) {
@@ -156,6 +175,11 @@ final class Calendar {
     static ControllerState rescue(ControllerState state, Roster roster) {
         Topology old = state.topology();
         ControllerState adopted = state.with(old.with(roster));
+        Schedule days = state.schedule();
+        if (state.progress().nextMinute() == days.firstMinute()) {
+            // Emptied disks have kept the roster, and do not know when the cluster began.
+            adopted = adopted.with(days.withDays(0, days.days()));
+        }
         return noticeRollback(adopted, 0, Math.max(roster.version(), adopted.version() + 1))
                 .orElseThrow();
     }
@@ -165,7 +189,16 @@ final class Calendar {
         Progress progress = state.progress();
         // Ledgers start again empty, so no day on which they took events can go on.
         int day = Minutes.day(Math.max(Minutes.of(nowMillis), progress.lostThroughMinute()));
-        return progress.holds().isEmpty() ? day : Math.max(day, firstUnfrozenDay(state) - 1);
+        if (progress.holds().isEmpty()) {
+            return day;
+        }
+        // A copy holds tomorrow's secret too. A backup does not.
+        return state.schedule().days().stream()
+                .filter(planned -> progress.copied() || !allows(state.policy().settings(), planned))
+                .mapToInt(Day::number)
+                .reduce(
+                        Math.max(day, Minutes.day(progress.nextMinute() - (awaitsResumption(state) ? 1 : 0))),
+                        Math::max);
     }
 
     /** Ends every open day up to the given one where it stands, and starts empty ledgers at the midnight after it. */

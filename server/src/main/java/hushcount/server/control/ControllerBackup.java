@@ -12,7 +12,6 @@ import hushcount.server.view.Day;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.Schedule.Spending;
-import hushcount.server.view.SpentBudget;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,13 +97,11 @@ record ControllerBackup(
                 .orElse(next);
         Progress held = state.progress().with(Progress.Hold.RESTORED);
         boolean settingsReturn = !policy.settings().equals(state.policy().settings());
-        boolean overspends = old.days().stream()
+        boolean mustEnd = old.days().stream()
                 .filter(day -> !day.closed())
-                .anyMatch(day -> wasBegunUnderAnotherSecret(day)
-                        || (settingsReturn
-                                && !SpentBudget.covers(
-                                        settings.privacy(), day.spending().parameters())));
-        return overspends && !held.equals(state.progress()) ? next.with(held) : next;
+                .anyMatch(
+                        day -> wasBegunUnderAnotherSecret(day) || (settingsReturn && !Calendar.allows(settings, day)));
+        return mustEnd && !held.equals(state.progress()) ? next.with(held) : next;
     }
 
     private Policy mergedPolicy(ControllerState state) {

@@ -41,7 +41,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
         }
         if (progress.halted() && !progress.rolledBack()) {
             return withheld(
-                    "A restored backup shows that going on would overspend the budget: the day was begun before the loss, or its plan was fixed under a larger budget than the restored settings allow.",
+                    "A restored backup shows that the day cannot go on: it was begun before the loss, or its plan was fixed under a larger budget or other key fields than the restored settings have.",
                     List.of(),
                     "Run " + ABANDON + ". " + resumption());
         }

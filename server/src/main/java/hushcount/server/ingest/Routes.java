@@ -5,6 +5,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Cells;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Progress;
 import hushcount.server.view.View;
 import hushcount.wire.IdHasher;
 import hushcount.wire.RouteTable;
@@ -91,11 +92,13 @@ final class Routes {
                         .toList());
     }
 
-    /** An event may count in any day that is planned and not closed. */
+    /** An event may count in any day that is planned and not closed, but none that a restore has halted. */
     private static List<String> fields(View view) {
         List<Day> days = view.schedule().days();
+        boolean ending = view.progress().holds().contains(Progress.Hold.RESTORED);
         return days.stream()
-                .filter(day -> !day.closed() || day.number() == days.getLast().number())
+                .filter(day -> !(day.closed() || ending)
+                        || day.number() == days.getLast().number())
                 .flatMap(day -> day.plan().calibration().parameters().fields().stream())
                 .distinct()
                 .toList();

@@ -28,7 +28,7 @@ public record Progress(
         COPIED,
         /** They may be: too few witnesses vouch for them. It ends by itself if one that was silent makes enough. */
         UNVOUCHED,
-        /** A restored backup shows that an open day was begun before, or that its plan has too large a budget. */
+        /** A restored backup shows that an open day was begun before, or that its plan has too large a budget or other fields. */
         RESTORED
     }
 

@@ -3,6 +3,7 @@ package hushcount.server.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
@@ -11,7 +12,13 @@ import hushcount.server.control.ControllerState.AuditEntry;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
+import hushcount.server.read.PrivacyReport;
+import hushcount.server.read.Releases;
 import hushcount.server.settings.Settings;
+import hushcount.server.settings.SettingsToml;
+import hushcount.server.view.Day;
+import hushcount.server.view.Roster;
+import hushcount.server.view.StagedViews;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -234,6 +241,51 @@ class ControllerBackupTest {
         store("same", null);
         store("backed up", Instant.ofEpochMilli(noonOf(2)));
         assertThat(cluster.state.schedule().catalogue().file()).isEqualTo("same");
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {2, 1})
+    void aRestoreInTheLastHourEndsTomorrowOnlyIfItsPlanSpendsTooMuch(double restored) {
+        cluster.order(new AdminRequest.ApplyConfig(epsilon(restored)));
+        ControllerBackup backup = backUp();
+        cluster.state = Calendar.create(genesis(), now);
+        cluster.freeze(now);
+        restore(backup);
+        assertThat(cluster.state.progress().halted()).isTrue();
+        assertThat(Calendar.lastDayToAbandon(cluster.state, now)).isEqualTo(restored == 2 ? DAY : DAY + 1);
+    }
+
+    @Test
+    void aDayThatNeedsAFieldWhichProducersNoLongerSendEndsAndTheNextIsPlannedAtOnce() {
+        cluster.order(new AdminRequest.ApplyConfig(SettingsToml.parse("key = ['track', 'country']")));
+        ControllerBackup backup = backUp();
+        recreateAtNoonOf(4);
+        restore(backup);
+        assertThat(cluster.state.progress().halted()).isTrue();
+
+        cluster.freeze(now);
+        abandon();
+        Day next = cluster.state.schedule().days().getLast();
+        assertThat(next.number()).isEqualTo(DAY + 5);
+        assertThat(next.closed()).isFalse();
+        assertThat(next.spending().parameters().fields()).containsExactly("track", "country");
+    }
+
+    @Test
+    void emptiedDisksThatKeptANewerRosterDoNotCallTheirBudgetComplete() {
+        recreateAtNoonOf(2);
+        Roster roster = cluster.state.topology().roster();
+        cluster.commit(Calendar.rescue(cluster.state, roster.withVersion(roster.version() + 1)));
+        abandon();
+        assertThat(unrecordedDays()).containsExactly(2);
+
+        StagedViews views = new StagedViews() {
+            {
+                show(cluster.state.view());
+            }
+        };
+        assertThat(new PrivacyReport(new Releases(Environment.SYSTEM, views, null)).ofDays(DAY + 1, DAY + 2))
+                .containsEntry("unrecorded_days", List.of("2026-03-06", "2026-03-07"));
     }
 
     private void store(String catalogue, Instant restoredFrom) {
