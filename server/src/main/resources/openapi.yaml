@@ -87,6 +87,7 @@ paths:
         - {name: minute, in: path, required: true, schema: {type: string}, example: latest}
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/fields"
         - $ref: "#/components/parameters/format"
       responses:
@@ -101,6 +102,7 @@ paths:
         - {name: rows, in: query, description: Send each release's rows before its marker., schema: {type: boolean}, example: true}
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/fields"
       responses:
         "200":
@@ -230,6 +232,7 @@ paths:
         - $ref: "#/components/parameters/group_by"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/fields"
         - $ref: "#/components/parameters/format"
       responses:
@@ -245,6 +248,7 @@ paths:
         - $ref: "#/components/parameters/group_by"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/without"
         - $ref: "#/components/parameters/fields"
         - $ref: "#/components/parameters/format"
       responses:
@@ -438,6 +442,7 @@ components:
     key: {name: key, in: query, description: "The fields of a rollup, with commas between.", schema: {type: string}, example: "track,region"}
     group_by: {name: group_by, in: query, description: "Key fields or the catalogue's columns, with commas between. The rows are then sums of listed keys.", schema: {type: string}}
     search: {name: search, in: query, description: "Text that some field, title, artist, album or label must contain, in any case.", schema: {type: string}, example: hit}
+    without: {name: without, in: query, description: "Columns of the catalogue, apart by commas, that must tell nothing of the track.", schema: {type: string}}
     format: {name: format, in: query, schema: {enum: [json, ndjson, csv, parquet]}}
     fields:
       name: fields

@@ -80,7 +80,19 @@ final class Query {
     Selection selection() {
         List<String> key = names("key");
         String search = Objects.requireNonNullElse(option("search"), "");
-        return new Selection(key == null ? null : Set.copyOf(key), left, search);
+        List<String> without = Objects.requireNonNullElse(names("without"), List.of());
+        left.forEach((name, value) -> {
+            if (value.isEmpty()) {
+                throw new Refusal(
+                        400, "The filter \"" + name + "\" must not be empty. Leave it out to get every value.");
+            }
+            if (without.contains(name)) {
+                throw new Refusal(400, "Give \"" + name + "\" as a filter or in without, not both.");
+            }
+        });
+        Map<String, String> filters = new LinkedHashMap<>(left);
+        without.forEach(name -> filters.put(name, ""));
+        return new Selection(key == null ? null : Set.copyOf(key), filters, search);
     }
 
     /** Apart by commas. */

@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.Spliterator;
@@ -23,6 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -77,7 +79,10 @@ public final class Listings {
         return table(new Stop(period), filter, Set.of(Extra.CHANGE), readings);
     }
 
-    /** The groups whose listed keys add up to most or, with a period, rose most. Keys that are not listed are left out. */
+    /**
+     * The groups whose listed keys add up to most or, with a period, rose most. Keys that are not listed are left out. A search
+     * chooses among the catalogue's groups, such as artists, and never cuts one's sum down to the keys that it found.
+     */
     public Table topGroups(Release release, @Nullable Period period, Selection selection, List<String> groupBy, int n) {
         KeyFilter filter = selection.in(release.keys(), catalogue);
         List<String> fields = release.keyFields().get(filter.keyIndex());
@@ -98,15 +103,29 @@ public final class Listings {
         RowLayout layout = layout(stop, filter, period == null ? Set.of() : Set.of(Extra.CHANGE));
         FigureColumns figures = layout.figures();
         Map<List<String>, Sum> sums = new LinkedHashMap<>();
+        Function<Reading, List<List<String>>> groupsOf =
+                reading -> details.groupsOf(release.keys().decode(reading.key()), filter.details(), groupBy);
+        boolean searchChoosesGroups = !selection.search().isEmpty() && !fields.containsAll(groupBy);
         everyListed(stop, selection, filter).forEachOrdered(reading -> {
-            details.groupsOf(release.keys().decode(reading.key()), filter.details(), groupBy)
-                    .forEach(group -> sums.computeIfAbsent(group, _ -> {
-                                room.reserve(Sum.HEAP_BYTES + Group.heapBytes(group));
-                                return new Sum(figures, stop);
-                            })
-                            .add(reading));
+            for (List<String> group : groupsOf.apply(reading)) {
+                Sum sum = sums.computeIfAbsent(group, _ -> {
+                    room.reserve(Sum.HEAP_BYTES + Group.heapBytes(group));
+                    return new Sum(figures, stop);
+                });
+                if (!searchChoosesGroups) {
+                    sum.add(reading);
+                }
+            }
             KeyListBody.requireRoom(sums.size());
         });
+        if (searchChoosesGroups && !sums.isEmpty()) {
+            Selection whole = new Selection(selection.key(), selection.filters(), "");
+            everyListed(stop, whole, whole.in(release.keys(), catalogue))
+                    .forEachOrdered(reading -> groupsOf.apply(reading).stream()
+                            .map(sums::get)
+                            .filter(Objects::nonNull)
+                            .forEach(sum -> sum.add(reading)));
+        }
         return details.addTo(new Table(
                 summary(release),
                 Sum.columns(figures, groupBy),

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Which listed keys an analyst wants.
  *
  * @param key the fields of the key or rollup; null for the first that has all of the filters' fields
- * @param filters the values that fields, or the catalogue's columns, must have
+ * @param filters the values that fields, or the catalogue's columns, must have; empty for a column that must tell nothing
  * @param search text that some field must contain; empty for none
  */
 public record Selection(@Nullable Set<String> key, Map<String, String> filters, String search) {
@@ -44,9 +44,8 @@ public record Selection(@Nullable Set<String> key, Map<String, String> filters, 
             if (!fields.contains(name) && !catalogue.describes(name, fields)) {
                 throw new Refusal(400, "The key " + fields + " has no field \"" + name + "\" to filter by.");
             }
-            if (value.isEmpty()) {
-                throw new Refusal(
-                        400, "The filter \"" + name + "\" must not be empty. Leave it out to get every value.");
+            if (value.isEmpty() && fields.contains(name)) {
+                throw new Refusal(400, "without takes the catalogue's columns, and \"" + name + "\" is a key field.");
             }
             if (fields.contains(name)) {
                 byPosition.put(fields.indexOf(name), value);

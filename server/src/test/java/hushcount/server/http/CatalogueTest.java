@@ -154,6 +154,31 @@ class CatalogueTest extends WithStagedNode {
     }
 
     @Test
+    void aSearchChoosesAmongArtistsAndLeavesTheirSumsWhole() throws Exception {
+        for (String ranking : List.of("top?", "risers?since=1h&", "risers?since=7h&")) {
+            String path = "/v1/" + ranking + "region=US&group_by=artist";
+            List<String> whole = cells(node.get(path), "artist", "count", "keys");
+
+            assertThat(cells(node.get(path + "&search=bo"), "artist", "count", "keys"))
+                    .hasSize(2)
+                    .isEqualTo(
+                            whole.stream().filter(row -> !row.startsWith("|")).toList());
+        }
+        assertThat(cells(node.get("/v1/top?region=US&group_by=region&search=velvet"), "count"))
+                .containsExactly(String.valueOf(count("track=b-side&region=US")));
+    }
+
+    @Test
+    void theGroupWithoutANameCanBeListed() throws Exception {
+        assertThat(cells(node.get("/v1/top?region=US&without=label"), "track")).containsExactly("stranger", "b-side");
+        assertThat(cells(node.get("/v1/top?region=US&without=label,artist"), "track"))
+                .containsExactly("stranger");
+        for (String refused : List.of("without=region", "without=genre", "without=artist&artist=Bo", "artist=")) {
+            assertThat(node.get("/v1/top?" + refused).refusal()).startsWith("400");
+        }
+    }
+
+    @Test
     void aLabelWithTooManyTracksIsRefused() throws Exception {
         store(
                 "",

@@ -13,7 +13,7 @@ import java.util.Map;
  * @param search text that some field, or some detail of the item, must contain in any case; empty for no search
  * @param catalogue the id of the one that gives the items' details; empty if they are not to be read
  * @param itemField the position of its field in the key
- * @param details the values that one of the item's rows must have
+ * @param details the values that one of the item's rows must have; an item without rows has only empty ones
  */
 public record KeyFilter(
         int keyIndex,
@@ -57,8 +57,10 @@ public record KeyFilter(
             return true;
         }
         List<Catalogue.Row> rows = named.rowsOf(values.get(itemField));
-        return (details.isEmpty() || rows.stream().anyMatch(row -> row.has(details)))
-                && (found || rows.stream().flatMap(Catalogue.Row::names).anyMatch(this::isSought));
+        boolean fits = rows.isEmpty()
+                ? details.values().stream().allMatch(String::isEmpty)
+                : rows.stream().anyMatch(row -> row.has(details));
+        return fits && (found || rows.stream().flatMap(Catalogue.Row::names).anyMatch(this::isSought));
     }
 
     private boolean isSought(String text) {
