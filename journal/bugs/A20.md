@@ -1,0 +1,16 @@
+# A20: published minutes were called abandoned
+
+**Found by** a model that tested the operator's tools and had not written them.
+
+**How it showed.** Between `abandon-day` and `restore` the stream said `"published": false` of minutes that the restore then brought back.
+
+**Cause.** Any minute after a day's last known release counted as abandoned.
+
+**Fix.** After a rollback, the gaps of days that had ended give 503 until counting resumes, which leaves the time for a restore.
+
+**Left.** A restore after counting has resumed, or into a cluster that lost its witnesses too, still turns such markers into releases.
+
+**Cost.** Without a backup, a reader of those days waits until then.
+
+**Tests.** `ClosedDayTest.lostMinutesThatABackupMayHoldAreNotGivenUpBeforeCountingResumes`. The script that showed the bug takes the 503 for a failure
+of its own, and must accept it.

@@ -1,0 +1,13 @@
+# O8-backups: a silent node stopped `restore` and `backup`
+
+**Found by** a model that tested the backups and had not written them.
+
+**How it showed.** With one node of three paused, `restore` through a healthy one failed after 123 s, and a `backup` hung behind it.
+
+**Cause.** A file was offered to its holders in order, with ten minutes for each, under a lock that exports shared.
+
+**Fix.** The holders are asked first, and tried as they answer. The time allowed follows the file's size, and exports have a lock of their own.
+
+**Cost.** One more round trip for each file.
+
+**Tests.** `BackupsTest.aRestoreOffersNothingToAHolderThatIsSilent`.
