@@ -4,19 +4,29 @@ import { byId, showLinks } from "./dom.js";
 export const FILTER = "only.";
 export const CHOSEN = "key.";
 
-const parameters = () => new URLSearchParams(location.hash.slice(1));
+/** @param {string} address a fragment */
+const parameters = (address) => new URLSearchParams(address.slice(1));
 
-/** @param {string} name */
-export const setting = (name) => parameters().get(name) ?? "";
+/**
+ * @param {string} name
+ * @param {string} address
+ */
+export const setting = (name, address = location.hash) => parameters(address).get(name) ?? "";
 
 /**
  * Those of the fields that the address gives a value.
  * @param {string} prefix
  * @param {string[]} fields
+ * @param {string} address
  * @returns {Key}
  */
-export const valuesOf = (prefix, fields) =>
-  new Map(fields.filter((field) => setting(prefix + field)).map((field) => [field, setting(prefix + field)]));
+export const valuesOf = (prefix, fields, address) =>
+  new Map(
+    fields.flatMap((field) => {
+      const value = setting(prefix + field, address);
+      return value ? [[field, value]] : [];
+    }),
+  );
 
 /**
  * This address with some settings changed. An empty value removes one.
@@ -24,7 +34,9 @@ export const valuesOf = (prefix, fields) =>
  * @param {Key} [chosen] replaces the chosen key
  */
 export function linkTo(changes, chosen) {
-  const next = new URLSearchParams([...parameters()].filter(([name]) => !(chosen && name.startsWith(CHOSEN))));
+  const next = new URLSearchParams(
+    [...parameters(location.hash)].filter(([name]) => !(chosen && name.startsWith(CHOSEN))),
+  );
   chosen?.forEach((value, field) => next.set(CHOSEN + field, value));
   for (const [name, value] of Object.entries(changes)) {
     if (value) next.set(name, value);
@@ -41,15 +53,19 @@ export function linkTo(changes, chosen) {
  * @param {Option[]} options
  */
 export function choice(name, containerId, options) {
-  const current = () =>
-    /** @type {Option} */ (options.find(({ value }) => value === setting(name)) ?? options.find(({ value }) => !value));
-  const show = () =>
+  /** @param {Scene} scene */
+  const current = ({ address }) =>
+    /** @type {Option} */ (
+      options.find(({ value }) => value === setting(name, address)) ?? options.find(({ value }) => !value)
+    );
+  /** @param {Scene} scene */
+  const show = (scene) =>
     showLinks(
       byId(containerId),
       options.map((option) => ({
         id: option.value,
-        href: linkTo({ [name]: option.value }),
-        current: option === current(),
+        target: () => linkTo({ [name]: option.value }),
+        current: option === current(scene),
         content: [option.label],
       })),
     );

@@ -3,6 +3,8 @@ import { token } from "./session.js";
 const PATIENCE_MILLIS = 10_000;
 const MOST_REMEMBERED = 40;
 
+export const NO_ANSWER = "This node does not answer.";
+
 /** The node's refusal, or status 0 if there was no answer. */
 export class Problem extends Error {
   /**
@@ -33,7 +35,7 @@ export function urlOf(path, options = {}, fields = new Map()) {
 export async function request(url, init = { signal: AbortSignal.timeout(PATIENCE_MILLIS) }) {
   const headers = { Authorization: `Bearer ${encodeURI(token() ?? "")}`, "Content-Type": "application/json" };
   const response = await fetch(url, { ...init, headers }).catch(() => {
-    throw new Problem(0, "This node does not answer.");
+    throw new Problem(0, NO_ANSWER);
   });
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({}));
@@ -49,7 +51,7 @@ const remembered = new Map();
 export const forgetAnswers = () => remembered.clear();
 
 /**
- * Reads something published. That never changes, so recent answers are used again.
+ * Reads something published. That changes only with the catalogue, so recent answers are used again.
  * @param {string} url must name its minute or day, never "latest"
  * @param {object} [body]
  */

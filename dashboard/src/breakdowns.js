@@ -48,7 +48,7 @@ export function showBreakdowns({ privacy }, breakdowns, charted) {
           const count = /** @type {Figure} */ (figureOf(row, "count"));
           return {
             id: idOfKey(key),
-            href: linkTo({ view: view === privacy ? "" : id }, key),
+            target: () => linkTo({ view: view === privacy ? "" : id }, key),
             current: charted !== undefined && idOfKey(key) === idOfKey(charted),
             content: [
               el("span", { className: "subject" }, ...labelsOf(key).slice(1)),

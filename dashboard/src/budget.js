@@ -1,6 +1,7 @@
 import { read, urlOf } from "./api.js";
 import { byId, el, fill } from "./dom.js";
 import { formatNumber, Z_95 } from "./figures.js";
+import { nameOfView } from "./keys.js";
 import { formatDay } from "./time.js";
 
 /** Only a test cluster accepts more. */
@@ -22,7 +23,8 @@ export const loadSpent = ({ minute }) => read(urlOf("privacy/budget", { to: form
  * @param {Spent} spent
  */
 export function showBudget({ privacy, view }, spent) {
-  const { epsilon, delta, caps, lookups } = privacy;
+  const { epsilon, delta, lookups } = privacy;
+  const { caps } = view;
   const sooner = privacy.known_keys ? " Those that were public already, such as yesterday's, are listed sooner." : "";
   const odds = (1 / delta).toLocaleString("en", { notation: "compact", compactDisplay: "long" });
   const promise =
@@ -32,6 +34,7 @@ export function showBudget({ privacy, view }, spent) {
   const overDays = spent.days > 1 ? ` Over the ${spent.days} days so far, ε adds up to ${rounded(spent.epsilon)}.` : "";
   const gap = spent.complete ? "" : " It may be more, since the record of some days was lost.";
   const hourly = caps.per_hour === null ? "" : ` At most ${formatNumber(caps.per_hour)} count in an hour.`;
+  const first = view === privacy ? "" : ` Only events that count in "${nameOfView(privacy, privacy)}" count here.`;
   /** @type {(title: string, text: string) => Node} */
   const part = (title, text) => el("div", {}, el("dt", {}, title), el("dd", {}, text));
   fill(
@@ -43,7 +46,7 @@ export function showBudget({ privacy, view }, spent) {
     ),
     part(
       `Caps on each listener`,
-      `At most ${formatNumber(caps.per_key)} of a listener's events count on one key. n of them cost up to n² of the listener's ${formatNumber(caps.points)} points a day.${hourly} Events past the caps are not in a count; an estimate adds them back.`,
+      `At most ${formatNumber(caps.per_key)} of a listener's events count on one key. n of them cost up to n² of the listener's ${formatNumber(caps.points)} points a day.${hourly}${first} Events past the caps are not in a count; an estimate adds them back.`,
     ),
     part(
       `Listed from about ${formatNumber(view.min_threshold)}`,

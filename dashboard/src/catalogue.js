@@ -1,23 +1,42 @@
 // What the operator's catalogue says of a track comes with its rows: title, artist, album and label.
-import { FILTER, linkTo } from "./address.js";
+import { FILTER, linkTo, setting } from "./address.js";
 import { forgetAnswers, readFresh, urlOf } from "./api.js";
 import { byId, el, showLinks } from "./dom.js";
 
 const GROUPS = ["artist", "album", "label"];
 
-/** @type {string | null | undefined} */
-let lastStored;
+let lastSeen = "";
 
 /**
- * The catalogue's columns that rows of this view have. Unlike a release, it can be replaced at any time.
- * @param {View} view
- * @returns {Promise<string[]>}
+ * Unlike a release, the catalogue can be replaced at any time.
+ * @returns {Promise<Catalogue>}
  */
-export async function loadColumns(view) {
-  const { field, columns, stored } = await readFresh(urlOf("catalogue"));
-  if (lastStored !== undefined && stored !== lastStored) forgetAnswers();
-  lastStored = stored;
-  return field === view.key[0] ? columns.filter((/** @type {string} */ name) => !view.key.includes(name)) : [];
+export async function checkCatalogue() {
+  const catalogue = await readFresh(urlOf("catalogue"));
+  if (JSON.stringify(catalogue) !== lastSeen) forgetAnswers();
+  lastSeen = JSON.stringify(catalogue);
+  return catalogue;
+}
+
+/**
+ * The catalogue's columns that rows of this view have.
+ * @param {Catalogue} catalogue
+ * @param {View} view
+ */
+export const columnsFor = ({ field, columns }, view) =>
+  field === view.key[0] ? columns.filter((name) => !view.key.includes(name)) : [];
+
+/**
+ * Narrows the page to a group. The empty name is that of the tracks that have none.
+ * @param {string} column
+ * @param {string | undefined} name none to widen the page again
+ * @returns {Record<string, string>} changes to the address
+ */
+export function narrowedTo(column, name) {
+  const others = setting("without")
+    .split(",")
+    .filter((other) => other && other !== column);
+  return { [FILTER + column]: name ?? "", without: [...others, ...(name === "" ? [column] : [])].join(",") };
 }
 
 /** @param {string[]} columns */
@@ -44,27 +63,27 @@ export const detailsOf = (scene, row, wanted) =>
  * The choice of grouping, and a way out of each artist, album or label that the rows are narrowed to.
  * @param {Scene} scene
  */
-export function showGroups({ columns, group, filters, view }) {
+export function showGroups({ columns, group, filters, without, view }) {
   const groups = groupsAmong(columns);
   byId("groups").hidden = groups.length === 0;
   showLinks(
     byId("groups"),
     ["", ...groups].map((name) => ({
       id: name,
-      href: linkTo({ by: name }),
+      target: () => linkTo({ by: name }),
       current: name === (group ?? ""),
       content: [`By ${name || view.key[0]}`],
     })),
   );
-  const narrowed = groups.filter((name) => filters.has(name));
+  const narrowed = groups.filter((name) => filters.has(name) || without.includes(name));
   byId("narrowed").hidden = narrowed.length === 0;
   showLinks(
     byId("narrowed"),
     narrowed.map((name) => ({
       id: name,
-      href: linkTo({ [FILTER + name]: "" }),
+      target: () => linkTo(narrowedTo(name, undefined)),
       current: false,
-      content: [`Only ${name} `, el("bdi", {}, filters.get(name)), " ✕"],
+      content: filters.has(name) ? [`Only ${name} `, el("bdi", {}, filters.get(name)), " ✕"] : [`No ${name} ✕`],
     })),
   );
 }

@@ -152,14 +152,14 @@ function showReadout({ cursor, over }) {
   if (!point) return fill(readout);
   /** @type {(name: string, value: string) => Node} */
   const entry = (name, value) => el("p", {}, `${name} `, el("b", {}, value));
-  const { label, count, unfinished, estimate, yesterday } = point;
+  const { label, count, unfinished, estimate, yesterdayText } = point;
   fill(
     readout,
     el("p", {}, `${label} UTC`),
     count && entry(unfinished ? "So far" : "Published", `${formatNumber(count.value)} ${formatMargin(count)}`),
     count && !standsClear(count) && el("p", { className: "unclear" }, "Cannot be told from zero"),
     estimate && entry("Estimate", `${formatNumber(estimate.value)} (${formatRange(estimate)})`),
-    yesterday && entry("Day before", formatNumber(yesterday.value)),
+    yesterdayText !== undefined && entry("Day before", yesterdayText),
   );
   const left = over.offsetLeft + (cursor.left ?? 0);
   const onRight = left < over.offsetWidth / 2;
@@ -185,6 +185,8 @@ export function showChart(dayPoints, hourly) {
   byId("legend-estimate").hidden = hourly || !estimated;
   byId("legend-unfinished").hidden = points.every((point) => !point.unfinished);
   byId("legend-yesterday").hidden = points.every((point) => !point.yesterday);
+  const estimatedBefore = points.some(({ yesterday }) => yesterday && "saturated" in yesterday);
+  say("legend-before", estimatedBefore ? "Day before, estimated" : "Day before");
   plot ??= createPlot();
   plot.setData(columnsOf(points, hourly));
 }

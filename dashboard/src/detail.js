@@ -2,18 +2,10 @@ import { choice } from "./address.js";
 import { ifAbsent, read, readRows, urlOf } from "./api.js";
 import { detailOf, detailsOf } from "./catalogue.js";
 import { showChart } from "./chart.js";
-import { byId, el, fill, say } from "./dom.js";
-import {
-  compareDays,
-  estimateOf,
-  figureOf,
-  formatChange,
-  formatMargin,
-  formatNumber,
-  formatRange,
-  standsClear,
-} from "./figures.js";
-import { labelsOf, nameOfView } from "./keys.js";
+import { compareDays, dayBefore, sameTimeYesterday } from "./comparison.js";
+import { byId, DIRECTION_CONTROLS, el, fill, say } from "./dom.js";
+import { estimateOf, figureOf, formatChange, formatMargin, formatNumber, formatRange, standsClear } from "./figures.js";
+import { isWhole, labelsOf, nameOfView } from "./keys.js";
 import { DAY, formatClock, formatDay, formatLength, formatMinute, HOUR, midnightBefore, parseMinute } from "./time.js";
 
 const kind = choice("chart", "charts", [
@@ -23,29 +15,37 @@ const kind = choice("chart", "charts", [
 
 /**
  * The chart's rows for the day of a release.
+ * @param {Scene} scene
  * @param {number} last
  * @param {Key} key
  * @param {Record<string, string>} [options]
  */
-export const seriesUrl = (last, key, options) =>
-  urlOf("series", { day: formatDay(last), to: formatMinute(last), ...(isHourly() && { per: "1h" }), ...options }, key);
+export const seriesUrl = (scene, last, key, options) =>
+  urlOf(
+    "series",
+    { day: formatDay(last), to: formatMinute(last), ...(isHourly(scene) && { per: "1h" }), ...options },
+    key,
+  );
 
-export const isHourly = () => Boolean(kind.current().value);
+/** @param {Scene} scene */
+export const isHourly = (scene) => Boolean(kind.current(scene).value);
 
 /**
  * @param {Scene} scene
  * @param {Key} key
  */
-export async function loadDetail({ minute }, key) {
-  const hourly = isHourly();
+export async function loadDetail(scene, key) {
+  const { minute, view } = scene;
+  const hourly = isHourly(scene);
+  if (!isWhole(key, view)) return { key, hourly, today: [], yesterday: [] };
   /** @param {number} last */
-  const seriesUpTo = (last) => readRows(seriesUrl(last, key));
+  const seriesUpTo = (last) => readRows(seriesUrl(scene, last, key));
   /** @type {(options: Record<string, string>) => Promise<Row | undefined>} */
   const lookUp = (options) => read(urlOf("counts", options, key)).catch(ifAbsent);
   const [today, yesterday, sameTime, lastHour] = await Promise.all([
     seriesUpTo(minute),
     seriesUpTo(midnightBefore(minute) - 1).catch(ifAbsent),
-    lookUp({ minute: formatMinute(minute - DAY) }),
+    lookUp(sameTimeYesterday(minute)),
     lookUp({ minute: formatMinute(minute), since: "1h" }),
   ]);
   return { key, hourly, today, yesterday: yesterday ?? [], sameTime, lastHour };
@@ -60,21 +60,30 @@ export async function loadDetail({ minute }, key) {
 export function showDetail(scene, detail) {
   byId("detail").hidden = !detail;
   if (!detail) return;
-  kind.show();
+  kind.show(scene);
   const newest = detail.today.at(-1);
   const [subject, ...others] = labelsOf(detail.key, detailOf(scene, newest, "title"));
   const worldwide = nameOfView(scene.view, scene.privacy) === "Worldwide";
   fill(byId("key-name"), subject, ...others, worldwide && el("span", {}, "Worldwide"));
   fill(byId("key-details"), ...detailsOf(scene, newest, ["artist", "album", "label", "released"]));
-  say("exact-key", [...detail.key].map(([field, value]) => `${field} = ${JSON.stringify(value)}`).join(", "));
+  say("exact-key", [...detail.key].map(([field, value]) => `${field} = ${quoted(value)}`).join(", "));
   const count = figureOf(newest, "count");
-  say("caveat", caveatsFor(detail).filter(Boolean).join(" "));
+  say("caveat", caveatsFor(scene, detail).filter(Boolean).join(" "));
   fill(byId("figures"), ...(count ? tiles(count, detail) : []));
   showChart(pointsOf(detail), detail.hourly);
 }
 
-/** @param {Detail} detail */
-function caveatsFor({ today, hourly }) {
+/** @param {string} value */
+const quoted = (value) =>
+  JSON.stringify(value).replace(DIRECTION_CONTROLS, (control) => `\\u${control.charCodeAt(0).toString(16)}`);
+
+/**
+ * @param {Scene} scene
+ * @param {Detail} detail
+ */
+function caveatsFor({ view }, { key, today, hourly }) {
+  const open = view.key.filter((field) => !key.has(field)).join(" and ");
+  if (open) return [`Not listed in any ${open}. Choose one, or look up an exact key.`];
   const newest = today.at(-1);
   const count = figureOf(newest, "count");
   if (!count) return ["Not listed. This cluster publishes counts only for keys that are large enough to be listed."];
@@ -97,7 +106,7 @@ function caveatsFor({ today, hourly }) {
 function tiles(count, { today, sameTime, lastHour }) {
   const estimate = estimateOf(today.at(-1), "count");
   const comparison = compareDays(today.at(-1), sameTime);
-  const before = (estimate && estimateOf(sameTime, "count")) ?? figureOf(sameTime, "count");
+  const before = dayBefore(today.at(-1), sameTime, "count");
   const tone = standsClear(count) ? "" : "muted";
   return [
     tile("Published count", formatNumber(count.value), `${formatMargin(count)}, after caps`, tone),
@@ -109,9 +118,13 @@ function tiles(count, { today, sameTime, lastHour }) {
         estimate.saturated ? "muted" : tone,
       ),
     lastHour && lastHourTile(lastHour),
-    comparison &&
-      before &&
-      tile("Against the day before", comparison.text, `${formatNumber(before.value)} at this time`, comparison.trend),
+    before &&
+      tile(
+        "Against the day before",
+        comparison?.text ?? "Not comparable",
+        `${before.text} at this time${before.flaw}`,
+        comparison?.trend ?? "flat",
+      ),
   ];
 }
 
@@ -164,6 +177,11 @@ function pointsOf({ hourly, today, yesterday }) {
     estimate: estimateOf(row, column),
     unfinished: Boolean(row.missing_minutes),
   }));
-  spread(yesterday, (row) => ({ yesterday: drawn(row) }));
+  // Every running total lacks the minutes before its day's first release.
+  const beganLate = !hourly && yesterday[0] && { missing_minutes: parseMinute(yesterday[0].minute) % DAY };
+  spread(yesterday, (row) => {
+    const before = dayBefore(today.at(-1), { ...row, ...beganLate }, column);
+    return { yesterday: before?.comparable, yesterdayText: before && before.text + before.flaw };
+  });
   return points;
 }

@@ -6,13 +6,20 @@ export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(
 /** @param {string} id */
 export const inputById = (id) => /** @type {HTMLInputElement} */ (byId(id));
 
+/** These turn text around, and can reach out of the element that isolates a name. */
+export const DIRECTION_CONTROLS = /[\u202a-\u202e\u2066-\u2069]/g;
+
+/** @param {string} text */
+const steady = (text) => text.replace(DIRECTION_CONTROLS, "");
+
 /**
  * Replaces an element's content. Strings become text, never markup.
  * @param {Element} parent
  * @param {Child[]} children
  */
 export function fill(parent, ...children) {
-  parent.replaceChildren(...children.filter((child) => child !== false && child !== undefined));
+  const present = children.filter((child) => child !== false && child !== undefined);
+  parent.replaceChildren(...present.map((child) => (typeof child === "string" ? steady(child) : child)));
 }
 
 /**
@@ -34,7 +41,7 @@ export function el(tag, properties, ...children) {
  * @param {string} text
  */
 export function say(id, text) {
-  if (byId(id).textContent !== text) byId(id).textContent = text;
+  if (byId(id).textContent !== steady(text)) fill(byId(id), text);
 }
 
 /** @type {WeakMap<Element, Map<string, HTMLElement>>} */
@@ -72,16 +79,28 @@ export function keep(parent, items, create, update) {
 }
 
 /**
+ * A link changes a part of the address, and the rest may have changed since it was drawn. So it is aimed again when used.
+ * @param {HTMLAnchorElement} link
+ * @param {() => string} target
+ */
+export function aim(link, target) {
+  const update = () => void (link.href = target());
+  update();
+  return Object.assign(link, { onclick: update, onpointerdown: update });
+}
+
+/**
  * @param {Element} parent a list, or any other container
- * @param {{id: string, href: string, current: boolean, content: Child[]}[]} links
+ * @param {{id: string, target: () => string, current: boolean, content: Child[]}[]} links
  */
 export function showLinks(parent, links) {
   keep(
     parent,
     links,
     () => (parent instanceof HTMLOListElement ? el("li", {}, el("a", {})) : el("a", {})),
-    (child, { href, current, content }) => {
-      const link = Object.assign(child.querySelector("a") ?? child, { href, ariaCurrent: String(current) });
+    (child, { target, current, content }) => {
+      const link = aim(child.querySelector("a") ?? /** @type {HTMLAnchorElement} */ (child), target);
+      link.ariaCurrent = String(current);
       fill(link, ...content);
     },
   );

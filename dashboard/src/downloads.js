@@ -1,14 +1,16 @@
-import { request, urlOf } from "./api.js";
+import { NO_ANSWER, request, urlOf } from "./api.js";
 import { isHourly, seriesUrl } from "./detail.js";
 import { byId, el, keep } from "./dom.js";
-import { idOfView } from "./keys.js";
+import { idOfView, isWhole } from "./keys.js";
 import { nameOfRanking, rankingUrl } from "./ranking.js";
+import { narrowing } from "./scene.js";
 import { formatMinute } from "./time.js";
 
 const FORMATS = ["CSV", "Parquet", "NDJSON"].map((label) => ({ id: label.toLowerCase(), label }));
 const MOST_RANKED = 10_000;
 const MOST_NAME_CHARACTERS = 40;
 const SAVING_MILLIS = 60_000;
+const SILENCE_MILLIS = 30_000;
 
 export function watchDownloads() {
   const menu = /** @type {HTMLDetailsElement} */ (byId("downloads"));
@@ -28,21 +30,25 @@ export function watchDownloads() {
  * @param {Key | undefined} charted
  */
 export function showDownloads(scene, charted) {
-  const { minute, view, filters, search } = scene;
+  const { minute, view, filters, without, search } = scene;
   const time = formatMinute(minute);
-  const selection = [idOfView(view), ...filters.values(), search];
+  const selection = [idOfView(view), ...filters.values(), ...without.map((name) => `no ${name}`), search];
   offer(
     "ranking",
-    fileName([nameOfRanking(), ...(scene.group ? ["by", scene.group] : []), ...selection], time),
+    fileName([nameOfRanking(scene), ...(scene.group ? ["by", scene.group] : []), ...selection], time),
     (format) => rankingUrl(scene, MOST_RANKED, { format }),
   );
   offer(
     "series",
-    fileName([isHourly() ? "hourly" : "running", ...(charted?.values() ?? [])], time),
-    charted && ((format) => seriesUrl(minute, charted, { format })),
+    fileName([isHourly(scene) ? "hourly" : "running", ...(charted?.values() ?? [])], time),
+    charted && isWhole(charted, view) ? (format) => seriesUrl(scene, minute, charted, { format }) : undefined,
   );
   offer("release", fileName(["release", ...selection], time), (format) =>
-    urlOf(`releases/${time}/counts`, { key: idOfView(view), search, format, with_minute: "true" }, filters),
+    urlOf(
+      `releases/${time}/counts`,
+      { key: idOfView(view), ...narrowing(scene), format, with_minute: "true" },
+      filters,
+    ),
   );
 }
 
@@ -80,6 +86,34 @@ function offer(what, name, urlFor) {
 }
 
 /**
+ * A file may take any time, as long as its bytes keep coming.
+ * @param {string} url
+ */
+async function fetchWhole(url) {
+  const silence = new AbortController();
+  let timer = 0;
+  const waitAfresh = () => {
+    clearTimeout(timer);
+    timer = window.setTimeout(() => silence.abort(), SILENCE_MILLIS);
+  };
+  waitAfresh();
+  try {
+    const { body, headers } = await request(url, { signal: silence.signal });
+    const watched = new TransformStream({
+      transform(bytes, onward) {
+        waitAfresh();
+        onward.enqueue(bytes);
+      },
+    });
+    return await new Response(body?.pipeThrough(watched), { headers }).blob();
+  } catch (error) {
+    throw silence.signal.aborted ? new Error(NO_ANSWER) : error;
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/**
  * A link cannot carry the token, so the file is fetched first. One that breaks off is never saved.
  * @param {HTMLButtonElement} button
  * @param {string} url
@@ -90,11 +124,12 @@ async function save(button, url, name) {
   button.ariaBusy = "true";
   byId("download-problem").textContent = "";
   try {
-    const href = URL.createObjectURL(await (await request(url, {})).blob());
+    const href = URL.createObjectURL(await fetchWhole(url));
     el("a", { href, download: name }).click();
     setTimeout(() => URL.revokeObjectURL(href), SAVING_MILLIS);
   } catch (error) {
     byId("download-problem").textContent = `Nothing was saved. ${/** @type {Error} */ (error).message}`;
+    /** @type {HTMLDetailsElement} */ (byId("downloads")).open = true;
   } finally {
     button.ariaBusy = null;
   }

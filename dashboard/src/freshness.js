@@ -1,6 +1,6 @@
 import { linkTo } from "./address.js";
 import { Problem, request, urlOf } from "./api.js";
-import { byId, el, fill, keep, say } from "./dom.js";
+import { aim, byId, el, fill, keep, say } from "./dom.js";
 import { formatClock, formatDay, formatLength, formatMinute, parseMinute } from "./time.js";
 
 /** A release comes seconds after its minute ends, and a failover adds a few more. */
@@ -41,9 +41,20 @@ export async function checkFreshness() {
  * @param {string} cause
  * @returns {typeof standing}
  */
-function delayed(cause) {
-  const shown = latest === undefined ? "" : ` The counts of release ${formatClock(latest)} UTC stand.`;
-  return { state: "delayed", label: "Delayed", message: `${cause}${shown} This page catches up by itself.` };
+const delayed = (cause) => ({ state: "delayed", label: "Delayed", message: cause });
+
+/** @param {number | undefined} shown */
+function explainDelay(shown) {
+  /** @param {number} minute */
+  const dated = (minute) => `${formatDay(minute)} ${formatClock(minute)}`;
+  return [
+    standing.message,
+    latest !== undefined && latest !== shown && `The last release seen is ${dated(latest)} UTC.`,
+    shown !== undefined && `The counts of release ${shown === latest ? formatClock(shown) : dated(shown)} UTC stand.`,
+    "This page catches up by itself.",
+  ]
+    .filter(Boolean)
+    .join(" ");
 }
 
 /**
@@ -63,7 +74,7 @@ export function showFreshness(shown) {
   const past = shown !== undefined && latest !== undefined && formatDay(shown) < formatDay(latest);
   byId("freshness").dataset.state = past ? "past" : standing.state;
   byId("delay").dataset.state = standing.state;
-  say("delay", standing.message);
+  say("delay", ["delayed", "offline"].includes(standing.state) ? explainDelay(shown) : standing.message);
   const release =
     shown !== undefined &&
     el("span", { title: "It counts through the end of that minute." }, `release ${formatClock(shown)} UTC`);
@@ -73,7 +84,7 @@ export function showFreshness(shown) {
     [{ id: "link" }],
     () => el("a", {}),
     (link) => {
-      link.href = linkTo({ day: "" });
+      aim(link, () => linkTo({ day: "" }));
       fill(
         link,
         el("b", {}, past ? formatDay(shown) : standing.label),

@@ -19,6 +19,12 @@ export const idOfKey = (key) => JSON.stringify([...key]);
 export const subjectOf = (view) => view.key[0] ?? "";
 
 /**
+ * @param {Key} key
+ * @param {View} view
+ */
+export const isWhole = (key, view) => key.size === view.key.length;
+
+/**
  * @param {Row} row
  * @param {string} field
  */
@@ -54,7 +60,7 @@ export function nameOfValue(field, value) {
 }
 
 /**
- * The code that {@link nameOfValue} spells out as this text in lower case, or that is this text.
+ * The code that {@link nameOfValue} spells out as this text in lower case.
  * @param {string} field
  * @param {string} text
  */
@@ -62,8 +68,7 @@ export function codeOfPlace(field, text) {
   const letters = [..."ABCDEFGHIJKLMNOPQRSTUVWXYZ"];
   return letters
     .flatMap((first) => letters.map((second) => first + second))
-    .filter((code) => nameOfValue(field, code) !== code)
-    .find((code) => [code, nameOfValue(field, code)].some((name) => name.toLowerCase() === text));
+    .find((code) => nameOfValue(field, code) !== code && nameOfValue(field, code).toLowerCase() === text);
 }
 
 /**

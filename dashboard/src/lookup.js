@@ -1,62 +1,37 @@
-// Any key can be read by name, and one that nobody played reads as noise. So typed text is matched to the known values.
+// The form that reads any key by name.
 import { linkTo } from "./address.js";
-import { readRows, urlOf } from "./api.js";
 import { detailOf } from "./catalogue.js";
-import { byId, el, fill, keep } from "./dom.js";
-import { codeOfPlace, nameOfValue, subjectOf, valueOf } from "./keys.js";
-import { formatMinute } from "./time.js";
+import { aim, byId, el, fill, keep } from "./dom.js";
+import { idOfKey, nameOfValue, subjectOf, valueOf } from "./keys.js";
+import { keyMeant, valuesIn } from "./spelling.js";
 
-/** @type {Row[]} */
-let knownRows = [];
-/** @type {Scene | undefined} */
-let shown;
-
-/** @param {string} text */
-const plain = (text) => text.trim().toLowerCase();
-
-/** @param {string} field */
-const knownValues = (field) => [...new Set(knownRows.map((row) => valueOf(row, field)))];
+let newestLookUp = 0;
 
 const inputs = () => [...byId("look-up-fields").querySelectorAll("input")];
 
 /**
- * The value that the text means: itself if it is known, else a known one that the page shows that way.
- * @param {string} field
- * @param {string} typed
+ * @param {Scene} scene
+ * @param {Row[]} largestRows
  */
-function resolve(field, typed) {
-  const known = knownValues(field);
-  if (known.includes(typed)) return typed;
-  const alike = known.find((value) => [value, nameOfValue(field, value)].map(plain).includes(plain(typed)));
-  const usesCodes = known.every((value) => value.length === 2);
-  return alike ?? (usesCodes ? codeOfPlace(field, plain(typed)) : undefined) ?? typed.trim();
-}
-
-/**
- * The most played track that has the subject as its title, if it is not a known track itself.
- * @param {Key} key
- */
-async function trackTitled(key) {
-  const [[field, title] = ["", ""], ...others] = key;
-  if (!shown?.columns.includes("title") || knownValues(field).includes(title)) return undefined;
-  const listed = knownRows.find((row) => plain(String(row.title ?? "")) === plain(title));
-  const keys = [Object.fromEntries([["title", listed?.title ?? title], ...others])];
-  // Without an answer the text is looked up as it is, and the page then says what is wrong.
-  const rows = await readRows(urlOf("counts"), { minute: formatMinute(shown.minute), keys }).catch(() => []);
-  const largest = rows.toSorted((one, other) => Number(other.count) - Number(one.count))[0];
-  return largest && valueOf(largest, field);
-}
-
-export function watchLookUp() {
-  byId("look-up-form").onsubmit = async (event) => {
-    event.preventDefault();
-    inputs().forEach((input) => (input.value = resolve(input.name, input.value)));
-    const key = new Map(inputs().map((input) => [input.name, input.value]));
-    const track = await trackTitled(key);
-    if (track) key.set(String(inputs()[0]?.name), track);
+async function lookUp(scene, largestRows) {
+  const number = ++newestLookUp;
+  const typed = new Map(inputs().map((input) => [input.name, input.value]));
+  const asTyped = aim(el("a", {}, "Look it up as typed"), () => linkTo({}, typed));
+  const note = byId("look-up-note");
+  fill(note);
+  try {
+    const key = await keyMeant(scene, largestRows, typed);
+    if (number !== newestLookUp) return;
+    if (!key) {
+      const subject = subjectOf(scene.view);
+      return fill(note, `No listed ${subject} has that name, and the catalogue has none spelt exactly so. `, asTyped);
+    }
+    if (idOfKey(key) !== idOfKey(typed)) fill(note, "That was taken for another spelling. ", asTyped);
     location.assign(linkTo({}, key));
     byId("detail").scrollIntoView({ block: "nearest" });
-  };
+  } catch (error) {
+    if (number === newestLookUp) fill(note, `Nothing was looked up. ${/** @type {Error} */ (error).message}`);
+  }
 }
 
 /**
@@ -65,15 +40,17 @@ export function watchLookUp() {
  */
 export function showLookUp(scene, largestRows) {
   const { view, search, filters } = scene;
-  shown = scene;
   const titles = new Map(largestRows.map((row) => [valueOf(row, subjectOf(view)), detailOf(scene, row, "title")]));
-  knownRows = largestRows;
+  byId("look-up-form").onsubmit = (event) => {
+    event.preventDefault();
+    lookUp(scene, largestRows);
+  };
   keep(
     byId("look-up-fields"),
     view.key.map((id) => ({ id })),
     createField,
     (label, { id }) => {
-      const options = knownValues(id).map((value) =>
+      const options = valuesIn(largestRows, id).map((value) =>
         el("option", { value, label: (id === subjectOf(view) && titles.get(value)) || nameOfValue(id, value) }),
       );
       const input = /** @type {HTMLInputElement} */ (label.querySelector("input"));

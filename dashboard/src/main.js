@@ -2,62 +2,67 @@ import { linkTo } from "./address.js";
 import { Problem } from "./api.js";
 import { loadBreakdowns, showBreakdowns } from "./breakdowns.js";
 import { loadSpent, showBudget } from "./budget.js";
+import { checkCatalogue } from "./catalogue.js";
 import { repaintChart } from "./chart.js";
 import { loadDetail, showDetail } from "./detail.js";
-import { byId, el, fill, say } from "./dom.js";
+import { aim, byId, el, fill, say } from "./dom.js";
 import { showDownloads, watchDownloads } from "./downloads.js";
 import { checkFreshness, isLive, latestMinute, showFreshness } from "./freshness.js";
-import { showLookUp, watchLookUp } from "./lookup.js";
-import { firstKey, loadRanking, showRanking } from "./ranking.js";
+import { showLookUp } from "./lookup.js";
+import { keyToChart, loadRanking, showRanking } from "./ranking.js";
 import { loadScene, minuteToShow } from "./scene.js";
-import { showSession, signOut, takeTokenFromAddress, token, watchSession } from "./session.js";
+import { refuseToken, token, watchSession } from "./session.js";
 import { watchTheme } from "./theme.js";
-import { loadLargestRows, showToolbar, watchToolbar } from "./toolbar.js";
+import { loadLargestRows, showDay, showToolbar, watchToolbar } from "./toolbar.js";
 
 const POLL_MILLIS = 1000;
 
-/** @type {{minute: number, address: string} | undefined} */
+/** @type {Question | undefined} */
 let shown;
 let newestLoad = 0;
 
 /**
- * Loads all that the page shows and only then draws it, so that its parts are always of one release.
- * @param {number} minute
+ * Loads all that the page shows and only then draws it, so that its parts always answer one question.
+ * @param {Question} question
  * @param {() => boolean} isWanted
  */
-async function showRelease(minute, isWanted) {
-  const address = location.hash;
-  const scene = await loadScene(minute);
+async function answer(question, isWanted) {
+  const scene = await loadScene(question);
   const [entries, largestRows, spent] = await Promise.all([
     loadRanking(scene),
     loadLargestRows(scene),
     loadSpent(scene),
   ]);
-  const charted = scene.chosen ?? (await firstKey(scene, entries));
+  const charted = await keyToChart(scene, entries);
   const [detail, breakdowns] = charted
     ? await Promise.all([loadDetail(scene, charted), loadBreakdowns(scene, charted)])
     : [];
   if (!isWanted()) return;
   byId("counts").hidden = false;
   byId("counts").classList.remove("unanswered");
-  showToolbar(scene, largestRows, latestMinute() ?? minute);
+  showToolbar(scene, largestRows);
   showLookUp(scene, largestRows);
   showRanking(scene, entries, charted);
   showDetail(scene, detail);
   showBreakdowns(scene, breakdowns ?? [], charted);
   showDownloads(scene, charted);
   showBudget(scene, spent);
-  shown = { minute, address };
+  shown = question;
 }
 
 async function refresh() {
   const load = ++newestLoad;
-  const isWanted = () => load === newestLoad && Boolean(token());
-  const minute = minuteToShow(latestMinute());
-  byId("counts").ariaBusy = shown && location.hash !== shown.address ? "true" : null;
+  const address = location.hash;
+  const isWanted = () => load === newestLoad && address === location.hash && Boolean(token());
+  if (!isWanted()) return;
+  showDay(latestMinute());
+  showFreshness(shown?.minute);
+  byId("counts").ariaBusy = shown && address !== shown.address ? "true" : null;
   try {
-    if (minute !== undefined && (minute !== shown?.minute || location.hash !== shown.address)) {
-      await showRelease(minute, isWanted);
+    const minute = minuteToShow(address, latestMinute());
+    if (minute !== undefined) {
+      const question = { address, minute, catalogue: await checkCatalogue() };
+      if (JSON.stringify(question) !== JSON.stringify(shown)) await answer(question, isWanted);
     }
     if (isWanted()) say("problem", "");
   } catch (error) {
@@ -79,21 +84,14 @@ function report(error) {
   const { message } = /** @type {Error} */ (error);
   const status = error instanceof Problem ? error.status : 0;
   if (status === 401 || status === 403) {
-    shown = undefined;
-    signOut(message);
+    refuseToken(message);
   } else if (status >= 400 && status < 429) {
     // The address itself is at fault.
     hideCounts();
     if (!byId("problem").textContent.startsWith(message)) {
-      fill(
-        byId("problem"),
-        `${message} `,
-        el(
-          "a",
-          { href: linkTo({ day: "", search: "" }, new Map()), onclick: () => byId("search").focus() },
-          "Back to the latest counts",
-        ),
-      );
+      const back = aim(el("a", {}, "Back to the latest counts"), () => linkTo({ day: "", search: "" }, new Map()));
+      back.addEventListener("click", () => byId("search").focus());
+      fill(byId("problem"), `${message} `, back);
     }
   } else if (location.hash !== shown?.address) {
     hideCounts();
@@ -112,21 +110,14 @@ async function poll() {
   }
 }
 
-function open() {
-  takeTokenFromAddress();
-  showSession();
-  if (token()) refresh();
-}
-
 watchTheme(repaintChart);
-watchSession(open);
+watchSession();
 watchToolbar();
-watchLookUp();
 watchDownloads();
-addEventListener("hashchange", open);
+addEventListener("hashchange", refresh);
 // Where the chart is below the ranking, a chosen row would otherwise seem to do nothing.
 byId("ranking").onclick = () => byId("figures").scrollIntoView({ block: "nearest" });
-open();
+refresh();
 for (;;) {
   if (token() && !document.hidden) await poll();
   await new Promise((wake) => setTimeout(wake, POLL_MILLIS));

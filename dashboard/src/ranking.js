@@ -1,11 +1,12 @@
-import { choice, FILTER, linkTo } from "./address.js";
+import { choice, linkTo } from "./address.js";
 import { ifAbsent, readRows, urlOf } from "./api.js";
-import { detailOf, detailsOf, showGroups } from "./catalogue.js";
+import { detailOf, detailsOf, narrowedTo, showGroups } from "./catalogue.js";
+import { compareDays, sameTimeYesterday } from "./comparison.js";
 import { bar, byId, el, say, showLinks } from "./dom.js";
-import { compareDays, estimateOf, figureOf, formatChange, formatMargin, formatNumber, standsClear } from "./figures.js";
-import { idOfKey, keyOf, labelsOf, whatIsCounted } from "./keys.js";
-import { listing } from "./scene.js";
-import { DAY, formatLength, formatMinute } from "./time.js";
+import { estimateOf, figureOf, formatChange, formatMargin, formatNumber, standsClear } from "./figures.js";
+import { idOfKey, isWhole, keyOf, labelsOf, whatIsCounted } from "./keys.js";
+import { listing, narrowing } from "./scene.js";
+import { formatLength } from "./time.js";
 
 const ROWS = 12;
 
@@ -20,13 +21,15 @@ const period = choice("over", "windows", [
 ]);
 
 /**
- * A riser has no figure if it was listed only within the period, and look-ups are for listed keys only.
+ * Where look-ups are for listed keys only, a riser has no figure if a key of it was unlisted for part of the period.
  * @typedef {{key: Key, row: Row, figure: Figure | undefined, before: Row | undefined}} Entry
  */
 
-const isRising = () => Boolean(list.current().value);
+/** @param {Scene} scene */
+const isRising = (scene) => Boolean(list.current(scene).value);
 
-export const nameOfRanking = () => (isRising() ? `rising-${period.current().since}` : "top");
+/** @param {Scene} scene */
+export const nameOfRanking = (scene) => (isRising(scene) ? `rising-${period.current(scene).since}` : "top");
 
 /**
  * @param {Scene} scene
@@ -36,12 +39,12 @@ export const nameOfRanking = () => (isRising() ? `rising-${period.current().sinc
 export function rankingUrl(scene, rows, more) {
   const options = {
     ...listing(scene, rows),
-    search: scene.search,
+    ...narrowing(scene),
     ...(scene.group && { group_by: scene.group }),
     ...more,
   };
-  return isRising()
-    ? urlOf("risers", { ...options, since: period.current().since }, scene.filters)
+  return isRising(scene)
+    ? urlOf("risers", { ...options, since: period.current(scene).since }, scene.filters)
     : urlOf("top", options, scene.filters);
 }
 
@@ -51,15 +54,15 @@ export function rankingUrl(scene, rows, more) {
  */
 export async function loadRanking(scene) {
   const { minute, view, group } = scene;
-  const rising = isRising();
+  const rising = isRising(scene);
   const rows = await readRows(rankingUrl(scene, ROWS));
   const keys = rows.map((row) => Object.fromEntries(keyOf(row, view)));
   const dayBefore =
     rising || group
       ? undefined
-      : await readRows(urlOf("counts"), { minute: formatMinute(minute - DAY), keys }).catch(ifAbsent);
+      : await readRows(urlOf("counts"), { ...sameTimeYesterday(minute), keys }).catch(ifAbsent);
   return rows.map((row, place) => ({
-    key: group ? new Map([[group, String(row[group])]]) : keyOf(row, view),
+    key: group ? new Map([[group, String(row[group] ?? "")]]) : keyOf(row, view),
     row,
     figure: figureOf(row, rising ? "change" : "count"),
     before: dayBefore?.[place],
@@ -67,12 +70,23 @@ export async function loadRanking(scene) {
 }
 
 /**
- * The key that is charted until one is chosen. A group is no key, so then it is the first that would be ranked.
+ * The chosen key, or else the first that would be ranked without groups. What a chosen one lacks comes from the filters,
+ * and then from the largest row that fits. If none is listed, it stays a part of a key.
  * @param {Scene} scene
  * @param {Entry[]} entries
  */
-export const firstKey = async (scene, entries) =>
-  (scene.group ? await loadRanking({ ...scene, group: undefined }) : entries)[0]?.key;
+export async function keyToChart(scene, entries) {
+  const { view, group, filters, chosen } = scene;
+  if (!chosen) return (group ? await loadRanking({ ...scene, group: undefined }) : entries)[0]?.key;
+  /** @type {Key} */
+  const key = new Map();
+  for (const field of view.key) {
+    const value = chosen.get(field) ?? filters.get(field);
+    if (value) key.set(field, value);
+  }
+  const [largest] = isWhole(key, view) ? [] : await readRows(urlOf("top", listing(scene, 1), key));
+  return largest ? keyOf(largest, view) : key;
+}
 
 /**
  * @param {Scene} scene
@@ -80,9 +94,9 @@ export const firstKey = async (scene, entries) =>
  * @param {Key | undefined} charted
  */
 export function showRanking(scene, entries, charted) {
-  const rising = isRising();
-  list.show();
-  period.show();
+  const rising = isRising(scene);
+  list.show(scene);
+  period.show(scene);
   showGroups(scene);
   const sums = scene.group ? ` Each ${scene.group} adds up listed keys only, so it is too low.` : "";
   say("counted", whatIsCounted(scene.view) + sums);
@@ -98,9 +112,10 @@ export function showRanking(scene, entries, charted) {
     byId("ranking"),
     entries.map((entry) => ({
       id: idOfKey(entry.key),
-      href: scene.group
-        ? linkTo({ by: "", [FILTER + scene.group]: entry.key.get(scene.group) ?? "" }, new Map())
-        : linkTo({}, entry.key),
+      target: () =>
+        scene.group
+          ? linkTo({ by: "", ...narrowedTo(scene.group, entry.key.get(scene.group)) }, new Map())
+          : linkTo({}, entry.key),
       current: charted !== undefined && idOfKey(entry.key) === idOfKey(charted),
       content: [...describe(scene, entry, rising), bar((entry.figure?.value ?? 0) / largest)],
     })),
@@ -121,7 +136,9 @@ function describe(scene, { key, row, figure, before }, rising) {
   const comparison = compareDays(row, before);
   const raw = estimateOf(row, rising ? "change" : "count");
   const estimate = raw ? ` · est. ${raw.saturated ? "saturated" : formatNumber(raw.value)}` : "";
-  const amount = figure ? (rising ? formatChange : formatNumber)(figure.value) : "Newly listed";
+  const total = figureOf(row, "count");
+  const absence = !total ? "Not listed today" : group ? "Partly unlisted" : "Newly listed";
+  const amount = figure ? (rising ? formatChange : formatNumber)(figure.value) : absence;
   return [
     el("span", { className: "subject" }, subject, ...(group ? [] : detailsOf(scene, row, ["artist"]))),
     el("span", { className: clear ? "amount" : "amount muted" }, amount),
@@ -131,7 +148,7 @@ function describe(scene, { key, row, figure, before }, rising) {
       group && el("span", {}, `${formatNumber(Number(row.keys))} listed`),
       ...others,
       comparison && el("span", { className: comparison.trend }, comparison.text),
-      rising && clear && el("span", {}, `${formatNumber(Number(row.count))} in the day`),
+      rising && clear && total && el("span", {}, `${formatNumber(total.value)} in the day`),
       !clear && el("span", { className: "unclear" }, "Cannot be told from zero"),
     ),
     el("span", { className: "margin" }, figure ? formatMargin(figure) + estimate : ""),
@@ -139,7 +156,7 @@ function describe(scene, { key, row, figure, before }, rising) {
 }
 
 /** @param {Scene} scene */
-function explainEmpty({ search, filters, view }) {
-  const opening = search || filters.size > 0 ? "No listed key matches." : "Nothing is listed yet.";
+function explainEmpty({ search, filters, without, view }) {
+  const opening = search || filters.size + without.length > 0 ? "No listed key matches." : "Nothing is listed yet.";
   return `${opening} A key is listed once its count passes about ${formatNumber(view.min_threshold)}, so that its name gives no listener away.`;
 }

@@ -1,39 +1,57 @@
 import { CHOSEN, FILTER, setting, valuesOf } from "./address.js";
-import { read, urlOf } from "./api.js";
-import { groupsAmong, loadColumns } from "./catalogue.js";
-import { idOfView, viewsOf } from "./keys.js";
+import { Problem, read, urlOf } from "./api.js";
+import { columnsFor, groupsAmong } from "./catalogue.js";
+import { idOfView, subjectOf, viewsOf } from "./keys.js";
 import { DAY, formatDay, formatMinute, parseMinute } from "./time.js";
 
 /**
- * The last minute of the day that the address names, or else the latest.
+ * The latest release of the day that the address names. A day that is still to come gives its first minute.
+ * @param {string} address
  * @param {number | undefined} latest
  */
-export function minuteToShow(latest) {
-  const midnight = parseMinute(`${setting("day")}T00:00:00Z`);
-  return midnight >= 0 ? Math.min(midnight + DAY - 1, latest ?? Infinity) : latest;
+export function minuteToShow(address, latest) {
+  const day = setting("day", address);
+  if (!day) return latest;
+  const midnight = parseMinute(`${day}T00:00:00Z`);
+  if (!(midnight >= 0) || formatDay(midnight) !== day)
+    throw new Problem(400, `There are no counts for the day ${day}.`);
+  return Math.max(midnight, Math.min(midnight + DAY - 1, latest ?? Infinity));
 }
 
 /**
- * @param {number} minute
+ * @param {Question} question
  * @returns {Promise<Scene>}
  */
-export async function loadScene(minute) {
+export async function loadScene(question) {
+  const { address, minute, catalogue } = question;
   /** @type {Privacy} */
   const privacy = await read(urlOf("privacy", { day: formatDay(minute) }));
-  const view = viewsOf(privacy).find((each) => idOfView(each) === setting("view")) ?? privacy;
-  const chosen = valuesOf(CHOSEN, view.key);
-  const columns = await loadColumns(view);
+  const view = viewsOf(privacy).find((each) => idOfView(each) === setting("view", address)) ?? privacy;
+  const columns = columnsFor(catalogue, view);
+  const groups = groupsAmong(columns);
+  const filters = valuesOf(FILTER, [...view.key.slice(1), ...groups], address);
+  const chosen = valuesOf(CHOSEN, view.key, address);
   return {
-    minute,
+    ...question,
     privacy,
     view,
     columns,
-    group: groupsAmong(columns).find((name) => name === setting("by")),
-    filters: valuesOf(FILTER, [...view.key.slice(1), ...groupsAmong(columns)]),
-    search: setting("search").trim(),
-    chosen: chosen.size === view.key.length ? chosen : undefined,
+    group: groups.find((name) => name === setting("by", address)),
+    filters,
+    without: groups.filter((name) => setting("without", address).split(",").includes(name) && !filters.has(name)),
+    search: setting("search", address).trim(),
+    chosen: chosen.has(subjectOf(view)) ? chosen : undefined,
   };
 }
+
+/**
+ * The options that narrow a listing, beside its filters.
+ * @param {Scene} scene
+ */
+export const narrowing = ({ search, without }) => ({
+  search,
+  ...(without.length > 0 && { without: without.join(",") }),
+});
 
 /**
  * The options of a top or of risers.

@@ -1,41 +1,56 @@
 import { linkTo, setting } from "./address.js";
 import { byId, inputById, say } from "./dom.js";
 
-export const token = () => sessionStorage.getItem("token");
+/** A page serves one token, so that nothing which was read with it can show under another. */
+let ownToken = takeTokenFromAddress();
+
+export const token = () => (sessionStorage.getItem("token") === ownToken ? ownToken : null);
 
 /** Moves a token out of the address, so that it is in no link that is shared. */
-export function takeTokenFromAddress() {
+function takeTokenFromAddress() {
   if (setting("token")) {
     sessionStorage.setItem("token", setting("token"));
     history.replaceState(null, "", linkTo({ token: "" }));
   }
+  return sessionStorage.getItem("token");
 }
 
-/** @param {string} refusal why the last token would not do */
-export function signOut(refusal) {
+/** Starts the page afresh if the tab's token is no longer its own. */
+function followToken() {
+  if (takeTokenFromAddress() === ownToken) return;
+  byId("counts").hidden = true;
+  location.reload();
+}
+
+/** @param {string} refusal why the token would not do */
+export function refuseToken(refusal) {
+  if (!token()) return;
   sessionStorage.removeItem("token");
+  ownToken = null;
   say("refusal", refusal);
   ["freshness", "delay", "problem"].forEach((id) => say(id, ""));
   byId("counts").hidden = true;
   showSession();
 }
 
-export function showSession() {
+function showSession() {
   byId("sign-out").hidden = !token();
   byId("sign-in").hidden = Boolean(token());
   if (!token()) byId("token").focus();
 }
 
-/** @param {() => void} signedIn */
-export function watchSession(signedIn) {
+export function watchSession() {
   byId("sign-out").onclick = () => {
-    signOut("");
-    location.reload();
+    sessionStorage.removeItem("token");
+    followToken();
   };
   byId("sign-in").onsubmit = (event) => {
     event.preventDefault();
     sessionStorage.setItem("token", inputById("token").value.trim());
     inputById("token").value = "";
-    signedIn();
+    followToken();
   };
+  addEventListener("hashchange", followToken);
+  addEventListener("pageshow", followToken);
+  showSession();
 }

@@ -1,4 +1,4 @@
-import { FILTER, linkTo, setting } from "./address.js";
+import { CHOSEN, FILTER, linkTo, setting } from "./address.js";
 import { readRows, urlOf } from "./api.js";
 import { groupsAmong } from "./catalogue.js";
 import { byId, el, fill, inputById, keep, showLinks } from "./dom.js";
@@ -43,8 +43,23 @@ export function watchToolbar() {
   });
   const day = inputById("day");
   day.onchange = () => {
-    if (day.validity.valid) location.assign(linkTo({ day: day.value === day.max ? "" : day.value }));
+    if (!day.validity.badInput) location.assign(linkTo({ day: day.value === day.max ? "" : day.value }));
   };
+}
+
+let dayAsked = "";
+
+/**
+ * A date that is being typed is left alone until another day is asked for.
+ * @param {number | undefined} latest
+ */
+export function showDay(latest) {
+  const field = inputById("day");
+  const today = latest === undefined ? "" : formatDay(latest);
+  const day = setting("day") || today;
+  if (field.max !== today) field.max = today;
+  if (field.value !== day && (day !== dayAsked || field !== document.activeElement)) field.value = day;
+  dayAsked = day;
 }
 
 /** @param {Scene} scene */
@@ -53,22 +68,19 @@ export const loadLargestRows = (scene) => readRows(urlOf("top", listing(scene, L
 /**
  * @param {Scene} scene
  * @param {Row[]} largestRows
- * @param {number} latest
  */
-export function showToolbar({ minute, privacy, view, columns, filters, chosen }, largestRows, latest) {
+export function showToolbar({ privacy, view, columns, filters }, largestRows) {
   showLinks(
     byId("views"),
     viewsOf(privacy).map((each) => ({
       id: idOfView(each),
-      href: linkTo({ view: each === privacy ? "" : idOfView(each) }),
+      target: () => linkTo({ view: each === privacy ? "" : idOfView(each) }),
       current: each === view,
       content: [nameOfView(each, privacy)],
     })),
   );
   const searched = [subjectOf(view), ...groupsAmong(columns)];
   inputById("search").placeholder = `Search by ${searched.join(", ")}`;
-  Object.assign(inputById("day"), { min: "1971-01-01", max: formatDay(latest) });
-  if (inputById("day") !== document.activeElement) inputById("day").value = formatDay(minute);
   keep(
     byId("filters"),
     view.key.slice(1).map((id) => ({ id })),
@@ -78,10 +90,10 @@ export function showToolbar({ minute, privacy, view, columns, filters, chosen },
       // The chosen track stays, and moves to the chosen region.
       select.onchange = () =>
         location.assign(
-          linkTo(
-            { [FILTER + id]: select.value },
-            chosen && select.value ? new Map([...chosen, [id, select.value]]) : undefined,
-          ),
+          linkTo({
+            [FILTER + id]: select.value,
+            ...(select.value && setting(CHOSEN + id) && { [CHOSEN + id]: select.value }),
+          }),
         );
     },
   );

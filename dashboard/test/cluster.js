@@ -110,6 +110,8 @@ export async function startCluster(settings, start) {
       assert.deepEqual(await once(launch("admin", "config", "apply", settingsFile), "exit"), [0, null]);
     },
 
+    /** @param {"SIGSTOP" | "SIGCONT"} signal */
+    signalOwnNode: (signal) => process.kill(Number(nodes[0]?.pid), signal),
     killOtherNodes: () => nodes.slice(1).forEach(({ pid }) => process.kill(pid, "SIGKILL")),
     async stop() {
       up.kill();

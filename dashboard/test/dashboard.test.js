@@ -1,66 +1,14 @@
 // One cluster lives through four days, with real noise, and the tests follow it in order.
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
-import { after, afterEach, test } from "node:test";
-import { chromium } from "playwright-core";
-import { startCluster } from "./cluster.js";
+import { test } from "node:test";
+import { alter, download, follow, PHONE, saturated, shows, spelt, startDashboard } from "./browser.js";
 
 const HOSTILE = `=<img src=x onerror="document.title='run'">&region=US#token=x \u202e${"long".repeat(100)}`;
 
-const browser = await chromium.launch({
-  executablePath: process.env.CHROMIUM ?? assert.fail("Set CHROMIUM to the browser's path."),
-  chromiumSandbox: process.getuid?.() !== 0,
-});
-const cluster = await startCluster(
+const { cluster, open } = await startDashboard(
   `caps.points = 120\n[[rollups]]\nkey = ["track"]\nshare = 0.4`,
-  "2026-03-05T23:57:00Z",
+  "2026-03-05T00:00:00Z",
 );
-/** @type {string[]} */
-const complaints = [];
-
-after(() => Promise.all([browser.close(), cluster.stop()]));
-afterEach(async () => {
-  await Promise.all(browser.contexts().map((context) => context.close()));
-  assert.deepEqual(complaints.splice(0), []);
-});
-
-/** @typedef {import("playwright-core").Page} Page */
-
-/**
- * Any script error, breach of the content policy or request to another origin fails the test.
- * @param {Record<string, string>} address
- * @param {import("playwright-core").BrowserContextOptions} [device]
- */
-async function open(address, device) {
-  const page = await browser.newPage({ timezoneId: "Pacific/Chatham", ...device });
-  page.setDefaultTimeout(30_000);
-  page.on("pageerror", (error) => complaints.push(error.message));
-  page.on("console", (line) => line.text().startsWith("Failed to load resource") || complaints.push(line.text()));
-  page.on("request", (request) => new URL(request.url()).origin === cluster.url || complaints.push(request.url()));
-  await page.goto(`${cluster.url}/#${new URLSearchParams({ token: cluster.tokens.analyst, ...address })}`);
-  return page;
-}
-
-/** @type {(page: Page, selector: string, text: string | RegExp) => Promise<void>} */
-const shows = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
-
-/** @type {(page: Page, name: string) => Promise<void>} */
-const follow = (page, name) => page.getByRole("link", { name, exact: true }).click();
-
-/** @type {(page: Page, label: string) => Promise<{name: string, lines: string[]}>} */
-async function download(page, label) {
-  if (!(await page.getByLabel(label).isVisible())) await page.getByText("Download", { exact: true }).click();
-  const [file] = await Promise.all([page.waitForEvent("download"), page.getByLabel(label).click()]);
-  return {
-    name: file.suggestedFilename(),
-    lines: readFileSync(await file.path(), "utf8")
-      .trim()
-      .split("\n"),
-  };
-}
-
-/** @param {number} value */
-const spelt = (value) => value.toLocaleString("en");
 
 test("asks for a token, and waits for the first release", async () => {
   const page = await open({ token: cluster.tokens.ingest });
@@ -199,13 +147,7 @@ test("hides rows that do not fit the filter while the node does not answer", asy
 
 test("marks a saturated estimate wherever it shows", async () => {
   const page = await open({ chart: "hourly" });
-  await page.route(/v1\/(top|series|counts)/, async (route) => {
-    const response = await route.fetch();
-    const body = (await response.text())
-      .replaceAll(/(saturated":)false/g, "$1true")
-      .replaceAll(/(estimate_high":)-?\d+/g, "$1null");
-    await route.fulfill({ response, body });
-  });
+  await alter(page, /v1\/(top|series|counts)/, saturated);
   await page.reload();
   await shows(page, "#caveat", "Saturated estimates are guesses");
   await shows(page, "#ranking", "est. saturated");
@@ -230,11 +172,11 @@ test("says when a count cannot be told from zero", async () => {
 });
 
 test("keeps a hostile key as text, on a dark phone and in a download", async () => {
-  const page = await open({ search: "<img" }, { viewport: { width: 360, height: 740 }, colorScheme: "dark" });
+  const page = await open({ search: "<img" }, { ...PHONE, colorScheme: "dark" });
   await page.locator("#ranking a").click();
   await page.reload();
   await shows(page, "#key-name", "Germany");
-  assert.equal(await page.locator("#key-name bdi").first().textContent(), HOSTILE);
+  assert.equal(await page.locator("#key-name bdi").first().textContent(), HOSTILE.replace("\u202e", ""));
   assert.equal(await page.locator("main img").count(), 0);
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
 

@@ -53,9 +53,21 @@ interface Privacy extends View {
   rollups: View[];
 }
 
-/** The release on show, and what the address asks of it. Minutes count from the epoch. */
-interface Scene {
+interface Catalogue {
+  field: string | null;
+  columns: string[];
+  stored: string | null;
+}
+
+/** All that a page's numbers depend on, but for its token, which never changes. Minutes count from the epoch. */
+interface Question {
+  address: string;
   minute: number;
+  catalogue: Catalogue;
+}
+
+/** What a question asks of its release. Whatever is read or drawn follows from this, never from the present address. */
+interface Scene extends Question {
   privacy: Privacy;
   view: View;
   /** Those of the catalogue that describe the view's first field. */
@@ -64,8 +76,10 @@ interface Scene {
   group: string | undefined;
   /** Values of the view's other fields, and of the catalogue's columns. */
   filters: Key;
+  /** Columns of the catalogue that must be empty. */
+  without: string[];
   search: string;
-  /** The key that the address names in full, if it does. */
+  /** The fields of a key that the address names, if the first is among them. */
   chosen: Key | undefined;
 }
 
@@ -77,5 +91,7 @@ interface Point {
   count?: Figure;
   unfinished?: boolean;
   estimate?: Estimate;
+  /** Drawn only if it can be compared. */
   yesterday?: Figure;
+  yesterdayText?: string;
 }
