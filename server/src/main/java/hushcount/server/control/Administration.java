@@ -12,12 +12,14 @@ import hushcount.server.settings.Settings;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
+import hushcount.server.view.Publication;
 import hushcount.server.view.Roster;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.Topology;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -276,8 +278,29 @@ record Administration(
             throw new Refusal(
                     503, "The counters are still saving the last release, which needs the old ledgers. Ask again.");
         }
+        requireNoWayToSaveLastRelease();
         requireLeasesOut(state.topology().ledgers());
-        return new Decision(Calendar.abandon(state, last, usable), "abandon-day " + named, answer);
+        ControllerState saved = Savepoints.fallBack(state, nodeReports);
+        Publication kept = saved.progress().published();
+        if (kept == null || kept.equals(state.progress().published())) {
+            return new Decision(Calendar.abandon(state, last, usable), "abandon-day " + named, answer);
+        }
+        Map<String, String> withLoss = new HashMap<>(answer);
+        withLoss.put("lost_after", Minutes.format(kept.minute()));
+        return new Decision(
+                Calendar.abandon(saved, last, usable),
+                "abandon-day " + named + ", losing the releases after " + Minutes.format(kept.minute()),
+                withLoss);
+    }
+
+    private void requireNoWayToSaveLastRelease() {
+        List<String> awaited = Savepoints.awaitedNodes(state, nodeReports);
+        if (!awaited.isEmpty()) {
+            throw new Refusal(
+                    409,
+                    "The last release is saved only in ledgers that wait for " + String.join(", ", awaited)
+                            + ", and abandoning would lose it. Bring them back, or run `hushcount admin declare-dead`. If neither can be done, replace or drain them first.");
+        }
     }
 
     private Decision createToken(Token token) {

@@ -137,9 +137,20 @@ final class Agreement {
         return IntStream.range(0, topology.counters().size()).anyMatch(shard -> {
             List<CounterCopy> copies = nodeReports.counterCopies(topology, shard);
             return copies.stream().noneMatch(copy -> copy.durableMinute() >= published.minute())
-                    && (topology.counters().get(shard).holders().stream().anyMatch(nodeReports::isAwaited)
+                    && (topology.counters().get(shard).holders().stream()
+                                    .anyMatch(
+                                            node -> nodeReports.isAwaited(node) || isLoading(node, shard, nodeReports))
                             || copies.stream()
                                     .anyMatch(copy -> copy.trouble() == null && (copy.current() || canReplay)));
         });
+    }
+
+    /** A copy follows no origin until it has read its checkpoint, and so shows nothing of what it holds. */
+    private static boolean isLoading(String node, int shard, NodeReports nodeReports) {
+        return !nodeReports.gone(node)
+                && nodeReports
+                        .counter(node, shard)
+                        .filter(copy -> copy.origin() == 0 && copy.trouble() == null)
+                        .isPresent();
     }
 }

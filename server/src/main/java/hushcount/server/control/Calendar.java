@@ -167,8 +167,8 @@ final class Calendar {
                 days.expired(),
                 days.unrecordedDays(),
                 days.catalogue());
-        return Optional.of(
-                new ControllerState(new View(version, topology, schedule, progress), state.policy(), state.audit()));
+        return Optional.of(new ControllerState(
+                new View(version, topology, schedule, progress), state.policy(), state.audit(), state.savepoints()));
     }
 
     /** Adopts an operator's roster for a lost controller. The lost members may have published more, so the day halts. */

@@ -33,8 +33,8 @@ record Change(
         if (old == null) {
             return Optional.of(new ControllerState(patch.applyTo(null), Objects.requireNonNull(policy), List.of()));
         }
-        ControllerState next =
-                new ControllerState(patch.applyTo(old.view()), policy == null ? old.policy() : policy, old.audit());
+        ControllerState next = new ControllerState(
+                patch.applyTo(old.view()), policy == null ? old.policy() : policy, old.audit(), old.savepoints());
         next = restoredAudit == null ? next : next.withAudit(restoredAudit);
         return Optional.of(action == null ? next : next.withAction(action));
     }

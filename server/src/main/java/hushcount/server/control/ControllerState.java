@@ -7,6 +7,7 @@ import hushcount.server.view.View;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -14,11 +15,20 @@ import java.util.stream.Stream;
  * All that the controller's log builds up.
  *
  * @param audit the newest operator actions, oldest first
+ * @param savepoints they follow from the views, so the log does not carry them; none in stored formats 1 and 2
  */
-record ControllerState(View view, Policy policy, List<AuditEntry> audit) {
+record ControllerState(View view, Policy policy, List<AuditEntry> audit, Savepoints savepoints) {
     private static final int MOST_AUDIT_ENTRIES = 10_000;
 
     record AuditEntry(Instant time, String operator, String action) {}
+
+    ControllerState {
+        savepoints = Objects.requireNonNullElse(savepoints, Savepoints.NONE).after(view.progress());
+    }
+
+    ControllerState(View view, Policy policy, List<AuditEntry> audit) {
+        this(view, policy, audit, Savepoints.NONE);
+    }
 
     long version() {
         return view.version();
@@ -37,19 +47,23 @@ record ControllerState(View view, Policy policy, List<AuditEntry> audit) {
     }
 
     ControllerState with(Topology topology) {
-        return new ControllerState(new View(version() + 1, topology, schedule(), progress()), policy, audit);
+        return new ControllerState(
+                new View(version() + 1, topology, schedule(), progress()), policy, audit, savepoints);
     }
 
     ControllerState with(Schedule schedule) {
-        return new ControllerState(new View(version() + 1, topology(), schedule, progress()), policy, audit);
+        return new ControllerState(
+                new View(version() + 1, topology(), schedule, progress()), policy, audit, savepoints);
     }
 
     ControllerState with(Progress progress) {
-        return new ControllerState(new View(version() + 1, topology(), schedule(), progress), policy, audit);
+        return new ControllerState(
+                new View(version() + 1, topology(), schedule(), progress), policy, audit, savepoints);
     }
 
     ControllerState with(Policy changed) {
-        return new ControllerState(new View(version() + 1, topology(), schedule(), progress()), changed, audit);
+        return new ControllerState(
+                new View(version() + 1, topology(), schedule(), progress()), changed, audit, savepoints);
     }
 
     /** The audit log with these entries in it, by their time. The version stays. */
@@ -57,7 +71,7 @@ record ControllerState(View view, Policy policy, List<AuditEntry> audit) {
         List<AuditEntry> all = Stream.concat(more.stream(), audit.stream())
                 .sorted(Comparator.comparing(AuditEntry::time))
                 .toList();
-        return new ControllerState(view, policy, newest(all));
+        return new ControllerState(view, policy, newest(all), savepoints);
     }
 
     /** The same for an action that was just taken. */
@@ -65,7 +79,8 @@ record ControllerState(View view, Policy policy, List<AuditEntry> audit) {
         return new ControllerState(
                 view,
                 policy,
-                newest(Stream.concat(audit.stream(), Stream.of(action)).toList()));
+                newest(Stream.concat(audit.stream(), Stream.of(action)).toList()),
+                savepoints);
     }
 
     /** Those of the entries that the audit log lacks. */

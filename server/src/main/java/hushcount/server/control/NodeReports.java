@@ -169,9 +169,12 @@ final class NodeReports {
 
     /** A leader that has lost its majority takes a moment to notice. */
     boolean isLed(LedgerShard shard) {
+        return copiesOf(shard).stream().anyMatch(LedgerCopy::leader) && hasMajorityUp(shard);
+    }
+
+    boolean hasMajorityUp(LedgerShard shard) {
         List<String> members = shard.placement().members();
-        return copiesOf(shard).stream().anyMatch(LedgerCopy::leader)
-                && 2 * members.stream().filter(this::up).count() > members.size();
+        return 2 * members.stream().filter(this::up).count() > members.size();
     }
 
     /** Whether a shard without a leader may only be restarting, so that its copies' reports do not show all it holds. */

@@ -74,6 +74,9 @@ final class PaperCluster {
             _ -> Collections.nCopies(CounterCopy.MOST_DIGESTS, new Seal(0, List.of()));
 
     int unsavedMinutes;
+    /** The nodes have lost what they had in memory, and no ledger has applied its log again. */
+    boolean restarted;
+
     private long millis;
     private int secretsDrawn;
 
@@ -202,7 +205,9 @@ final class PaperCluster {
                 .filter(member -> !down.contains(member))
                 .sorted(Comparator.comparing(shard::isOnlyStoredBy))
                 .toList();
-        boolean leads = live.size() > members.size() / 2 && live.getFirst().equals(node);
+        boolean leads = !restarted
+                && live.size() > members.size() / 2
+                && live.getFirst().equals(node);
         return new LedgerCopy(
                 shard.id(),
                 leads,
@@ -211,7 +216,7 @@ final class PaperCluster {
                 members.stream()
                         .filter(member -> !leads || member.equals(node) || !leftOut.contains(member))
                         .toList(),
-                state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1),
+                restarted ? 0 : state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1),
                 shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),
                 new Seals(state.progress().nextMinute(), seals.apply(shard)),
                 shard.isOnlyStoredBy(node) ? 0 : SHARD_BYTES,
@@ -228,7 +233,7 @@ final class PaperCluster {
                 claims.stream().map(Agreement.Claim::history).toList(),
                 claims.stream().map(Agreement.Claim::sum).toList(),
                 stuckAt.getOrDefault(node, next - 1 - unsavedMinutes),
-                true,
+                !restarted || unsavedMinutes == 0,
                 lacking.contains(shard) ? 1 : 0,
                 null);
     }
