@@ -8,6 +8,7 @@ import hushcount.cli.setup.ClusterDirectory;
 import hushcount.cli.setup.DirectoryLock;
 import hushcount.cli.setup.Hosts;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.control.ControllerCopies;
 import hushcount.server.control.RosterKeeper;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
@@ -161,6 +162,7 @@ public final class AdminCommand {
         NodeDirectory node = new NodeDirectory(folder);
         NodeConfig config = ClusterDirectory.readConfig(node.config());
         try (DirectoryLock _ = DirectoryLock.acquire(folder)) {
+            ControllerCopies.requireState(node);
             RosterKeeper.declareControllerLost(config, node.roster());
         }
         System.out.println("Start " + config.self().id()

@@ -245,8 +245,48 @@ class WithholdingIT {
         drill.run("status").failsWith("declare-controller-lost");
         drill.await("the reason in the log", () -> drill.node("n2").logTail().contains("too few copies are intact"));
         assertThat(drill.latest()).isEmpty();
-        drill.assertUnchanged();
 
+        drill.restart(
+                List.of(drill.node("n2")),
+                emptied -> drill.run(
+                                "admin",
+                                "declare-controller-lost",
+                                emptied.directory().root())
+                        .failsWith("holds no sound copy"));
+        goOnFrom(survivor);
+        assertHalted(MIDNIGHT.plus(ofMinutes(1)));
+        drill.assertUnchanged();
+        drill.abandonToday();
+        drill.playUntilSettled(3);
+        survivor.kill();
+        drill.playMinute();
+        drill.assertUnchanged();
+    }
+
+    @Test
+    void aSurvivorThatLacksADayCostsNothingWhileAnotherNodeHasIt() throws IOException {
+        LocalNode behind = drill.node("n2");
+        LocalNode whole = drill.node("n1");
+        behind.kill();
+        Instant later = MIDNIGHT.plus(Duration.ofDays(2));
+        drill.publishUntil(later);
+        drill.playMinute();
+        drill.node("n3").kill();
+
+        goOnFrom(behind);
+        Path former = whole.directory().data().resolve("former-controller");
+        drill.await("the copy to be set aside", () -> whole.logTail().contains("so that is kept in"));
+        behind.kill();
+        whole.kill();
+        Path present = whole.directory().data().resolve("raft/0");
+        Directories.deleteTree(present);
+        Files.move(Directories.list(former).getFirst(), present);
+        goOnFrom(whole);
+        drill.awaitWithheld(ROLLED_BACK);
+        drill.assertUnchanged();
+    }
+
+    private void goOnFrom(LocalNode survivor) throws IOException {
         drill.restart(
                 List.of(survivor),
                 _ -> drill.run(
@@ -254,12 +294,6 @@ class WithholdingIT {
                                 "declare-controller-lost",
                                 survivor.directory().root())
                         .ok());
-        assertHalted(MIDNIGHT.plus(ofMinutes(1)));
-        drill.abandonToday();
-        drill.playUntilSettled(3);
-        survivor.kill();
-        drill.playMinute();
-        drill.assertUnchanged();
     }
 
     @Test

@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 /** This node's replica of the controller, if the roster gives it one, and the thread that acts while it leads. */
 public final class ControllerService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerService.class);
-    private static final long GROUP = 0;
+    static final long GROUP = 0;
     private static final Set<ReplicaStatus.Role> WORKING =
             Set.of(ReplicaStatus.Role.FOLLOWER, ReplicaStatus.Role.LEADER);
     private static final int MOST_WAITING_QUESTIONS = 256;
@@ -60,6 +60,7 @@ public final class ControllerService implements AutoCloseable {
     private final Genesis genesis;
     private final Peers peers;
     private final RaftHost raft;
+    private final ControllerCopies stored;
     private final RosterKeeper rosters;
     private final ClusterClock clock;
     private final SurvivorCheck survivorCheck;
@@ -85,6 +86,7 @@ public final class ControllerService implements AutoCloseable {
             Genesis genesis,
             Peers peers,
             RaftHost raft,
+            ControllerCopies stored,
             RosterKeeper rosters,
             ClusterClock wallClock,
             SurvivorCheck survivorCheck,
@@ -98,6 +100,7 @@ public final class ControllerService implements AutoCloseable {
         this.genesis = genesis;
         this.peers = peers;
         this.raft = raft;
+        this.stored = stored;
         this.rosters = rosters;
         this.clock = TestClock.orElse(
                 wallClock,
@@ -265,6 +268,7 @@ public final class ControllerService implements AutoCloseable {
 
     private Duration step() throws IOException, InterruptedException {
         followRoster();
+        stored.review(rosters.current().version());
         warnIfStuck();
         Replica local = replica;
         if (local != null) {
@@ -354,7 +358,8 @@ public final class ControllerService implements AutoCloseable {
             }
         } else {
             replica = null;
-            raft.remove(GROUP);
+            raft.stop(GROUP);
+            stored.setAside(roster.version());
         }
         followedRoster = roster.version();
     }

@@ -101,8 +101,8 @@ public final class RosterKeeper {
     public static void declareControllerLost(NodeConfig config, Path file) throws IOException {
         Roster old = load(config, file);
         String self = config.self().id();
-        if (!old.controller().heldBy(self)) {
-            throw new IOException(self + " holds no copy of the controller; these nodes do: "
+        if (old.node(self).isEmpty()) {
+            throw new IOException(self + " has left the cluster; the controller is on "
                     + String.join(", ", old.controller().holders()));
         }
         // Higher than any roster that the lost members made after this node last heard from them.

@@ -6,17 +6,15 @@ import hushcount.formats.Json;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.ChecksummedInput;
-import hushcount.server.store.ChecksummedOutput;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
 import hushcount.server.store.FileIdentity;
+import hushcount.server.store.IdentifiedFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -153,33 +151,17 @@ final class Witness {
     }
 
     private void write(Answer next, boolean newLineage) throws IOException {
-        Path successor = file.resolveSibling(file.getFileName() + ".next");
-        try (var output = new ChecksummedOutput(successor, FORMAT)) {
-            FileIdentity identity = FileIdentity.of(output.draft());
+        IdentifiedFile.write(file, FORMAT, identity -> {
             if (newLineage) {
                 lineage = identity.inode() + "@" + identity.birth();
             }
-            output.write(Json.write(
-                    new Content(next.minute(), next.vouches() ? identity : null, lineage, next.generations())));
-            output.commit();
-        }
-        replaceWith(successor);
+            return Json.write(
+                    new Content(next.minute(), next.vouches() ? identity : null, lineage, next.generations()));
+        });
         if (newLineage || (next.vouches() && !Files.exists(mark))) {
             mark();
         }
         state = next;
-    }
-
-    private void replaceWith(Path next) throws IOException {
-        if (!Files.exists(file) || !FileIdentity.isShared(file)) {
-            Directories.move(next, file);
-            return;
-        }
-        // A copy made of hard links would keep the old file, identity and all.
-        try (FileChannel old = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            Directories.move(next, file);
-            old.truncate(0).force(true);
-        }
     }
 
     private boolean isMarked() throws IOException {

@@ -3,6 +3,7 @@ package hushcount.server.node;
 import hushcount.env.Environment;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.catalogue.SharedFiles;
+import hushcount.server.control.ControllerCopies;
 import hushcount.server.control.ControllerLink;
 import hushcount.server.control.ControllerService;
 import hushcount.server.control.DeadNodes;
@@ -115,6 +116,7 @@ public final class Services implements AutoCloseable {
                     genesis,
                     peers,
                     raft,
+                    new ControllerCopies(directory, link::current),
                     rosters,
                     wallClock,
                     new SurvivorCheck(env, peers, link, ledger, counter),

@@ -30,7 +30,10 @@ public interface RaftHost extends AutoCloseable {
      */
     void expectNew(long groupId) throws IOException;
 
-    /** Stops the replica, if open, and deletes its files. The machine is not called after this returns. */
+    /** Stops the replica, if open, and leaves its files. The machine is not called after this returns. */
+    void stop(long groupId);
+
+    /** The same, and deletes its files. */
     void remove(long groupId) throws IOException;
 
     /** The groups that have files here, open or not. */

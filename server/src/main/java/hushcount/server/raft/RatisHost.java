@@ -103,17 +103,19 @@ public final class RatisHost implements RaftHost {
     }
 
     @Override
-    public void remove(long groupId) throws IOException {
+    public void stop(long groupId) {
         RatisReplica replica = replicas.get(groupId);
         if (replica != null) {
             replica.supervisor().beginClosing();
             replica.supervisor().awaitClosed();
-        }
-        try {
-            files(new GroupLink(peers, groupId, tuning)).delete();
-        } finally {
             replicas.remove(groupId);
         }
+    }
+
+    @Override
+    public void remove(long groupId) throws IOException {
+        stop(groupId);
+        files(new GroupLink(peers, groupId, tuning)).delete();
     }
 
     @Override

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFiles.class);
-    private static final String SNAPSHOT = "snapshot-";
+    static final String SNAPSHOT = "snapshot-";
 
     private final Path directory;
     private final IntactMark mark;

@@ -7,6 +7,7 @@ import hushcount.fixtures.Eventually;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
+import hushcount.server.identity.NodeDirectory;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.Replica;
@@ -59,6 +60,7 @@ class ControllerServiceTest {
                 config.genesis(),
                 peers,
                 new Host(replica),
+                new ControllerCopies(new NodeDirectory(directory), () -> null),
                 rosters,
                 _ -> OptionalLong.empty(),
                 null,
@@ -88,6 +90,9 @@ class ControllerServiceTest {
 
         @Override
         public void expectNew(long groupId) {}
+
+        @Override
+        public void stop(long groupId) {}
 
         @Override
         public void remove(long groupId) {}

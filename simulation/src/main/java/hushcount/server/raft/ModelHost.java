@@ -93,14 +93,16 @@ public final class ModelHost implements RaftHost {
     }
 
     @Override
-    public void remove(long groupId) throws IOException {
+    public void stop(long groupId) {
         Optional.ofNullable(replicas.get(groupId))
                 .ifPresent(replica -> replica.close().join());
-        try {
-            files(groupId).delete();
-        } finally {
-            replicas.remove(groupId);
-        }
+        replicas.remove(groupId);
+    }
+
+    @Override
+    public void remove(long groupId) throws IOException {
+        stop(groupId);
+        files(groupId).delete();
     }
 
     @Override

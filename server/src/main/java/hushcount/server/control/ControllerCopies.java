@@ -1,0 +1,81 @@
+package hushcount.server.control;
+
+import hushcount.server.identity.NodeDirectory;
+import hushcount.server.raft.StoredReplica;
+import hushcount.server.store.Directories;
+import hushcount.server.view.View;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The controller's files on one node. They may hold the last copy of a day's secret, so a node that leaves the controller
+ * keeps them aside until the controller that goes on has shown that it lacks no day.
+ */
+public final class ControllerCopies {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerCopies.class);
+
+    private final Path present;
+    private final Path former;
+    private final Supplier<@Nullable View> views;
+    private long reviewedVersion;
+    private boolean warned;
+
+    public ControllerCopies(NodeDirectory directory, Supplier<@Nullable View> views) {
+        present = presentIn(directory);
+        former = directory.data().resolve("former-controller");
+        this.views = views;
+    }
+
+    /** For a stopped node that is to go on alone. */
+    public static void requireState(NodeDirectory directory) throws IOException {
+        if (!StoredReplica.hasState(presentIn(directory))) {
+            throw new IOException(directory.root()
+                    + " holds no sound copy of the controller, so going on from it would lose every day's secret. Nothing was"
+                    + " changed. Choose a member of the controller that has its data. If there is none, start all members"
+                    + " with empty data folders, abandon the day and restore a backup.");
+        }
+    }
+
+    /** The replica must be stopped. */
+    void setAside(long rosterVersion) throws IOException {
+        if (Files.exists(present)) {
+            Path aside = Directories.create(former).resolve(Long.toString(rosterVersion));
+            Directories.move(present, aside);
+            Directories.syncParentOf(present);
+            reviewedVersion = 0;
+        }
+    }
+
+    /** Deletes what was set aside, if a view of that roster or a later one shows that it is not needed. */
+    void review(long rosterVersion) throws IOException {
+        View view = views.get();
+        if (view == null
+                || view.version() == reviewedVersion
+                || view.topology().roster().version() < rosterVersion) {
+            return;
+        }
+        if (lacksNoDay(view)) {
+            Directories.deleteTree(former);
+        } else if (!warned && Files.exists(former)) {
+            warned = true;
+            LOG.warn("The controller may lack days that this node's earlier copy has, so that is kept in {}", former);
+        }
+        reviewedVersion = view.version();
+    }
+
+    /** After a halt, the days that a lost history may have run stay unrecorded until they are restored. */
+    private static boolean lacksNoDay(View view) {
+        return !view.progress().halted()
+                && view.schedule().unrecordedDays().stream()
+                        .allMatch(day -> day < view.schedule().firstRetainedDay());
+    }
+
+    private static Path presentIn(NodeDirectory directory) {
+        return directory.data().resolve("raft").resolve(Long.toString(ControllerService.GROUP));
+    }
+}
