@@ -1,6 +1,7 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Environment;
+import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.LeaderFitness;
@@ -187,6 +188,7 @@ public final class LedgerService implements AutoCloseable {
         }
         leads.follow(view);
         for (Copy copy : copies.values()) {
+            copy.outbox().retainFrom(Minutes.firstOf(view.schedule().firstRetainedDay()));
             copy.outbox().trimThrough(view.progress().durableMinute());
             // The next one is due only after more log, for which a disk that the rows have filled has no room.
             if (copy.outbox().asksForSnapshot(copy.machine.listenerBytes())) {

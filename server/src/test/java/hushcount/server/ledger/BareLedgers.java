@@ -118,6 +118,13 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
         publish(current().topology(), current().schedule(), progress);
     }
 
+    void retainFrom(int day) {
+        publish(
+                current().topology(),
+                current().schedule().retainingFrom(day),
+                current().progress());
+    }
+
     void replan(Caps caps) {
         publish(
                 current().topology(),

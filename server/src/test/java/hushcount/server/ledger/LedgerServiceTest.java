@@ -22,6 +22,7 @@ import hushcount.server.view.ClusterView;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
+import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
 import hushcount.wire.Ingest;
@@ -144,6 +145,23 @@ class LedgerServiceTest {
             assertThat(ledgers.offer("a", 1, new Event(2, 2, horizon, "x"))).isInstanceOf(Ingest.Busy.class);
             assertThat(Fixtures.sums(minuteAfter(ledgers.on("a"), START).slices()))
                     .isEqualTo(Map.of("x/US", 1L));
+        }
+    }
+
+    @Test
+    void anExpiredDaysRowsLeaveTheSnapshot() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, List.of("a"))) {
+            Event event = new Event(1, 0x0123_4567_89ab_cdefL, T0, "herTrack");
+            long track = new ByteReader("herTrack".getBytes(StandardCharsets.US_ASCII)).readLong();
+            ledgers.send(1, event);
+            int horizon = Minutes.firstOf(DAY + 1) + 60;
+            ledgers.setClock(horizon);
+            until(() -> !onDisk(event.listenerHash()) && onDisk(track));
+
+            ledgers.set(new Progress(null, horizon + 1, horizon, Minutes.startMillis(horizon + 1), 0));
+            until(() -> ledgers.copy("a", 1).orElseThrow().sealedMinute() == horizon);
+            ledgers.retainFrom(DAY + 1);
+            until(() -> !onDisk(track));
         }
     }
 

@@ -60,6 +60,7 @@ final class ChunkSegment implements AutoCloseable {
     private long[] positions = new long[16];
     private int count;
     private long firstSeq;
+    private int firstMinute;
     private int lastMinute;
     private long bytes;
     /** Gives the file's checksum. Null while it is being filled. */
@@ -114,6 +115,10 @@ final class ChunkSegment implements AutoCloseable {
 
     long firstSeq() {
         return firstSeq;
+    }
+
+    int firstMinute() {
+        return firstMinute;
     }
 
     /** The minute of the last chunk's rows. */
@@ -255,6 +260,7 @@ final class ChunkSegment implements AutoCloseable {
     private synchronized void index(Stored chunk) {
         if (count == 0) {
             firstSeq = chunk.header().from().seq();
+            firstMinute = chunk.header().from().openMinute();
         } else if (count == positions.length) {
             positions = Arrays.copyOf(positions, 2 * count);
         }

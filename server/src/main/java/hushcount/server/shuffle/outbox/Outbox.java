@@ -58,6 +58,9 @@ public final class Outbox implements AutoCloseable {
     private final Deque<ChunkSegment> inMemory = new ArrayDeque<>();
 
     private long bytesOnlyInSnapshot;
+
+    private int firstMinuteOnlyInSnapshot = Integer.MAX_VALUE;
+    private int firstRetainedMinute;
     private int askedInMinute;
 
     private volatile Chain chain = new Chain(new TreeMap<>(), null, new MinuteSums());
@@ -187,6 +190,7 @@ public final class Outbox implements AutoCloseable {
         throwIfDamaged();
         endSegment();
         bytesOnlyInSnapshot = 0;
+        firstMinuteOnlyInSnapshot = Integer.MAX_VALUE;
         List<Path> inherited = new ArrayList<>();
         for (ChunkSegment segment : chain.segments().values()) {
             boolean old = segment.isInSnapshot();
@@ -196,6 +200,14 @@ public final class Outbox implements AutoCloseable {
             }
         }
         return inherited;
+    }
+
+    /** Earlier rows are past the retention. A quiet shard would go on filling their segment, which could not be trimmed. */
+    public synchronized void retainFrom(int minute) {
+        firstRetainedMinute = minute;
+        if (writing != null && writing.firstMinute() < minute) {
+            endSegment();
+        }
     }
 
     /** Deletes the files that hold no rows after that minute. */
@@ -209,21 +221,25 @@ public final class Outbox implements AutoCloseable {
             chain = new Chain(
                     new TreeMap<>(chain.segments().tailMap(entry.getKey(), false)), chain.end(), chain.sums());
             inMemory.remove(oldest);
-            bytesOnlyInSnapshot += oldest.isInSnapshot() ? oldest.bytes() : 0;
+            if (oldest.isInSnapshot()) {
+                bytesOnlyInSnapshot += oldest.bytes();
+                firstMinuteOnlyInSnapshot = Math.min(firstMinuteOnlyInSnapshot, oldest.firstMinute());
+            }
             oldest.delete();
         }
     }
 
     /**
-     * Whether the last snapshot keeps a backlog of trimmed rows on the disk, far beyond what is usual. It says so once a minute.
+     * Whether the last snapshot keeps a backlog of trimmed rows on the disk, far beyond what is usual, or any that have
+     * expired. It says so once a minute.
      *
      * @param costBytes what a new snapshot would write
      */
     public synchronized boolean asksForSnapshot(long costBytes) {
         Cursor end = chain.end();
-        if (end == null
-                || end.openMinute() == askedInMinute
-                || bytesOnlyInSnapshot <= SEGMENT_BYTES + costBytes + BACKLOG_FACTOR * bytes()) {
+        boolean needed = firstMinuteOnlyInSnapshot < firstRetainedMinute
+                || bytesOnlyInSnapshot > SEGMENT_BYTES + costBytes + BACKLOG_FACTOR * bytes();
+        if (end == null || end.openMinute() == askedInMinute || !needed) {
             return false;
         }
         askedInMinute = end.openMinute();
@@ -280,6 +296,7 @@ public final class Outbox implements AutoCloseable {
         chain = new Chain(new TreeMap<>(), null, new MinuteSums());
         writing = null;
         bytesOnlyInSnapshot = 0;
+        firstMinuteOnlyInSnapshot = Integer.MAX_VALUE;
         inMemory.clear();
         for (ChunkSegment segment : closed.segments().values()) {
             segment.close();
