@@ -9,6 +9,7 @@ import hushcount.cli.setup.DirectoryLock;
 import hushcount.cli.setup.Hosts;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.ControllerCopies;
+import hushcount.server.control.OfflineOrders;
 import hushcount.server.control.RosterKeeper;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
@@ -163,6 +164,7 @@ public final class AdminCommand {
         NodeConfig config = ClusterDirectory.readConfig(node.config());
         try (DirectoryLock _ = DirectoryLock.acquire(folder)) {
             ControllerCopies.requireState(node);
+            new OfflineOrders(node).note(Instant.now(), config.self().id(), "declare-controller-lost");
             RosterKeeper.declareControllerLost(config, node.roster());
         }
         System.out.println("Start " + config.self().id()

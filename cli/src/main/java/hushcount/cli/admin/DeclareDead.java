@@ -7,8 +7,10 @@ import hushcount.formats.Json;
 import hushcount.rpc.RpcConnection;
 import hushcount.server.admin.Status;
 import hushcount.server.control.DeadNodes;
+import hushcount.server.control.OfflineOrders;
 import hushcount.server.control.RosterKeeper;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.settings.Durations;
@@ -17,6 +19,7 @@ import hushcount.server.view.Roster;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,11 +34,16 @@ final class DeclareDead implements AutoCloseable {
     private static final Duration FOR_ANSWER = Duration.ofSeconds(3);
     private static final Duration PAUSE = Duration.ofMillis(500);
 
+    private final OfflineOrders audit;
+    private final String self;
     private final Roster roster;
     private final Map<String, RpcConnection> nodes = new LinkedHashMap<>();
 
     DeclareDead(NodeDirectory folder) throws IOException {
-        roster = RosterKeeper.load(ClusterDirectory.readConfig(folder.config()), folder.roster());
+        NodeConfig config = ClusterDirectory.readConfig(folder.config());
+        audit = new OfflineOrders(folder);
+        self = config.self().id();
+        roster = RosterKeeper.load(config, folder.roster());
         SSLContext tls = TlsFiles.load(folder.tls());
         for (NodeAddress node : roster.nodes()) {
             nodes.put(
@@ -44,7 +52,7 @@ final class DeclareDead implements AutoCloseable {
         }
     }
 
-    void run(List<String> dead, boolean moved, Duration patience) {
+    void run(List<String> dead, boolean moved, Duration patience) throws IOException {
         for (String node : dead) {
             if (!nodes.containsKey(node)) {
                 throw new Failure("there is no node " + node + "; the nodes are " + String.join(", ", nodes.keySet()));
@@ -53,10 +61,13 @@ final class DeclareDead implements AutoCloseable {
         List<String> others =
                 nodes.keySet().stream().filter(node -> !dead.contains(node)).toList();
         Deadline deadline = Deadline.after(patience);
-        while (true) {
+        for (boolean first = true; ; first = false) {
             Set<String> alive = ask(dead, PeerMethod.ROSTER, roster.version()).keySet();
             if (!alive.isEmpty()) {
                 throw new Failure(String.join(", ", alive) + " answers, and so is not dead");
+            }
+            if (first) {
+                audit.note(Instant.now(), self, "declare-dead " + String.join(",", dead) + (moved ? " --moved" : ""));
             }
             Set<String> told = ask(others, PeerMethod.DECLARE_DEAD, new DeadNodes(dead, moved))
                     .keySet();

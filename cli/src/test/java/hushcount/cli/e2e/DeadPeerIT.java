@@ -76,6 +76,8 @@ class DeadPeerIT {
         assertThat(declareDead("n2").err()).contains("n2 answers");
         declareDead("n3").ok();
         assertGoesOnWith(counted);
+        drill.await("the order's entry", () -> drill.run("admin", "audit").ok().contains("declare-dead n3"));
+        assertThat(drill.run("admin", "audit").ok()).containsOnlyOnce("declare-dead");
 
         drill.join("replace", "n3");
         drill.playUntilSettled(3);

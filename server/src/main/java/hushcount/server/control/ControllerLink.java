@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.env.Clock;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
@@ -40,6 +42,8 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     private final CellHead head;
     private final Witness witness;
     private final WitnessQuorum witnesses;
+    private final AgreedTime time = new AgreedTime();
+    private final OfflineOrders orders;
     private final Worker keeper;
     private final Worker adopter;
     private final ExecutorService witnessWriter;
@@ -58,6 +62,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         head = new CellHead(env, peers, rosters, heads, leader, views);
         keeper = new Worker(env, "roster", this::keepFiles);
         witness = new Witness(self, directory);
+        orders = new OfflineOrders(directory);
         witnesses = new WitnessQuorum(peers);
         adopter = new Worker(env, "witness-adopter", this::adoptWitness);
         views.onChange(adopter::wake);
@@ -87,6 +92,16 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     @Override
     public Duration age() {
         return views.age();
+    }
+
+    @Override
+    public long realMillis(Clock machine) {
+        return time.millis(machine);
+    }
+
+    /** Takes the real time that most of this node's peers show, if enough of them answer. */
+    public void noteTime(OptionalLong agreedMillis) {
+        time.note(agreedMillis, env);
     }
 
     @Override
@@ -157,7 +172,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         witnessWriter.shutdown();
     }
 
-    /** The roster's and the witness's. */
+    /** The roster's, the witness's, and those of orders that were given on this machine. */
     private Duration keepFiles() throws IOException {
         boolean throughHeads = heads.inUse() && !heads.isHead();
         boolean inTouch = throughHeads ? heads.servedWithin(leader.longestWatch()) : leader.isInReach();
@@ -169,6 +184,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         if (seen != null) {
             witness.record(
                     new Witness.Request(seen.progress().accountedMinute(), Witness.Adopt.NONE, Generations.NONE));
+            orders.handOver(entry -> order(PeerMethod.AUDIT, entry));
         }
         return rosters.heartbeat().dividedBy(rosters.confirmed() ? 2 : 5);
     }

@@ -120,6 +120,7 @@ public final class ControllerService implements AutoCloseable {
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
         peers.register(PeerMethod.STORE_CATALOGUE, request -> store(Json.read(request, Protocol.NewCatalogue.class)));
         peers.register(PeerMethod.HALT_AS_COPIED, _ -> haltAsCopied());
+        peers.register(PeerMethod.AUDIT, request -> audit(Json.read(request, ControllerState.AuditEntry.class)));
         peers.register(PeerMethod.BACK_UP_CONTROLLER, _ -> backUp());
         peers.register(
                 PeerMethod.RESTORE_CONTROLLER,
@@ -216,7 +217,7 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> carryOut(Order order) {
-        return ask(leader -> leader.carryOut(order.operator(), admin -> admin.decide(order.request())))
+        return ask(leader -> leader.carryOut(order.operator(), admin -> Auditing.decide(admin, order.request())))
                 .thenCompose(answer -> order.request() instanceof AdminRequest.DeclareMoved
                                 && Json.read(answer, Protocol.Outcome.class).status() == 200
                         ? copies.adoptOn(rosters.current().nodes()).thenApply(_ -> answer)
@@ -236,7 +237,11 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> store(Protocol.NewCatalogue order) {
-        return ask(leader -> leader.carryOut(order.operator(), admin -> admin.store(order)));
+        return ask(leader -> leader.carryOut(order.operator(), admin -> Auditing.rationed(admin, admin.store(order))));
+    }
+
+    private CompletableFuture<byte[]> audit(ControllerState.AuditEntry entry) {
+        return ask(leader -> leader.carryOut("", admin -> Auditing.add(admin.state(), entry)));
     }
 
     private CompletableFuture<byte[]> backUp() {

@@ -74,7 +74,7 @@ public final class HttpApi implements AutoCloseable {
         routes = Stream.of(
                         new IngestEndpoints(ingest).routes(),
                         new ReadEndpoints(releases, counters, catalogues).routes(),
-                        new ReleaseStream(releases, counters, catalogues).routes(),
+                        new ReleaseStream(views, releases, counters, catalogues).routes(),
                         new OperatorEndpoints(
                                         releases,
                                         controller,

@@ -11,6 +11,7 @@ import hushcount.server.read.Listings;
 import hushcount.server.read.Release;
 import hushcount.server.read.Releases;
 import hushcount.server.read.Selection;
+import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.io.IOException;
@@ -30,11 +31,13 @@ final class ReleaseStream {
     /** Blank lines keep idle connections open, and show when the reader has gone. */
     private static final Duration HEARTBEAT = Duration.ofSeconds(10);
 
+    private final ClusterView views;
     private final Releases releases;
     private final CounterReader counters;
     private final Catalogues catalogues;
 
-    ReleaseStream(Releases releases, CounterReader counters, Catalogues catalogues) {
+    ReleaseStream(ClusterView views, Releases releases, CounterReader counters, Catalogues catalogues) {
+        this.views = views;
         this.releases = releases;
         this.counters = counters;
         this.catalogues = catalogues;
@@ -64,7 +67,7 @@ final class ReleaseStream {
                 patience = HEARTBEAT) {
             View view = releases.awaitPast(minute, patience);
             if (!view.topology().tokens().contains(exchange.token())
-                    || !exchange.token().worksAt(Environment.SYSTEM.currentTimeMillis())) {
+                    || !exchange.token().worksAt(views.realMillis(Environment.SYSTEM))) {
                 throw new Refusal(401, "The token was revoked or has expired.");
             }
             if (minute < view.progress().nextMinute()) {

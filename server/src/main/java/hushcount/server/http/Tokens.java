@@ -42,7 +42,7 @@ final class Tokens {
         Token token = (aboutThisNode ? lastKnown(secret) : Optional.<Token>empty())
                 .or(() -> releases.view()
                         .topology()
-                        .authenticate(secret, Environment.SYSTEM.currentTimeMillis())
+                        .authenticate(secret, views.realMillis(Environment.SYSTEM))
                         .filter(_ -> aboutThisNode || views.knowsTokens()))
                 .or(() -> inNewestView(secret))
                 .orElseThrow(() ->
@@ -60,7 +60,7 @@ final class Tokens {
 
     private Optional<Token> lastKnown(String secret) {
         return views.current() == null
-                ? Token.find(health.lastKnownTokens(), secret, Environment.SYSTEM.currentTimeMillis())
+                ? Token.find(health.lastKnownTokens(), secret, views.realMillis(Environment.SYSTEM))
                 : Optional.empty();
     }
 
@@ -75,7 +75,7 @@ final class Tokens {
         try {
             return Waiting.await(Environment.SYSTEM, controller.freshView(), FOR_FRESH_VIEW, UNSURE)
                     .topology()
-                    .authenticate(secret, Environment.SYSTEM.currentTimeMillis());
+                    .authenticate(secret, views.realMillis(Environment.SYSTEM));
         } finally {
             secondLooks.release();
         }

@@ -120,8 +120,11 @@ public final class IngestService implements AutoCloseable {
     }
 
     public Optional<Token> producer(String secret) {
+        if (!views.knowsTokens()) {
+            throw new Refusal(503, "This node is cut off from the controller, so it cannot check the token.");
+        }
         return view().topology()
-                .authenticate(secret, env.currentTimeMillis())
+                .authenticate(secret, views.realMillis(env))
                 .filter(token -> token.role() == Role.INGEST);
     }
 

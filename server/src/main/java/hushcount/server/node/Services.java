@@ -151,6 +151,7 @@ public final class Services implements AutoCloseable {
     }
 
     private NodeReport report(List<String> incompatibleCallers) {
+        link.noteTime(wallClock.agreedMillis(clockGroup()));
         return new NodeReport(
                 self,
                 Program.VERSION,

@@ -66,7 +66,7 @@ public final class PeerMethod {
     public static final int STATUS = 73;
     /** To the controller's leader: an operator's order. */
     public static final int ADMIN = 74;
-    /** A minute for the node's witness file, answered with the newest that it holds and whether it is a copy. */
+    /** A minute for the node's witness file, answered with the newest that it holds and whether it vouches. */
     public static final int WITNESS = 75;
     /** A roster's version, answered with the newest roster that the node knows if that is newer. */
     public static final int ROSTER = 76;
@@ -80,6 +80,8 @@ public final class PeerMethod {
     public static final int BACK_UP_CONTROLLER = 80;
     /** To the controller's leader: the same, from a backup. */
     public static final int RESTORE_CONTROLLER = 81;
+    /** To the controller's leader: an order that was given without it, for the audit log. */
+    public static final int AUDIT = 87;
 
     /** To the controller's leader, from a replica that has gone on from copied folders. */
     public static final int HALT_AS_COPIED = 88;

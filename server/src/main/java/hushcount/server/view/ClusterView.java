@@ -1,5 +1,6 @@
 package hushcount.server.view;
 
+import hushcount.env.Clock;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,11 @@ public interface ClusterView {
     /** Whether the view is new enough to let a token in, which may have been revoked since. */
     default boolean knowsTokens() {
         return age().compareTo(LEASE.multipliedBy(2)) < 0;
+    }
+
+    /** The real time, also on a test clock, by which tokens expire. One wrong clock must not decide that. */
+    default long realMillis(Clock machine) {
+        return machine.currentTimeMillis();
     }
 
     /** Calls the listener after each change, on a thread that it must not block. */

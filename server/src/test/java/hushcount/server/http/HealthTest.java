@@ -2,7 +2,10 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Token;
 import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 class HealthTest extends WithStagedNode {
@@ -41,6 +44,15 @@ class HealthTest extends WithStagedNode {
 
         node.controller.reachable = true;
         assertThat(ask("analyst", read).status()).isEqualTo(200);
+    }
+
+    @Test
+    void aTokenExpiresByTheAgreedTimeAndNotByOneWrongClock() throws Exception {
+        Instant anHourAgo = Instant.now().minus(Duration.ofHours(1));
+        node.controller.tokens.add(Token.of("brief", Role.MONITOR, "brief").expiringAt(anHourAgo));
+        assertThat(ask("brief", "/metrics").status()).isEqualTo(401);
+        node.controller.setOwnClockAhead(Duration.ofDays(1));
+        assertThat(ask("brief", "/metrics").status()).isEqualTo(200);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package hushcount.server.view;
 
+import hushcount.env.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -8,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public abstract class StagedViews implements ClusterView {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile View view;
+    private volatile Duration ownClockAhead = Duration.ZERO;
     private volatile Duration age = Duration.ZERO;
 
     @Override
@@ -18,6 +20,15 @@ public abstract class StagedViews implements ClusterView {
     @Override
     public final Duration age() {
         return age;
+    }
+
+    @Override
+    public final long realMillis(Clock machine) {
+        return machine.currentTimeMillis() - ownClockAhead.toMillis();
+    }
+
+    public final void setOwnClockAhead(Duration error) {
+        ownClockAhead = error;
     }
 
     public final void setAge(Duration unconfirmed) {

@@ -1,0 +1,51 @@
+package hushcount.server.control;
+
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
+import hushcount.server.control.Administration.Decision;
+import hushcount.server.control.ControllerState.AuditEntry;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/** Keeps the audit log complete for long enough that a daily backup has every entry. */
+final class Auditing {
+    private static final Duration KEPT_AT_LEAST = Duration.ofDays(2);
+    /** The rest of the log is for what can follow from these: two orders for each added node, and one for each token. */
+    static final int MOST_RECENT_ENTRIES = 3000;
+
+    private Auditing() {}
+
+    /** Adds an order that was given without the controller, once. */
+    static Decision add(ControllerState state, AuditEntry entry) {
+        List<AuditEntry> lacking = state.unaudited(List.of(entry));
+        return new Decision(lacking.isEmpty() ? state : state.withAudit(lacking).with(state.policy()), null, "");
+    }
+
+    static Decision decide(Administration admin, AdminRequest request) {
+        Decision decision = admin.decide(request);
+        return request instanceof AdminRequest.CreateToken
+                        || request instanceof AdminRequest.ApplyConfig
+                        || request instanceof AdminRequest.AddNode
+                ? rationed(admin, decision)
+                : decision;
+    }
+
+    /** For an order that can be repeated without end, and so could push earlier ones out of the log. */
+    static Decision rationed(Administration admin, Decision decision) {
+        Instant since = Instant.ofEpochMilli(admin.nowMillis()).minus(KEPT_AT_LEAST);
+        long recent = admin.state().audit().stream()
+                .filter(entry -> entry.time().isAfter(since))
+                .count();
+        if (decision.action() != null
+                && decision.next().version() != admin.state().version()
+                && recent >= MOST_RECENT_ENTRIES) {
+            throw new Refusal(
+                    409,
+                    "There were " + recent
+                            + " changes in two days, and more would push them out of the audit log. See who"
+                            + " made them with `hushcount admin audit`. Revoking, draining and the ways out still work.");
+        }
+        return decision;
+    }
+}
