@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A bearer token as the cluster keeps it: only its hash.
  *
- * @param expires by each node's own clock, also in a test cluster; null for never
+ * @param expires by the real time that most clocks show, also in a test cluster; null for never
  */
 public record Token(
         String name,
