@@ -78,6 +78,7 @@ public final class ControllerService implements AutoCloseable {
     /** The last term in which this node led, and had asked the witnesses. */
     private volatile long tenureTerm;
 
+    private long rolledBackInTerm;
     private long followedRoster;
     private long warnAtNanos;
 
@@ -225,7 +226,12 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> haltAsCopied() {
-        return ask(leader -> leader.carryOut("", _ -> CopiedFolders.halt(Objects.requireNonNull(machine.state()))));
+        // A replica's doubt may arrive just after the abandonment that has settled it.
+        return ask(leader -> leader.carryOut(
+                "",
+                admin -> rolledBackInTerm == tenureTerm
+                        ? new Administration.Decision(admin.state(), null, "")
+                        : CopiedFolders.halt(admin.state())));
     }
 
     private CompletableFuture<byte[]> restore(Protocol.Restoration order) {
@@ -335,6 +341,9 @@ public final class ControllerService implements AutoCloseable {
         List<Heartbeat> heard = heartbeats.takeAll();
         offers.note(heard);
         current.step(heard);
+        if (Objects.requireNonNull(machine.state()).progress().rolledBack()) {
+            rolledBackInTerm = term;
+        }
         Question question = questions.poll();
         if (question != null) {
             try {

@@ -6,6 +6,7 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.store.Directories;
 import hushcount.server.view.Roster;
+import hushcount.server.view.Schedule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,11 +15,10 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerCopiesTest {
     private final PaperCluster cluster = new PaperCluster(3, 0);
@@ -41,19 +41,22 @@ class ControllerCopiesTest {
         assertThat(keepsItUnder(first)).isFalse();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 2})
-    void afterARescueItGoesOnlyIfTheSurvivorLacksNoDay(int daysBehind) throws IOException {
+    @Test
+    void afterARescueItGoesOnlyOnceTheSurvivorLacksNoDay() throws IOException {
         Roster rescued = first.withVersion(first.version() + (1L << 31));
         copies.setAside(rescued.version());
         assertThat(keepsItUnder(rescued)).isTrue();
         cluster.commit(Calendar.rescue(cluster.state, rescued));
         assertThat(keepsItUnder(rescued)).isTrue();
 
-        Instant now = PaperCluster.START.plus(Duration.ofDays(daysBehind));
+        Instant now = PaperCluster.START.plus(Duration.ofDays(2));
         cluster.report((_, _) -> List.of());
         cluster.order(new AdminRequest.AbandonDay(LocalDate.ofInstant(now, ZoneOffset.UTC)), now.toEpochMilli(), true);
-        assertThat(keepsItUnder(rescued)).isEqualTo(daysBehind > 0);
+        assertThat(keepsItUnder(rescued)).isTrue();
+
+        Schedule days = cluster.state.schedule();
+        cluster.commit(cluster.state.with(days.withPast(days.expired(), IntStream.empty())));
+        assertThat(keepsItUnder(rescued)).isFalse();
     }
 
     private boolean keepsItUnder(Roster roster) throws IOException {
