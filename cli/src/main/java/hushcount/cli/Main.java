@@ -138,6 +138,6 @@ public final class Main {
         if (!StandardOutput.STREAM.hasReaderLeft() || !Failure.describe(failure).contains(StandardOutput.BROKEN_PIPE)) {
             command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + Failure.describe(failure));
         }
-        return ExitCode.SOFTWARE;
+        return failure instanceof Failure known && known.isMisuse() ? ExitCode.USAGE : ExitCode.SOFTWARE;
     }
 }

@@ -12,24 +12,35 @@ import org.jspecify.annotations.Nullable;
 public final class Failure extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private final boolean mayPass;
+    private enum Kind {
+        FINAL,
+        OUTAGE,
+        MISUSE
+    }
+
+    private final Kind kind;
 
     public Failure(String message) {
-        this(message, null, false);
+        this(message, null, Kind.FINAL);
     }
 
     public Failure(String context, Throwable cause) {
-        this(context + ": " + describe(cause), cause, false);
+        this(context + ": " + describe(cause), cause, Kind.FINAL);
     }
 
-    private Failure(String message, @Nullable Throwable cause, boolean mayPass) {
+    private Failure(String message, @Nullable Throwable cause, Kind kind) {
         super(message, cause);
-        this.mayPass = mayPass;
+        this.kind = kind;
+    }
+
+    /** The command line is wrong, whatever any file or cluster holds. */
+    public static Failure misuse(String message) {
+        return new Failure(message, null, Kind.MISUSE);
     }
 
     /** The cluster cannot answer just now. */
     static Failure outage(String message, @Nullable Throwable cause) {
-        return new Failure(cause == null ? message : message + ": " + describe(cause), cause, true);
+        return new Failure(cause == null ? message : message + ": " + describe(cause), cause, Kind.OUTAGE);
     }
 
     /** Something that waits. */
@@ -48,7 +59,11 @@ public final class Failure extends RuntimeException {
 
     /** Whether asking again later may succeed. */
     public boolean mayPass() {
-        return mayPass;
+        return kind == Kind.OUTAGE;
+    }
+
+    public boolean isMisuse() {
+        return kind == Kind.MISUSE;
     }
 
     /** What went wrong, in words. */

@@ -37,7 +37,7 @@ public record OutputName(Path path) {
         String known = Arrays.stream(formats)
                 .map(format -> "." + format.name().toLowerCase(Locale.ROOT))
                 .collect(Collectors.joining(", "));
-        return new Failure(
+        return Failure.misuse(
                 "%s: cannot write a .%s file. End the name in one of %s, with or without %s, or give --format."
                         .formatted(path, ending, known, GZIP));
     }

@@ -49,7 +49,7 @@ public final class Times {
     public static int spanMinutes(Duration every) {
         long span = every.toMinutes();
         if (span < 1 || !every.equals(Duration.ofMinutes(span)) || Minutes.PER_DAY % span != 0) {
-            throw new Failure("--every must be whole minutes that divide a day, such as 5m, 1h or 1d");
+            throw Failure.misuse("--every must be whole minutes that divide a day, such as 5m, 1h or 1d");
         }
         return (int) span;
     }

@@ -93,12 +93,12 @@ public final class GenerateCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         if (out == null) {
             if (format != null) {
-                throw new Failure("--format is for a file: add --out FILE, or --out - for standard output");
+                throw Failure.misuse("--format is for a file: add --out FILE, or --out - for standard output");
             }
             send();
         } else {
             if (tally != null) {
-                throw new Failure("--tally counts a cluster's acknowledgements, so it cannot go with --out");
+                throw Failure.misuse("--tally counts a cluster's acknowledgements, so it cannot go with --out");
             }
             write(options.forFile(Instant.now()), out);
         }

@@ -123,7 +123,7 @@ final class TrafficOptions {
 
     Traffic forFile(Instant now) {
         if (rate != null && duration == null && schedule == null) {
-            throw new Failure("a file at a set --rate needs a --duration, such as 10m");
+            throw Failure.misuse("a file at a set --rate needs a --duration, such as 10m");
         }
         Duration length = schedule != null ? new Pace(schedule).length() : duration;
         Instant first = length == null
@@ -135,10 +135,10 @@ final class TrafficOptions {
 
     private Traffic traffic(int usualListeners, Instant first) {
         if (listeners != null && (listeners < 1 || listeners > 2e9)) {
-            throw new Failure("--listeners must be from 1 to 2000M");
+            throw Failure.misuse("--listeners must be from 1 to 2000M");
         }
         if (first.isBefore(EARLIEST_START) || first.isAfter(LATEST_START)) {
-            throw new Failure("--start must be between the years 1980 and 2900");
+            throw Failure.misuse("--start must be between the years 1980 and 2900");
         }
         Model model =
                 new Model(shape.withListeners(listeners == null ? usualListeners : (int) Math.round(listeners)), seed);
@@ -149,7 +149,7 @@ final class TrafficOptions {
     private Pace pace(Model model, Instant first) {
         if (schedule != null) {
             if (rate != null || duration != null) {
-                throw new Failure("--schedule takes the place of --rate and --duration");
+                throw Failure.misuse("--schedule takes the place of --rate and --duration");
             }
             return new Pace(schedule);
         }

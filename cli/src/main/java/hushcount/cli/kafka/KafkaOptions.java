@@ -46,7 +46,7 @@ public class KafkaOptions {
         Map<String, Object> given = new HashMap<>();
         properties.stringPropertyNames().forEach(name -> given.put(name, properties.getProperty(name)));
         if (brokers.contains("/")) {
-            throw new Failure("--kafka takes HOST:PORT, and --topic the topic");
+            throw Failure.misuse("--kafka takes HOST:PORT, and --topic the topic");
         }
         // Kafka's list guards servers that run other people's configurations. This one is the user's own.
         String tokenEndpoint = properties.getProperty(SaslConfigs.SASL_OAUTHBEARER_TOKEN_ENDPOINT_URL);

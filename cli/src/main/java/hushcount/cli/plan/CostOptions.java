@@ -31,7 +31,7 @@ final class CostOptions {
 
     void check() {
         if (nodeGib < 4 || nodeCores < 1) {
-            throw new Failure("a node needs a --node-memory of at least 4, and at least one core");
+            throw Failure.misuse("a node needs a --node-memory of at least 4, and at least one core");
         }
     }
 }

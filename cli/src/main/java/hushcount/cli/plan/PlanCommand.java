@@ -128,10 +128,10 @@ public final class PlanCommand implements Callable<Integer> {
         Settings settings = config == null ? Settings.DEFAULT : CreationOptions.readSettings(config);
         Parameters given = withBudget(settings.privacy());
         if (listeners != null && (listeners < 1 || listeners > MOST_LISTENERS)) {
-            throw new Failure("--listeners must be from 1 to 2000M");
+            throw Failure.misuse("--listeners must be from 1 to 2000M");
         }
         if (sampleEvents < 1e4 || sampleEvents > 2e8) {
-            throw new Failure("--sample must be from 10k to 200M");
+            throw Failure.misuse("--sample must be from 10k to 200M");
         }
         machines.check();
         requireNoInput(out);
@@ -194,11 +194,11 @@ public final class PlanCommand implements Callable<Integer> {
     private Shape describedShape() {
         Shape base = requireNonNullElse(shape, Shape.REALISTIC);
         if (eventsPerListener != null && (eventsPerListener < 10 || eventsPerListener > 10_000)) {
-            throw new Failure(
+            throw Failure.misuse(
                     "--events-per-listener must be from 10 to 10k. For other traffic, give a sample of events.");
         }
         if (regions != null && (regions < 1 || regions > Shape.REALISTIC.regions())) {
-            throw new Failure("--regions must be from 1 to " + Shape.REALISTIC.regions());
+            throw Failure.misuse("--regions must be from 1 to " + Shape.REALISTIC.regions());
         }
         return base.withListeners(listeners == null ? base.listeners() : (int) Math.round(listeners))
                 .withEventsPerListener(requireNonNullElse(eventsPerListener, base.eventsPerListener()))
@@ -207,7 +207,7 @@ public final class PlanCommand implements Callable<Integer> {
 
     private Audience read(Parameters given) {
         if (shape != null || eventsPerListener != null || regions != null) {
-            throw new Failure("--shape, --events-per-listener and --regions describe traffic in place of a file");
+            throw Failure.misuse("--shape, --events-per-listener and --regions describe traffic in place of a file");
         }
         List<FileSource> sources = files.stream().map(FileSource::new).toList();
         sources.forEach(FileSource::requireReadable);

@@ -105,7 +105,7 @@ public final class ExportCommand implements Callable<Integer> {
         } else if (from != null || follow) {
             exportRange(api, download);
         } else if (to != null || every != null) {
-            throw new Failure((to != null ? "--to" : "--every") + " needs --from");
+            throw Failure.misuse((to != null ? "--to" : "--every") + " needs --from");
         } else if (out == null) {
             download.copy(minute, StandardOutput.STREAM);
         } else {
@@ -116,7 +116,7 @@ public final class ExportCommand implements Callable<Integer> {
 
     private void exportRange(Api api, Download download) throws IOException {
         if (minute != null || out == null) {
-            throw new Failure("a range needs the folder --out, and takes no --minute");
+            throw Failure.misuse("a range needs the folder --out, and takes no --minute");
         }
         int span = every == null ? 1 : Times.spanMinutes(every);
         Path folder = Files.createDirectories(out);
@@ -130,7 +130,7 @@ public final class ExportCommand implements Callable<Integer> {
 
     private void publish(Api api, PublishOptions options) throws IOException {
         if (minute != null || every != null || out != null || format != null) {
-            throw new Failure("--kafka takes no --minute, --every, --out or --format");
+            throw Failure.misuse("--kafka takes no --minute, --every, --out or --format");
         }
         try (TopicSink sink = new TopicSink(api, keys.question(), options.load(), options.topic())) {
             Optional<Instant> next =

@@ -123,17 +123,17 @@ public final class GetCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         boolean series = day != null || from != null || to != null || step != null || per != null;
         if (series && (minute != null || since != null)) {
-            throw new Failure(
+            throw Failure.misuse(
                     "--minute and --since ask for one row, and --day, --from, --to, --step and --per for many: choose one");
         }
         if (sumOnly && !groupBy.isEmpty()) {
-            throw new Failure("choose --sum or --group-by");
+            throw Failure.misuse("choose --sum or --group-by");
         }
         if (file == null && key.isEmpty()) {
-            throw new Failure("name a key, such as track=trk:77 region=US, or give --catalogue");
+            throw Failure.misuse("name a key, such as track=trk:77 region=US, or give --catalogue");
         }
         if (against != null && since == null) {
-            throw new Failure("--against needs --since, such as --since 7d --against 7d");
+            throw Failure.misuse("--against needs --since, such as --since 7d --against 7d");
         }
         Api api = connection.api(Role.ANALYST);
         String path = series ? "/v1/series" : against != null ? "/v1/movers" : "/v1/counts";

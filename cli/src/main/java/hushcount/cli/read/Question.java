@@ -14,10 +14,10 @@ record Question(Map<String, String> parameters) {
         for (String pair : fieldsAndValues) {
             String[] parts = pair.split("=", 2);
             if (parts.length < 2 || parts[0].isEmpty()) {
-                throw new Failure("'" + pair + "' is not FIELD=VALUE, such as region=US");
+                throw Failure.misuse("'" + pair + "' is not FIELD=VALUE, such as region=US");
             }
             if (fields.put(parts[0], parts[1]) != null) {
-                throw new Failure(parts[0] + " is given twice");
+                throw Failure.misuse(parts[0] + " is given twice");
             }
         }
         return new Question(fields);

@@ -134,11 +134,11 @@ public final class ReplayCommand implements Callable<Integer> {
         }
         var _ = Times.spanMinutes(every);
         if (from != null && to != null && from.isAfter(to)) {
-            throw new Failure("--from is after --to");
+            throw Failure.misuse("--from is after --to");
         }
         if (Stream.of(from, to).anyMatch(day -> day != null && !Days.POSSIBLE.contains(day.toEpochDay()))
                 || (from != null && to != null && to.toEpochDay() - from.toEpochDay() >= MOST_DAYS)) {
-            throw new Failure("--from and --to must lie within " + Days.POSSIBLE + ", and within ten years");
+            throw Failure.misuse("--from and --to must lie within " + Days.POSSIBLE + ", and within ten years");
         }
         if (Files.isDirectory(out)) {
             try (Stream<Path> entries = Files.list(out)) {

@@ -16,7 +16,7 @@ final class Conditions {
         for (String option : options) {
             String[] parts = option.split("=", 2);
             if (parts.length < 2 || parts[0].isBlank() || !parts[0].equals(parts[0].strip())) {
-                throw new Failure("--where " + option + " is not NAME=VALUE or NAME!=VALUE, such as type=track");
+                throw Failure.misuse("--where " + option + " is not NAME=VALUE or NAME!=VALUE, such as type=track");
             }
             values.computeIfAbsent(parts[0], _ -> new ArrayList<>()).add(parts[1]);
         }

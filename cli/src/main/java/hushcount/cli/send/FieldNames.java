@@ -17,7 +17,7 @@ public final class FieldNames {
             String[] parts = split("--field", option);
             String earlier = names.put(parts[0], parts[1]);
             if (earlier != null && !earlier.equals(parts[1])) {
-                throw new Failure("--field names %s twice, as %s and %s".formatted(parts[0], earlier, parts[1]));
+                throw Failure.misuse("--field names %s twice, as %s and %s".formatted(parts[0], earlier, parts[1]));
             }
         }
         return names;
@@ -38,7 +38,7 @@ public final class FieldNames {
     private static String[] split(String option, String value) {
         String[] parts = value.split("=", 2);
         if (parts.length < 2) {
-            throw new Failure(option + " " + value + " is not FIELD=NAME, such as user=listener_id");
+            throw Failure.misuse(option + " " + value + " is not FIELD=NAME, such as user=listener_id");
         }
         return parts;
     }

@@ -83,7 +83,7 @@ public final class LayoutOptions {
     EventLayout layout(List<String> keyFields, boolean readIds) {
         Map<String, List<String>> renamed = FieldNames.withFallbacks(fieldNames, fallbacks);
         if (idsFromContent && renamed.containsKey("event_id")) {
-            throw new Failure("choose --ids-from-content or --field event_id");
+            throw Failure.misuse("choose --ids-from-content or --field event_id");
         }
         try {
             return new EventLayout(

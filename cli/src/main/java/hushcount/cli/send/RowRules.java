@@ -49,7 +49,7 @@ public final class RowRules {
     /** For fields that never change, so that an option for any other is a mistake. */
     public static RowRules fixed(LayoutOptions options, List<String> fields, boolean readIds) {
         options.describeUnneeded(fields).ifPresent(mistake -> {
-            throw new Failure(mistake);
+            throw Failure.misuse(mistake);
         });
         return new RowRules(options, readIds, () -> fields, _ -> fields);
     }

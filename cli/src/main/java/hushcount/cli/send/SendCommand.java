@@ -81,7 +81,7 @@ public final class SendCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (files.isEmpty() == (topic == null)) {
-            throw new Failure("give either files (- is standard input), or --kafka and --topic");
+            throw Failure.misuse("give either files (- is standard input), or --kafka and --topic");
         }
         try {
             return topic == null ? sendFiles() : sendTopic(topic);
@@ -102,14 +102,14 @@ public final class SendCommand implements Callable<Integer> {
 
     private int sendTopic(TopicOptions options) throws IOException, InterruptedException {
         if (deadline != null || layoutOptions.format != null) {
-            throw new Failure(
+            throw Failure.misuse(
                     "--kafka takes no --give-up-after or --input-format: each record tells its format, and none is given up");
         }
         if (options.refusedTopic != null && (refused.file != null || options.refusedTopic.equals(options.topic()))) {
-            throw new Failure("--refused-topic must differ from --topic, and takes the place of --refused");
+            throw Failure.misuse("--refused-topic must differ from --topic, and takes the place of --refused");
         }
         if (options.idsFromOffsets && layoutOptions.idsFromContent) {
-            throw new Failure("choose --ids-from-offsets or --ids-from-content");
+            throw Failure.misuse("choose --ids-from-offsets or --ids-from-content");
         }
         Kafka kafka = options.load();
         try (HushcountClient client = connection.client().connect();

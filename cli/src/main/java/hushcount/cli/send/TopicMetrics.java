@@ -47,13 +47,14 @@ final class TopicMetrics {
         String host = Utils.getHost(address);
         Integer port = Utils.getPort(address);
         if (host == null || host.isEmpty() || port == null) {
-            throw new Failure("--metrics takes HOST:PORT, such as 127.0.0.1:9464");
+            throw Failure.misuse("--metrics takes HOST:PORT, such as 127.0.0.1:9464");
         }
         try {
             InetAddress local = InetAddress.getByName(host);
             if (!local.isLoopbackAddress()) {
-                throw new Failure("--metrics has no TLS, so it takes only a loopback address, such as 127.0.0.1:9464."
-                        + " To scrape from another machine, put a proxy with TLS in front of it.");
+                throw Failure.misuse(
+                        "--metrics has no TLS, so it takes only a loopback address, such as 127.0.0.1:9464."
+                                + " To scrape from another machine, put a proxy with TLS in front of it.");
             }
             return HTTPServer.builder()
                     .inetAddress(local)

@@ -105,6 +105,11 @@ record Cli(Path launcher, Path workDir, Map<String, String> environment) {
             return Json.MAPPER.readTree(ok());
         }
 
+        void isMisuse(String words) {
+            exits(2);
+            assertThat(err()).contains(words);
+        }
+
         void failsWith(String... words) {
             exits(1);
             assertThat(err()).contains(words);

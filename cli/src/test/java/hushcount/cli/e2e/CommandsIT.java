@@ -217,7 +217,7 @@ class CommandsIT {
                 .content(UTF_8)
                 .startsWith("minute,")
                 .contains("\n2026-03-06T05:01:00Z,");
-        analyst.run("export", "--out", "top.xlsx").failsWith(".parquet");
+        analyst.run("export", "--out", "top.xlsx").isMisuse(".parquet");
         assertThat(analyst.run("export", "region=NO").json().get("count").asLong())
                 .isEqualTo(300);
 
@@ -395,7 +395,7 @@ class CommandsIT {
                  {"time": "2026-03-07T01:01:01+01:00", "user": "h", "track": "b", "region": "IS"}]""");
         producer.run("send", "history.csv").failsWith("--ids-from-content");
         producer.run("send", "history.csv", "--field", "user=a", "--field", "user=b")
-                .failsWith("user twice");
+                .isMisuse("user twice");
 
         JsonNode totals = producer.run("send", "history.csv", "later.json", "--ids-from-content", "--json")
                 .json();

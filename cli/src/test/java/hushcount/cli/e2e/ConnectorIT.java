@@ -236,7 +236,7 @@ class ConnectorIT {
     @Test
     void metricsAreForMonitorTokensOnLoopback() throws IOException {
         create("watched", 1);
-        send("watched", "--until-end --metrics 0.0.0.0:0").finish().failsWith("loopback");
+        send("watched", "--until-end --metrics 0.0.0.0:0").finish().isMisuse("loopback");
 
         int port = FreePorts.find(1);
         try (Cli.Run run = send("watched", "--metrics 127.0.0.1:" + port);

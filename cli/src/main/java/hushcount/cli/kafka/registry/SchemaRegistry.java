@@ -48,7 +48,7 @@ public final class SchemaRegistry {
         if (url.getHost() == null
                 || url.getUserInfo() != null
                 || !List.of("http", "https").contains(url.getScheme())) {
-            throw new Failure("--schema-registry takes a URL such as https://registry:8081. A login goes into"
+            throw Failure.misuse("--schema-registry takes a URL such as https://registry:8081. A login goes into"
                     + " --kafka-config, as basic.auth.user.info=USER:PASSWORD.");
         }
         this.url = url.toString().replaceFirst("/+$", "");
