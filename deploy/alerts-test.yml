@@ -17,6 +17,29 @@ tests:
             exp_annotations:
               summary: A release is over 30 s late.
               remedy: Run 'hushcount status', which names the reason and the remedy.
+  # One node restarts. Then no node answers, and then one is back that finds no controller.
+  - interval: 1m
+    input_series:
+      - series: hushcount_next_release_due_timestamp_seconds{instance="a"}
+        values: 60 NaN NaN stale _ _ NaN NaN NaN
+      - series: hushcount_next_release_due_timestamp_seconds{instance="b"}
+        values: 60 120 180 stale
+    alert_rule_test:
+      - { eval_time: 2m, alertname: ClusterDown }
+      - eval_time: 5m
+        alertname: ClusterDown
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No node that answers has reached the controller, so nothing is taken or published.
+              remedy: Start the nodes. Run 'hushcount status' against one, which says what it waits for.
+      - eval_time: 8m
+        alertname: ClusterDown
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No node that answers has reached the controller, so nothing is taken or published.
+              remedy: Start the nodes. Run 'hushcount status' against one, which says what it waits for.
   # A restart raises nothing, and a longer absence does.
   - interval: 1m
     input_series:

@@ -8,6 +8,14 @@ groups:
         annotations:
           summary: A release is over 30 s late.
           remedy: Run 'hushcount status', which names the reason and the remedy.
+      # A node that has not reached the controller gives NaN, which equals nothing.
+      - alert: ClusterDown
+        expr: absent(hushcount_next_release_due_timestamp_seconds == hushcount_next_release_due_timestamp_seconds)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No node that answers has reached the controller, so nothing is taken or published.
+          remedy: Start the nodes. Run 'hushcount status' against one, which says what it waits for.
       - alert: ClusterHalted
         expr: max(hushcount_halted) == 1
         labels: { severity: critical }

@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,51 +25,91 @@ final class Membership {
 
     private final Connection connection;
     private final Api api;
-    private final String clusterId;
     private final List<NodeAddress> members = new ArrayList<>();
+    private String clusterId = "";
 
     Membership(Connection connection) throws IOException {
         this.connection = connection;
         api = connection.api(Role.OPERATOR);
+    }
+
+    private void askCluster() {
         Status status = api.status();
         clusterId = status.cluster();
         status.nodes().forEach(node -> members.add(new NodeAddress(node.id(), node.host(), node.port(), node.zone())));
     }
 
-    /** Checks every host before it adds any. */
     void add(List<String> hosts, @Nullable String chosenId) throws IOException {
+        askCluster();
+        join("add-node", hosts, chosenId);
+        // Two nodes may share a machine, so once it is carried out, the same order means another node.
+        Joining.forget(directory());
+    }
+
+    /** Checks every host, and the authority's key, before it adds any. */
+    private void join(String purpose, List<String> hosts, @Nullable String chosenId) throws IOException {
+        ClusterDirectory directory = directory();
+        var _ = directory.authority();
+        List<String> order = Stream.concat(Stream.of(purpose, Objects.toString(chosenId, "")), hosts.stream())
+                .toList();
+        Set<String> removed = api.removedNodes();
+        Joining begun = Joining.last(directory)
+                .filter(last -> last.order().equals(order))
+                .filter(last -> last.nodes().stream().noneMatch(node -> removed.contains(node.id())))
+                .orElse(null);
+        List<NodeAddress> nodes = begun == null ? plan(hosts, chosenId, directory, removed) : begun.nodes();
+        for (int added = begun == null ? 0 : begun.added(); added < nodes.size(); added++) {
+            new Joining(order, nodes, added).save(directory);
+            admit(nodes.get(added), directory);
+        }
+        new Joining(order, nodes, nodes.size()).save(directory);
+    }
+
+    private List<NodeAddress> plan(
+            List<String> hosts, @Nullable String chosenId, ClusterDirectory directory, Set<String> removed)
+            throws IOException {
         List<String> named = hosts.stream().filter(host -> !host.isBlank()).toList();
         if (named.isEmpty() || (chosenId != null && named.size() > 1)) {
             throw new Failure(named.isEmpty() ? "name a machine" : "--id names one node, so give one machine with it");
         }
-        ClusterDirectory directory = directory();
-        // Leaving out a member of this id lets a run that failed halfway be repeated.
-        members.removeIf(member -> member.id().equals(chosenId));
-        List<NodeAddress> planned = new ArrayList<>(members);
-        int number = highestNumber(directory);
+        // Leaving out a member of this id lets its folder be written again.
+        List<NodeAddress> planned = new ArrayList<>(othersThan(chosenId));
+        int firstNew = planned.size();
+        int number = highestNumber(directory, removed);
         for (String host : named) {
-            planned.add(Hosts.parse(chosenId == null ? "n" + ++number : chosenId, host, planned));
+            NodeAddress node = Hosts.parse(chosenId == null ? "n" + ++number : chosenId, host, planned);
+            if (Files.exists(directory.node(node.id()).config())) {
+                throw new Failure(directory.node(node.id()).root() + " holds a node already. Give another --id.");
+            }
+            planned.add(node);
         }
-        for (NodeAddress node : planned.subList(members.size(), planned.size())) {
-            add(node, directory);
-        }
+        return planned.subList(firstNew, planned.size());
     }
 
-    private void add(NodeAddress node, ClusterDirectory directory) throws IOException {
-        Path folder = directory.node(node.id()).root();
-        if (Files.exists(directory.node(node.id()).config())) {
-            throw new Failure(folder + " holds a node already. Give another --id.");
-        }
+    private List<NodeAddress> othersThan(@Nullable String id) {
+        return members.stream().filter(member -> !member.id().equals(id)).toList();
+    }
+
+    private void admit(NodeAddress node, ClusterDirectory directory) throws IOException {
         api.admin(new AdminRequest.AddNode(node));
-        members.add(node);
-        directory.addNode(node, members);
+        if (!members.contains(node)) {
+            members.add(node);
+        }
+        if (!Files.exists(directory.node(node.id()).config())) {
+            directory.addNode(node, members);
+        }
         directory.recordMembers(members);
         System.out.printf(
                 "Added %s. Move %s to %s and run 'hushcount node --dir FOLDER' there.%n",
-                node.id(), folder, node.host());
+                node.id(), directory.node(node.id()).root(), node.host());
     }
 
     void drain(String id) throws IOException {
+        askCluster();
+        startDrain(id);
+    }
+
+    private void startDrain(String id) throws IOException {
         api.admin(new AdminRequest.Drain(id));
         members.removeIf(member -> member.id().equals(id));
         if (connection.dir() != null) {
@@ -78,51 +120,57 @@ final class Membership {
     }
 
     void replace(String old, String host, @Nullable String chosenId) throws IOException {
-        member(old);
+        askCluster();
+        if (othersThan(old).size() == members.size()) {
+            throw new Failure("there is no node " + old + "; 'hushcount status' lists them");
+        }
+        if (old.equals(chosenId)) {
+            throw new Failure(
+                    "the id " + old + " is refused for good once that node is replaced. Give another --id, or none.");
+        }
         // The drain would be refused, with the new node already added.
         if (members.size() < LEAST_NODES_AFTER_DRAIN) {
             throw new Failure(
                     "a drain must leave three nodes. Use 'admin add-node' until there are four, then 'admin drain'.");
         }
-        add(List.of(host), chosenId);
-        drain(old);
+        join("replace " + old, List.of(host), chosenId);
+        startDrain(old);
     }
 
-    void renewCertificates(List<String> ids) throws IOException {
-        ClusterDirectory directory = directory();
-        for (NodeAddress node :
-                ids.isEmpty() ? members : ids.stream().map(this::member).toList()) {
-            System.out.printf("%s  ->  %s%n", directory.renewCertificate(node), node.host());
+    /** Does without the cluster if need be, since expired certificates keep it from answering. */
+    void renewCertificates(List<String> named) throws IOException {
+        try {
+            askCluster();
+        } catch (Failure silent) {
+            System.err.printf("Going by the folder alone, without the cluster: %s%n", silent.getMessage());
+            Renewal.offline(givenDirectory(), named);
+            return;
         }
-        System.out.println("Copy each folder's files into that node's tls folder. No restart is needed.");
+        new Renewal(directory(), members).renew(named);
     }
 
-    private NodeAddress member(String id) {
-        return members.stream()
-                .filter(member -> member.id().equals(id))
-                .findAny()
-                .orElseThrow(() -> new Failure("there is no node " + id + "; 'hushcount status' lists them"));
-    }
-
-    private int highestNumber(ClusterDirectory directory) throws IOException {
+    private int highestNumber(ClusterDirectory directory, Set<String> removed) throws IOException {
         Stream<String> folders = directory.nodes().stream()
                 .map(node -> String.valueOf(node.root().getFileName()));
-        Stream<String> removed = api.removedNodes().stream();
-        return Stream.of(members.stream().map(NodeAddress::id), folders, removed)
+        return Stream.of(members.stream().map(NodeAddress::id), folders, removed.stream())
                 .flatMap(ids -> ids)
                 .filter(id -> id.matches("n\\d{1,8}"))
                 .mapToInt(id -> Integer.parseInt(id.substring(1)))
                 .reduce(0, Math::max);
     }
 
-    private ClusterDirectory directory() {
+    private ClusterDirectory givenDirectory() {
         Path dir = connection.dir();
         if (dir == null) {
             throw new Failure("give --dir, the folder that 'init' or 'up' wrote: its key must sign the certificate");
         }
-        ClusterDirectory directory = new ClusterDirectory(dir);
+        return new ClusterDirectory(dir);
+    }
+
+    private ClusterDirectory directory() {
+        ClusterDirectory directory = givenDirectory();
         if (!directory.template().genesis().clusterId().equals(clusterId)) {
-            throw new Failure(dir + " belongs to another cluster than " + clusterId + ", which answered");
+            throw new Failure(directory.root() + " belongs to another cluster than " + clusterId + ", which answered");
         }
         return directory;
     }

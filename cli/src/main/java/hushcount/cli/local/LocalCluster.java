@@ -170,17 +170,31 @@ public final class LocalCluster implements AutoCloseable {
         this.lock = lock;
         this.access = Access.read(dir);
         this.http = Api.httpClient(Access.caFile(dir));
-        List<NodeDirectory> directories = directory.nodes();
+        List<NodeDirectory> directories = withoutDisplaced(directory);
         this.nodes = directories.stream()
                 .map(node -> new LocalNode(node, directories.size(), builder.javaOptions))
                 .toList();
         this.janitor = builder.temporary ? Janitor.watch(dir) : null;
     }
 
+    /** Members never share ports, so of two nodes that do, one was removed before the other came. */
+    private static List<NodeDirectory> withoutDisplaced(ClusterDirectory directory) throws IOException {
+        List<NodeAddress> known = directory.knownNodes();
+        return directory.nodes().stream()
+                .filter(folder -> {
+                    NodeAddress node =
+                            ClusterDirectory.readConfig(folder.config()).self();
+                    return known.stream()
+                            .takeWhile(other -> !other.id().equals(node.id()))
+                            .noneMatch(other -> Hosts.overlap(node, other));
+                })
+                .toList();
+    }
+
     private void launch(boolean resuming) throws IOException {
         Runtime.getRuntime().addShutdownHook(stopOnExit);
         startNodes();
-        if (resuming) {
+        if (resuming && !nodes.isEmpty()) {
             dropRemovedNodes();
         }
         awaitReady();
@@ -199,24 +213,20 @@ public final class LocalCluster implements AutoCloseable {
         PrivateFiles.writeJson(file(), new Listing(listed, access.tokens()));
     }
 
-    /** A drained node's folder may still be here. That node never gets ready, and only the controller knows which it is. */
-    private void dropRemovedNodes() {
-        Deadline.after(patience).await(() -> nodes.stream().anyMatch(node -> !node.isAlive() || isReady(node)));
-        Set<String> removed = nodes.stream()
-                .filter(this::isReady)
-                .findFirst()
-                .map(this::askForRemoved)
-                .orElse(Set.of());
-        nodes.stream().filter(node -> removed.contains(node.id())).forEach(LocalNode::stop);
-        nodes = nodes.stream().filter(node -> !removed.contains(node.id())).toList();
+    /** A drained node's folder may still be here, and its drain may end only now. That node never gets ready. */
+    private void dropRemovedNodes() throws IOException {
+        try (MemberList controller = new MemberList(nodes)) {
+            Deadline.after(patience).await(() -> {
+                controller.ask().ifPresent(this::keepOnly);
+                return !nodes.stream().allMatch(LocalNode::isAlive)
+                        || nodes.stream().allMatch(this::isReady);
+            });
+        }
     }
 
-    private Set<String> askForRemoved(LocalNode node) {
-        try {
-            return api(node, Role.OPERATOR).removedNodes();
-        } catch (Failure unknown) {
-            return Set.of();
-        }
+    private void keepOnly(List<String> members) {
+        nodes.stream().filter(node -> !members.contains(node.id())).forEach(LocalNode::stop);
+        nodes = nodes.stream().filter(node -> members.contains(node.id())).toList();
     }
 
     private boolean isReady(LocalNode node) {

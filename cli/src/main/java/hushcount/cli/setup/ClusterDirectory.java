@@ -19,8 +19,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -51,7 +53,7 @@ public record ClusterDirectory(Path root) {
                 .toList();
     }
 
-    /** The first node's configuration, from which a further node's differs only in its addresses. */
+    /** What every node's configuration has but for its own address. Its seeds are the members as last recorded. */
     public NodeConfig template() {
         return readConfig(templateFile());
     }
@@ -98,24 +100,42 @@ public record ClusterDirectory(Path root) {
         Files.delete(draft.root());
     }
 
+    /** Fails if the authority's key is not here. */
+    public Certificates authority() throws IOException {
+        return Certificates.load(admin());
+    }
+
     /** Writes the folder of a node that joins these members. */
     public void addNode(NodeAddress node, List<NodeAddress> members) throws IOException {
         NodeConfig template = template();
-        writeNode(new NodeConfig(node, members, template.plainHttp(), template.genesis()), Certificates.load(admin()));
+        writeNode(new NodeConfig(node, members, template.plainHttp(), template.genesis()), authority());
     }
 
-    /** Makes {@code --dir} reach these nodes from now on. */
+    /** Makes {@code --dir} reach these nodes from now on, and know them while they are down. */
     public void recordMembers(List<NodeAddress> members) throws IOException {
-        boolean plainHttp = template().plainHttp();
+        NodeConfig template = template();
+        boolean plainHttp = template.plainHttp();
+        PrivateFiles.writeJson(templateFile(), new NodeConfig(template.self(), members, plainHttp, template.genesis()));
         List<URI> urls =
                 members.stream().map(node -> Hosts.url(node, plainHttp)).toList();
         PrivateFiles.writeJson(
                 Access.file(root), new Access(urls, Access.read(root).tokens()));
     }
 
+    /** The members as last recorded, and then the other nodes that have a folder here, the last first. */
+    public List<NodeAddress> knownNodes() throws IOException {
+        Map<String, NodeAddress> known = new LinkedHashMap<>();
+        template().seeds().forEach(node -> known.put(node.id(), node));
+        for (NodeDirectory folder : nodes().reversed()) {
+            NodeAddress node = readConfig(folder.config()).self();
+            known.putIfAbsent(node.id(), node);
+        }
+        return List.copyOf(known.values());
+    }
+
     /** Writes a fresh key and certificate, and returns their folder. */
     public Path renewCertificate(NodeAddress node) throws IOException {
-        return issue(node, Certificates.load(admin()));
+        return issue(node, authority());
     }
 
     private void writeNode(NodeConfig config, Certificates authority) throws IOException {

@@ -49,18 +49,22 @@ public final class Hosts {
                         .max(Comparator.comparingInt(NodeAddress::port))
                         .map(last -> last.port() + PORTS_APART)
                         .orElse(DEFAULT_PORT);
+        NodeAddress node = new NodeAddress(id, host, port, addressAndZone.length > 1 ? addressAndZone[1] : "");
         for (NodeAddress other : neighbours) {
-            if (Math.abs(other.port() - port) < PORTS_USED) {
+            if (overlap(node, other)) {
                 throw new Failure("%s and %s overlap on %s: a node keeps %d ports, from the one given"
                         .formatted(other.id(), id, host, PORTS_USED));
             }
         }
-        NodeAddress node = new NodeAddress(id, host, port, addressAndZone.length > 1 ? addressAndZone[1] : "");
         if (others.stream().anyMatch(other -> isLoopback(other) != isLoopback(node))) {
             throw new Failure(
                     "other machines cannot reach a loopback address: give every node an address that all can reach");
         }
         return node;
+    }
+
+    public static boolean overlap(NodeAddress one, NodeAddress other) {
+        return one.host().equals(other.host()) && Math.abs(one.port() - other.port()) < PORTS_USED;
     }
 
     private static URI authority(String address, String text) {

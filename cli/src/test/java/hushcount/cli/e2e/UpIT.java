@@ -103,6 +103,33 @@ class UpIT {
     }
 
     @Test
+    void resumingNeedsNoTokenAndSkipsADrainedNodeWhosePortsAreReused() throws IOException {
+        Cli cli = Cli.in(work).with("HUSHCOUNT_JAVA_OPTS", LocalCluster.QUICK_START);
+        int port = FreePorts.find(3);
+        try (Cli.Run up = cli.start("up", "--dir", "c", "--nodes", 1, "--port", port)) {
+            up.await(() -> up.out().contains("Serving"));
+            cli.run("admin", "add-node", "127.0.0.1:" + (port + 10), "127.0.0.1:" + (port + 20), "--dir", "c")
+                    .ok();
+            cli.run("admin", "drain", "n2", "--dir", "c").ok();
+            cli.run("admin", "drain", "n3", "--dir", "c").ok();
+            cli.run("status", "--wait", "100s", "--dir", "c").ok();
+            cli.run("admin", "add-node", "127.0.0.1:" + (port + 10), "--dir", "c")
+                    .ok();
+            String token = cli.run("admin", "token", "create", "second", "--role", "operator", "--dir", "c")
+                    .ok()
+                    .strip();
+            cli.with("HUSHCOUNT_TOKEN", token)
+                    .run("admin", "token", "revoke", "operator", "--dir", "c")
+                    .ok();
+        }
+        try (Cli.Run up = cli.start("up", "--dir", "c")) {
+            up.await(() -> up.out().contains("Serving"));
+            assertThat(read(work.resolve("c/cluster.json")).findValuesAsString("id"))
+                    .containsExactly("n1", "n4");
+        }
+    }
+
+    @Test
     void aClusterThatCannotWorkIsNotCreated() throws IOException {
         Cli cli = Cli.in(work);
         int port = FreePorts.find(3);

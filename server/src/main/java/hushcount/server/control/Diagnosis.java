@@ -6,6 +6,7 @@ import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.admin.Status.NodeStatus;
 import hushcount.server.admin.Status.Withheld;
+import hushcount.server.peer.IncompatibleCallers;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
@@ -174,9 +175,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                 .flatMap(node -> nodeReports.report(node.id()).stream())
                 .flatMap(report -> report.incompatibleCallers().stream())
                 .distinct()
-                .map(
-                        caller -> caller
-                                + " is refused: its release cannot work with the other nodes', and their logs say which to upgrade");
+                .map(IncompatibleCallers::problemOf);
     }
 
     private Stream<String> lostDays() {

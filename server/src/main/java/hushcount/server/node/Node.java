@@ -54,7 +54,8 @@ public final class Node implements AutoCloseable {
     private void wire(NodeDirectory directory, NodeConfig config, @Nullable String bind) throws IOException {
         NodeAddress self = config.self();
         String host = bind == null ? self.host() : bind;
-        SSLContext tls = TlsFiles.load(directory.tls());
+        TlsFiles certificates = new TlsFiles(directory.tls());
+        SSLContext tls = certificates.context();
         PrometheusRegistry metrics = new PrometheusRegistry();
         PeerNetwork peers = running.keep(new PeerNetwork(self.id(), new InetSocketAddress(host, self.peerPort()), tls));
         Services services = running.keep(new Services(
@@ -67,11 +68,11 @@ public final class Node implements AutoCloseable {
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 metrics));
         ProducerPort producers = running.keep(new ProducerPort(config, host, tls, services.ingest));
-        new NodeMetrics(metrics, services.link).register(directory, services, peers);
+        new NodeMetrics(metrics, services.link).register(certificates, services, peers);
         running.keep(new HttpApi(
                 config,
                 host,
-                TlsFiles.loadForHttp(directory.tls()).orElse(tls),
+                certificates.httpContext(),
                 services.link,
                 services.link,
                 services.counter.reader(),
@@ -79,7 +80,7 @@ public final class Node implements AutoCloseable {
                 services.backups,
                 services.catalogue,
                 services.ledger::awaitTime,
-                new SelfCheck(services),
+                new SelfCheck(services, peers),
                 metrics));
         services.join(
                 () -> Stream.concat(peers.incompatibleCallers().stream(), producers.incompatibleCallers().stream())

@@ -2,7 +2,6 @@ package hushcount.server.node;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
-import hushcount.server.identity.NodeDirectory;
 import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.store.DiskGuard;
@@ -15,7 +14,6 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.Objects;
@@ -25,7 +23,7 @@ import java.util.function.ToDoubleFunction;
 
 /** The figures that alerts are written against. Every node has them, so they outlive the controller's leader. */
 record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
-    void register(NodeDirectory directory, Services services, PeerNetwork peers) {
+    void register(TlsFiles certificates, Services services, PeerNetwork peers) {
         DiskGuard disk = services.disk;
         Info.builder()
                 .name("hushcount_build_info")
@@ -90,8 +88,8 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
                 () -> Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
         gauge(
                 "certificate_expiry_timestamp_seconds",
-                "When the first of the node's certificates expires; 0 if it cannot be read",
-                () -> expirySeconds(directory));
+                "When the first of the certificates in use expires",
+                () -> certificates.expiry().getEpochSecond());
     }
 
     private void registerReleaseDelay() {
@@ -107,14 +105,6 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
                 delay.set(Minutes.secondsSinceEnd(next - 1, System.currentTimeMillis()));
             }
         });
-    }
-
-    private static long expirySeconds(NodeDirectory directory) {
-        try {
-            return TlsFiles.expiry(directory.tls()).getEpochSecond();
-        } catch (IOException unreadable) {
-            return 0;
-        }
     }
 
     private void ofView(String name, String help, ToDoubleFunction<View> value) {

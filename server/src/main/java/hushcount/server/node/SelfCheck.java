@@ -3,12 +3,14 @@ package hushcount.server.node;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.http.NodeHealth;
 import hushcount.server.identity.Token;
+import hushcount.server.peer.IncompatibleCallers;
+import hushcount.server.peer.PeerNetwork;
 import hushcount.server.view.NodeMemory;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A node's own findings, for when the controller cannot give the cluster's. */
-record SelfCheck(Services services) implements NodeHealth {
+record SelfCheck(Services services, PeerNetwork peers) implements NodeHealth {
     @Override
     public boolean isReady() {
         return services.ready.getAsBoolean();
@@ -33,6 +35,7 @@ record SelfCheck(Services services) implements NodeHealth {
     @Override
     public List<String> problems() {
         List<String> problems = new ArrayList<>();
+        peers.incompatibleCallers().forEach(caller -> problems.add(IncompatibleCallers.problemOf(caller)));
         if (!services.disk.hasRoom()) {
             problems.add("its disk is full, with " + (services.disk.freeBytes() >> 20) + " MiB free; grow it");
         }

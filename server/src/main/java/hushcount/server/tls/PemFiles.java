@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -22,11 +23,14 @@ final class PemFiles {
 
     static PrivateKey readKey(Path file) throws IOException {
         try (PEMParser parser = new PEMParser(Files.newBufferedReader(file, ISO_8859_1))) {
-            if (parser.readObject() instanceof PrivateKeyInfo key) {
-                return new JcaPEMKeyConverter().getPrivateKey(key);
+            // OpenSSL may write a curve's parameters before its key.
+            for (Object block = parser.readObject(); block != null; block = parser.readObject()) {
+                Object found = block instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : block;
+                if (found instanceof PrivateKeyInfo key) {
+                    return new JcaPEMKeyConverter().getPrivateKey(key);
+                }
             }
-            throw new IOException(file
-                    + " does not hold an unencrypted PKCS #8 key (BEGIN PRIVATE KEY). 'openssl pkey' converts one.");
+            throw new IOException(file + " does not hold an unencrypted private key. 'openssl pkey' decrypts one.");
         }
     }
 

@@ -11,6 +11,7 @@ import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLEngine;
@@ -33,12 +34,13 @@ final class RenewingKeyManager extends X509ExtendedKeyManager {
     private final Path keyFile;
     // An alias is an index here, so a handshake that spans a renewal still gets a certificate and key that match.
     private final List<Identity> identities = new ArrayList<>();
-    private List<FileTime> seenVersion;
+    private List<FileTime> versionInUse;
+    private String lastComplaint = "";
 
     RenewingKeyManager(Path certificateFile, Path keyFile) throws IOException {
         this.certificateFile = certificateFile;
         this.keyFile = keyFile;
-        seenVersion = version();
+        versionInUse = version();
         identities.add(read());
     }
 
@@ -64,28 +66,47 @@ final class RenewingKeyManager extends X509ExtendedKeyManager {
         return identity;
     }
 
-    private synchronized @Nullable String newestAlias(String... keyTypes) {
+    /** Of the certificate in use, which is not the file's while that cannot be used. */
+    Instant expiry() {
+        return identity(newest()).chain.getFirst().getNotAfter().toInstant();
+    }
+
+    /** Files that cannot be used are tried again each time, since a change of owner leaves their times as they are. */
+    private synchronized int newest() {
         try {
             List<FileTime> version = version();
-            if (!version.equals(seenVersion)) {
-                seenVersion = version;
+            if (!version.equals(versionInUse)) {
                 identities.add(read());
+                versionInUse = version;
+                lastComplaint = "";
                 LOG.info("Using the renewed certificate in {}", certificateFile);
             }
         } catch (IOException | RuntimeException e) {
-            LOG.warn("Keeping the certificate in use: {}", e.toString());
+            if (!e.toString().equals(lastComplaint)) {
+                lastComplaint = e.toString();
+                LOG.warn("Keeping the certificate in use: {}", lastComplaint);
+            }
         }
-        return List.of(keyTypes).contains(identities.getLast().type()) ? Integer.toString(identities.size() - 1) : null;
+        return identities.size() - 1;
+    }
+
+    private synchronized Identity identity(int index) {
+        return identities.get(index);
+    }
+
+    private @Nullable String newestAlias(String... keyTypes) {
+        int newest = newest();
+        return List.of(keyTypes).contains(identity(newest).type()) ? Integer.toString(newest) : null;
     }
 
     @Override
-    public synchronized X509Certificate[] getCertificateChain(String alias) {
-        return identities.get(Integer.parseInt(alias)).chain.toArray(X509Certificate[]::new);
+    public X509Certificate[] getCertificateChain(String alias) {
+        return identity(Integer.parseInt(alias)).chain.toArray(X509Certificate[]::new);
     }
 
     @Override
-    public synchronized PrivateKey getPrivateKey(String alias) {
-        return identities.get(Integer.parseInt(alias)).key;
+    public PrivateKey getPrivateKey(String alias) {
+        return identity(Integer.parseInt(alias)).key;
     }
 
     @Override

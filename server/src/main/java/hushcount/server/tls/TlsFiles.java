@@ -9,7 +9,6 @@ import java.security.PublicKey;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -22,14 +21,40 @@ public final class TlsFiles {
     private static final String HTTP_CERTIFICATE = "http.pem";
     private static final String HTTP_KEY = "http.key";
 
-    private TlsFiles() {}
+    private final RenewingKeyManager own;
+    private final RenewingKeyManager forHttp;
+    private final SSLContext context;
+    private final SSLContext httpContext;
+
+    /** All that a running node presents. */
+    public TlsFiles(Path dir) throws IOException {
+        own = identityIn(dir);
+        context = context(dir, own);
+        Path certificate = dir.resolve(HTTP_CERTIFICATE);
+        Path key = dir.resolve(HTTP_KEY);
+        boolean hasOperatorsOwn = Files.exists(certificate) || Files.exists(key);
+        forHttp = hasOperatorsOwn ? new RenewingKeyManager(certificate, key) : own;
+        httpContext = hasOperatorsOwn ? TrustedCertificates.context(dir.resolve(AUTHORITY), forHttp) : context;
+    }
 
     /**
      * Returns the node's context for both ends of every connection. Each handshake uses the certificate and key that
      * are in the directory at that time, so renewing them needs no restart. A change of authorities does.
      */
     public static SSLContext load(Path dir) throws IOException {
-        KeyManager identity = new RenewingKeyManager(dir.resolve(CERTIFICATE), dir.resolve(KEY));
+        return context(dir, identityIn(dir));
+    }
+
+    private static RenewingKeyManager identityIn(Path dir) throws IOException {
+        return new RenewingKeyManager(dir.resolve(CERTIFICATE), dir.resolve(KEY));
+    }
+
+    /** As {@link #load} gives it. */
+    public SSLContext context() {
+        return context;
+    }
+
+    private static SSLContext context(Path dir, KeyManager identity) throws IOException {
         TrustManager trust = new PeerTrust(TrustedCertificates.read(dir.resolve(AUTHORITY)));
         try {
             SSLContext context = SSLContext.getInstance("TLS");
@@ -41,13 +66,8 @@ public final class TlsFiles {
     }
 
     /** The same with the operator's own certificate, if the directory has one or its key. */
-    public static Optional<SSLContext> loadForHttp(Path dir) throws IOException {
-        Path certificate = dir.resolve(HTTP_CERTIFICATE);
-        Path key = dir.resolve(HTTP_KEY);
-        return Files.exists(certificate) || Files.exists(key)
-                ? Optional.of(
-                        TrustedCertificates.context(dir.resolve(AUTHORITY), new RenewingKeyManager(certificate, key)))
-                : Optional.empty();
+    public SSLContext httpContext() {
+        return httpContext;
     }
 
     /** The public half of ca.key. */
@@ -55,14 +75,8 @@ public final class TlsFiles {
         return TrustedCertificates.read(dir.resolve(AUTHORITY)).getFirst().getPublicKey();
     }
 
-    /** When the first of the node's certificates stops working. */
-    public static Instant expiry(Path dir) throws IOException {
-        Instant own = notAfter(dir.resolve(CERTIFICATE));
-        Path http = dir.resolve(HTTP_CERTIFICATE);
-        return Files.exists(http) ? Collections.min(List.of(own, notAfter(http))) : own;
-    }
-
-    private static Instant notAfter(Path certificate) throws IOException {
-        return TrustedCertificates.read(certificate).getFirst().getNotAfter().toInstant();
+    /** When the first of the certificates in use stops working. */
+    public Instant expiry() {
+        return Collections.min(List.of(own.expiry(), forHttp.expiry()));
     }
 }

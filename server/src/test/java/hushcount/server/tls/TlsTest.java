@@ -13,13 +13,17 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,12 +133,49 @@ class TlsTest {
     }
 
     @Test
+    void aRenewalThatWasUnreadableIsUsedOnceItCanBeRead() throws IOException {
+        TlsFiles files = new TlsFiles(dir.resolve("n1"));
+        Instant before = files.expiry();
+        authority.issue(
+                dir.resolve("renewed"),
+                "n1",
+                List.of("localhost"),
+                Instant.now().plus(Duration.ofDays(9)));
+        Path key = dir.resolve("n1/node.key");
+        copy("renewed/node.pem", "n1/node.pem");
+        Files.writeString(key, "");
+        Files.setLastModifiedTime(key, FileTime.fromMillis(0));
+        echo(server, HOST, node(authority, "n2", HOST));
+        assertThat(files.expiry()).isEqualTo(before);
+
+        // Like a change of its owner, this leaves the file's time as it was.
+        copy("renewed/node.key", "n1/node.key");
+        Files.setLastModifiedTime(key, FileTime.fromMillis(0));
+        echo(server, "localhost", node(authority, "n2", HOST));
+        assertThat(files.expiry()).isAfter(before);
+    }
+
+    @Test
+    void aKeyMayBeInOpenSslsOlderForm() throws Exception {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("RSA");
+        PrivateKey key = generator.generateKeyPair().getPrivate();
+        Path file = dir.resolve("http.key");
+        try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
+            writer.writeObject(key);
+        }
+
+        assertThat(file).content().startsWith("-----BEGIN RSA PRIVATE KEY");
+        assertThat(PemFiles.readKey(file)).isEqualTo(key);
+    }
+
+    @Test
     void keysArePrivateAndTheAuthoritysStaysBehind() throws IOException {
         assertThat(Files.getPosixFilePermissions(dir.resolve("ca.key")))
                 .isEqualTo(Files.getPosixFilePermissions(dir.resolve("n1/node.key")))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         assertThat(dir.resolve("n1").toFile().list()).containsExactlyInAnyOrder("ca.pem", "node.pem", "node.key");
-        assertThat(TlsFiles.expiry(dir.resolve("n1"))).isAfter(Instant.now().plus(Duration.ofDays(700)));
+        assertThat(new TlsFiles(dir.resolve("n1")).expiry())
+                .isAfter(Instant.now().plus(Duration.ofDays(700)));
     }
 
     @Test
