@@ -250,6 +250,10 @@ public final class AdminCommand {
         JsonNode answer = api.admin(new AdminRequest.AbandonDay(day));
         System.out.println(day + " is abandoned. Counting resumes at "
                 + answer.required("resumes").asString() + ".");
+        if (answer.has("lost_after")) {
+            System.out.println("The releases after " + answer.get("lost_after").asString()
+                    + " are lost: no node that is up had saved them.");
+        }
     }
 
     private static LocalDate today(Api api) {
