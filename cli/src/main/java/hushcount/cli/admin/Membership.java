@@ -70,7 +70,8 @@ final class Membership {
             throws IOException {
         List<String> named = hosts.stream().filter(host -> !host.isBlank()).toList();
         if (named.isEmpty() || (chosenId != null && named.size() > 1)) {
-            throw new Failure(named.isEmpty() ? "name a machine" : "--id names one node, so give one machine with it");
+            throw Failure.misuse(
+                    named.isEmpty() ? "name a machine" : "--id names one node, so give one machine with it");
         }
         // Leaving out a member of this id lets its folder be written again.
         List<NodeAddress> planned = new ArrayList<>(othersThan(chosenId));

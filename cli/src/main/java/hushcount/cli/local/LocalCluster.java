@@ -79,7 +79,7 @@ public final class LocalCluster implements AutoCloseable {
 
         public Builder nodes(int count) {
             if (count < 1 || count > MOST_NODES) {
-                throw new Failure("--nodes must be from 1 to " + MOST_NODES);
+                throw Failure.misuse("--nodes must be from 1 to " + MOST_NODES);
             }
             nodes = count;
             return this;

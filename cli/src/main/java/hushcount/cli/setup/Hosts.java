@@ -31,7 +31,7 @@ public final class Hosts {
             }
         }
         if (nodes.isEmpty()) {
-            throw new Failure("--hosts names no machine");
+            throw Failure.misuse("--hosts names no machine");
         }
         return nodes;
     }
@@ -52,12 +52,12 @@ public final class Hosts {
         NodeAddress node = new NodeAddress(id, host, port, addressAndZone.length > 1 ? addressAndZone[1] : "");
         for (NodeAddress other : neighbours) {
             if (overlap(node, other)) {
-                throw new Failure("%s and %s overlap on %s: a node keeps %d ports, from the one given"
+                throw Failure.misuse("%s and %s overlap on %s: a node keeps %d ports, from the one given"
                         .formatted(other.id(), id, host, PORTS_USED));
             }
         }
         if (others.stream().anyMatch(other -> isLoopback(other) != isLoopback(node))) {
-            throw new Failure(
+            throw Failure.misuse(
                     "other machines cannot reach a loopback address: give every node an address that all can reach");
         }
         return node;
@@ -72,14 +72,15 @@ public final class Hosts {
             URI uri = new URI("//" + address).parseServerAuthority();
             if (uri.getHost() != null && address.equals(uri.getRawAuthority())) {
                 if (uri.getHost().equals("0.0.0.0") || uri.getHost().equals("[::]")) {
-                    throw new Failure("'" + text + "' is no machine's address: give the one by which others reach it");
+                    throw Failure.misuse(
+                            "'" + text + "' is no machine's address: give the one by which others reach it");
                 }
                 return uri;
             }
         } catch (URISyntaxException e) {
             // Reported below.
         }
-        throw new Failure("'" + text + "' is not " + FORM + ", such as db1.example.com:7700@east or [fd00::1]");
+        throw Failure.misuse("'" + text + "' is not " + FORM + ", such as db1.example.com:7700@east or [fd00::1]");
     }
 
     public static boolean isLoopback(NodeAddress node) {
