@@ -45,6 +45,12 @@ public record Status(
         return oldestReportSeconds != null && oldestReportSeconds * 1000 < age.toMillis();
     }
 
+    /** The problem of a caller, such as "node n3", whose release speaks another protocol. */
+    public static String refusalOf(String caller) {
+        return caller
+                + " is refused: its release cannot work with the other nodes', and their logs say which to upgrade";
+    }
+
     public Status withProblem(String problem) {
         return with(nodes, Stream.concat(problems.stream(), Stream.of(problem)).toList());
     }

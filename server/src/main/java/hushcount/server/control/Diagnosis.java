@@ -4,9 +4,9 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
+import hushcount.server.admin.Status;
 import hushcount.server.admin.Status.NodeStatus;
 import hushcount.server.admin.Status.Withheld;
-import hushcount.server.peer.IncompatibleCallers;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
@@ -175,7 +175,7 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                 .flatMap(node -> nodeReports.report(node.id()).stream())
                 .flatMap(report -> report.incompatibleCallers().stream())
                 .distinct()
-                .map(IncompatibleCallers::problemOf);
+                .map(Status::refusalOf);
     }
 
     private Stream<String> lostDays() {

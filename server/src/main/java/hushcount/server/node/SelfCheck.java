@@ -1,9 +1,9 @@
 package hushcount.server.node;
 
 import hushcount.server.admin.NodeReport.LedgerCopy;
+import hushcount.server.admin.Status;
 import hushcount.server.http.NodeHealth;
 import hushcount.server.identity.Token;
-import hushcount.server.peer.IncompatibleCallers;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.view.NodeMemory;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ record SelfCheck(Services services, PeerNetwork peers) implements NodeHealth {
     @Override
     public List<String> problems() {
         List<String> problems = new ArrayList<>();
-        peers.incompatibleCallers().forEach(caller -> problems.add(IncompatibleCallers.problemOf(caller)));
+        peers.incompatibleCallers().forEach(caller -> problems.add(Status.refusalOf(caller)));
         if (!services.disk.hasRoom()) {
             problems.add("its disk is full, with " + (services.disk.freeBytes() >> 20) + " MiB free; grow it");
         }

@@ -36,12 +36,6 @@ public final class IncompatibleCallers {
         return refusedNanos.keySet().stream().map(name -> kind + " " + name).toList();
     }
 
-    /** For the operator, of a caller that {@link #recent} gave. */
-    public static String problemOf(String caller) {
-        return caller
-                + " is refused: its release cannot work with the other nodes', and their logs say which to upgrade";
-    }
-
     private void forgetOld() {
         long now = clock.nanoTime();
         refusedNanos.values().removeIf(refused -> now - refused > MEMORY.toNanos());
