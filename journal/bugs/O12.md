@@ -1,0 +1,13 @@
+# O12: `status` hid a node of another release
+
+**Found by** a model that tested upgrades and had not written them.
+
+**How it showed.** With one of three nodes left on 1.0.0, it only said that it waited for that node.
+
+**Cause.** Only the controller's diagnosis listed refused callers, and there was no controller.
+
+**Fix.** A node's own findings name them too. The states `silent` and `up` around a change of leader, reported with this bug, are not touched by it.
+
+**Cost.** None.
+
+**Tests.** `NodeOrdersIT.aNodeWithoutAControllerNamesThePeerOfAnotherRelease`.
