@@ -13,6 +13,8 @@ If a copy simply counted as emptied, a cluster whose folders were all moved woul
 replicas stay unmarked until its log holds the halt. A halted cluster's ledgers go on from copies too, since counters may need their rows for minutes that are published, and they take no events.
 A ledger on copies in a cluster that is not halted waits for `declare-moved` or `declare-lost`.
 
+The first version halted again when a replica asked just after `abandon-day`, which the simulation found. A halt now covers its leader's whole term.
+
 **Images of whole disks.** Let S be everything that the nodes which answer can read: blocks, inodes, birth times. An image gives back exactly the S of an earlier moment. A power cut at that moment gives the same S, and then the group must
 go on. Clocks do not help, since an outage may be of any length. So no rule on those nodes can stop in one case and go on in the other. It takes a spared node that saw the later entries, which the gate already asks, or a counter outside the disks.
 

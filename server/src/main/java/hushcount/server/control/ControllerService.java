@@ -78,7 +78,6 @@ public final class ControllerService implements AutoCloseable {
     /** The last term in which this node led, and had asked the witnesses. */
     private volatile long tenureTerm;
 
-    private long rolledBackInTerm;
     private long followedRoster;
     private long warnAtNanos;
 
@@ -226,12 +225,7 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> haltAsCopied() {
-        // A replica's doubt may arrive just after the abandonment that has settled it.
-        return ask(leader -> leader.carryOut(
-                "",
-                admin -> rolledBackInTerm == tenureTerm
-                        ? new Administration.Decision(admin.state(), null, "")
-                        : CopiedFolders.halt(admin.state())));
+        return ask(leader -> leader.carryOut("", admin -> copies.halt(admin.state())));
     }
 
     private CompletableFuture<byte[]> restore(Protocol.Restoration order) {
@@ -341,9 +335,7 @@ public final class ControllerService implements AutoCloseable {
         List<Heartbeat> heard = heartbeats.takeAll();
         offers.note(heard);
         current.step(heard);
-        if (Objects.requireNonNull(machine.state()).progress().rolledBack()) {
-            rolledBackInTerm = term;
-        }
+        copies.noteLed(term, Objects.requireNonNull(machine.state()).progress());
         Question question = questions.poll();
         if (question != null) {
             try {

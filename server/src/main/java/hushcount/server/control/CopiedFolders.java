@@ -5,6 +5,7 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.Replica;
+import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.view.Progress;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,8 @@ final class CopiedFolders {
 
     private final Peers peers;
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
+    private long ledTerm;
+    private boolean haltedInTerm;
 
     CopiedFolders(Peers peers, RaftHost raft) {
         this.peers = peers;
@@ -30,7 +33,7 @@ final class CopiedFolders {
 
     /** Hands the doubt about this node's replica of the controller, if there is one, over to the controller's log. */
     void haltIfCopied(Replica controller) {
-        if (controller.restsOnCopies() && asking.isDone()) {
+        if (controller.restsOnCopies() && asking.isDone() && controller.status().role() != ReplicaStatus.Role.GATED) {
             controller
                     .leaderHint()
                     .ifPresent(leader ->
@@ -38,11 +41,20 @@ final class CopiedFolders {
         }
     }
 
-    /** A rollback that is known needs no further hold. */
-    static Administration.Decision halt(ControllerState state) {
-        Progress progress = state.progress();
-        boolean holds = progress.rolledBack() || progress.holds().contains(Progress.Hold.COPIED);
-        return new Administration.Decision(holds ? state : state.with(progress.with(Progress.Hold.COPIED)), null, "");
+    /** On the leader, before each order that it takes. */
+    void noteLed(long term, Progress progress) {
+        boolean halted = progress.rolledBack() || progress.holds().contains(Progress.Hold.COPIED);
+        haltedInTerm = halted || (haltedInTerm && term == ledTerm);
+        ledTerm = term;
+    }
+
+    /**
+     * One halt covers the whole term, since no entry is lost while a leader lasts. A replica that asks late would otherwise
+     * undo the operator's answer.
+     */
+    Administration.Decision halt(ControllerState state) {
+        return new Administration.Decision(
+                haltedInTerm ? state : state.with(state.progress().with(Progress.Hold.COPIED)), null, "");
     }
 
     /** Passes on the operator's word that the folders were moved. A node that misses it is refilled by the others. */
