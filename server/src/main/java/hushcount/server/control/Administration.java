@@ -203,8 +203,13 @@ record Administration(
         if (state.progress().halted()) {
             throw new Refusal(409, "The cluster is halted, and no ledger can mend that. Abandon the day.");
         }
-        if (!shard.placement().heldBy(survivor)
-                || nodeReports.ledger(survivor, id).isEmpty()) {
+        int nextMinute = state.progress().nextMinute();
+        // The copies that an earlier order has stopped cannot be examined, but each checks itself once it leads.
+        LedgerShard.Rescue failed = shard.awaitsProof(nextMinute) ? shard.rescue() : null;
+        if (failed == null
+                ? !shard.placement().heldBy(survivor)
+                        || nodeReports.ledger(survivor, id).isEmpty()
+                : !nodeReports.up(survivor)) {
             throw new Refusal(409, survivor + " is not up with a copy of ledger " + id + ".");
         }
         if (nodeReports.isLed(shard)) {
@@ -220,7 +225,8 @@ record Administration(
                 new LedgerShard.Rescue(
                         survivor,
                         state.version(),
-                        examiner.examine(shard, survivor).orElse(null)));
+                        failed == null ? examiner.examine(shard, survivor).orElse(null) : failed.published(),
+                        nextMinute));
         List<LedgerShard> ledgers = old.ledgers().stream()
                 .map(other -> other.id() == id ? rescued : other)
                 .toList();

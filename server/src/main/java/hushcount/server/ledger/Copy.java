@@ -134,7 +134,7 @@ final class Copy implements FeedServer.Source {
         ready = machine.putOffBytes() == 0 && (decides || role == Role.STORING || (ready && role == Role.LOADING));
         return new NodeReport.LedgerCopy(
                 shard.id(),
-                replica.isLeader(),
+                replica.isLeader() && !rescueProof.isOwed(shard),
                 ready,
                 decides,
                 status.membersSettled() ? status.members() : List.of(),
@@ -168,7 +168,7 @@ final class Copy implements FeedServer.Source {
             return "this node lacks the memory to load the copy, so it only stores and votes; add nodes";
         }
         if (rescueProof.hasFailed(shard)) {
-            return "this copy lacks part of what was published, so the shard cannot go on from it; abandon the day";
+            return "this copy lacks part of what was published, so the shard cannot go on from it; name another survivor, or abandon the day";
         }
         return memoryHasRoom || machine.storesOnly()
                 ? conflict

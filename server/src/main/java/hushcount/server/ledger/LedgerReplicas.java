@@ -86,7 +86,7 @@ final class LedgerReplicas {
         }
         // A controller that was rolled back may have forgotten shards that hold the only record of a day.
         if (!view.progress().halted()) {
-            removeStrays(view.topology());
+            removeStrays(view);
         }
         for (LedgerShard shard : view.topology().ledgers()) {
             if (shard.placement().heldBy(self) && !leaving.containsKey(shard.id())) {
@@ -134,7 +134,7 @@ final class LedgerReplicas {
         }
         if (!order.survivor().equals(self)) {
             // What this node held of the shard may go beyond the survivor's history, and must not rejoin it.
-            remove(shard.id(), copies.remove(shard.id()));
+            leave(shard.id(), copies.remove(shard.id()), false);
         } else if (shard.placement().members().size() == 1) {
             LOG.warn("Ledger {} goes on from this node's copy alone, on the operator's order", shard.id());
             try {
@@ -178,32 +178,37 @@ final class LedgerReplicas {
     }
 
     /** A child may be seeded here before this node's view lists it, or even shows the order to split. */
-    private void removeStrays(Topology topology) throws IOException {
+    private void removeStrays(View view) throws IOException {
         Set<Long> groups = new HashSet<>(raft.storedGroups());
         copies.keySet().forEach(id -> groups.add((long) id));
         int newestListed = 0;
-        for (LedgerShard shard : topology.ledgers()) {
+        for (LedgerShard shard : view.topology().ledgers()) {
             newestListed = Math.max(newestListed, shard.id());
             groups.remove((long) shard.splitChild());
             if (shard.placement().heldBy(self)) {
                 groups.remove((long) shard.id());
+            } else if (shard.awaitsProof(view.progress().nextMinute())) {
+                groups.remove((long) shard.id());
+                if (copies.containsKey(shard.id())) {
+                    leaving.computeIfAbsent(shard.id(), id -> beginLeaving(id, true));
+                }
             }
         }
         for (long group : groups) {
             if (group > 0 && group <= newestListed) {
-                leaving.computeIfAbsent((int) group, this::beginRemoving);
+                leaving.computeIfAbsent((int) group, id -> beginLeaving(id, false));
             }
         }
     }
 
     /** If it fails, the files are found again as strays. */
-    private CompletableFuture<Void> beginRemoving(int shard) {
-        LOG.info("Removing this node's copy of ledger {}", shard);
+    private CompletableFuture<Void> beginLeaving(int shard, boolean keepsFiles) {
+        LOG.info("{} this node's copy of ledger {}", keepsFiles ? "Stopping" : "Removing", shard);
         Copy copy = copies.remove(shard);
         return CompletableFuture.runAsync(
                 () -> {
                     try {
-                        remove(shard, copy);
+                        leave(shard, copy, keepsFiles);
                     } catch (IOException e) {
                         LOG.warn("Cannot remove this node's copy of ledger {}", shard, e);
                     }
@@ -213,9 +218,13 @@ final class LedgerReplicas {
                         .start());
     }
 
-    private void remove(int shard, @Nullable Copy copy) throws IOException {
+    private void leave(int shard, @Nullable Copy copy, boolean keepsFiles) throws IOException {
         try {
-            raft.remove(shard);
+            if (keepsFiles) {
+                raft.stop(shard);
+            } else {
+                raft.remove(shard);
+            }
         } finally {
             if (copy != null) {
                 copy.proposer.close();

@@ -1,6 +1,9 @@
 package hushcount.server.view;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.wire.HashRange;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +38,26 @@ public record LedgerShard(
      *
      * @param serial tells one order from the next, so that the survivor obeys each once
      * @param published null if no release holds anything of this shard yet, or no counter has come as far
+     * @param nextMinute the first that was not published when the order was given; 0 before stored format 3
      */
     public record Rescue(
-            String survivor, long serial, @Nullable Place published) {}
+            String survivor,
+            long serial,
+            @Nullable Place published,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) int nextMinute) {}
 
     /** A place in the shard's chain of chunks. */
     public record Place(long seq, long head, int sealedMinute) {}
+
+    /**
+     * Whether the survivor may yet turn out to lack what was published, so that the other copies must be kept. The shard neither
+     * grows nor publishes before its survivor has passed that check.
+     */
+    public boolean awaitsProof(int nextMinute) {
+        return rescue != null
+                && rescue.nextMinute() == nextMinute
+                && placement.holders().equals(List.of(rescue.survivor()));
+    }
 
     public LedgerShard with(Placement moved) {
         return new LedgerShard(

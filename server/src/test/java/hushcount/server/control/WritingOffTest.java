@@ -26,6 +26,28 @@ class WritingOffTest {
         assertWaits(new AdminRequest.AbandonDay(LocalDate.parse("2026-03-05")));
     }
 
+    @Test
+    void anotherSurvivorCanBeNamedWhileTheFirstDoesNotLead() {
+        cluster.down.addAll(members.subList(0, 2));
+        cluster.waitUntilGone();
+        give(new AdminRequest.DeclareLost(shard.id(), members.get(2)));
+        AdminRequest second = new AdminRequest.DeclareLost(shard.id(), members.getFirst());
+        cluster.down.clear();
+        pass(1);
+        assertThatThrownBy(() -> give(second)).hasMessageContaining("has a leader");
+
+        cluster.down.add(members.get(2));
+        cluster.waitUntilGone();
+        give(second);
+        assertThat(cluster.state
+                        .topology()
+                        .ledger(shard.id())
+                        .orElseThrow()
+                        .placement()
+                        .members())
+                .containsExactly(members.getFirst());
+    }
+
     private void assertWaits(AdminRequest order) {
         pass(1);
         cluster.down.addAll(members.subList(0, 2));

@@ -340,7 +340,7 @@ class LedgerServiceTest {
                             Placement.on(List.of("d")),
                             1,
                             0,
-                            new LedgerShard.Rescue("d", 5, published.place())));
+                            new LedgerShard.Rescue("d", 5, published.place(), minute)));
             assertRemembers(ledgers, events);
             ledgers.stop("d");
             ledgers.start("d");
@@ -349,6 +349,45 @@ class LedgerServiceTest {
             assertThat(minuteAfter(ledgers.on("a"), published).next().sealedMinute())
                     .isGreaterThan(published.sealedMinute());
         }
+    }
+
+    @Test
+    void theOtherCopiesOutlastASurvivorThatLacksARelease() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
+            ledgers.send(1, new Event(1, 1, T0, "x"));
+            until(() -> ledgers.copy("c", 1).filter(copy -> copy.bytes() > 0).isPresent());
+            ledgers.stop("c");
+            Event missed = new Event(2, 2, T0, "x");
+            ledgers.send(1, missed);
+            ledgers.setClock(NOON + 1);
+            LedgerShard.Place published =
+                    minuteAfter(ledgers.on("a"), START).next().place();
+            until(() -> ledgers.copy("a", 1).orElseThrow().sealedMinute() == NOON);
+
+            ledgers.place(rescued("c", 5, published));
+            until(() -> ledgers.copy("a", 1).isEmpty() && ledgers.copy("b", 1).isEmpty());
+            ledgers.start("c");
+            until(() -> ledgers.copy("c", 1)
+                    .filter(copy -> String.valueOf(copy.trouble()).contains("lacks part"))
+                    .isPresent());
+            assertThat(ledgers.copy("c", 1).orElseThrow().leader()).isFalse();
+
+            ledgers.place(rescued("a", 6, published));
+            assertThat(ledgers.send(1, missed).verdict(0)).isEqualTo(Verdict.DUPLICATE);
+            ledgers.setClock(NOON + 2);
+            until(() -> Stream.of("b", "c")
+                    .noneMatch(id -> Files.exists(ledgers.directoryOf(id).resolve("raft/1"))));
+        }
+    }
+
+    private static LedgerShard rescued(String survivor, long serial, LedgerShard.Place published) {
+        return new LedgerShard(
+                1,
+                HashRange.ALL,
+                Placement.on(List.of(survivor)),
+                0,
+                0,
+                new LedgerShard.Rescue(survivor, serial, published, NOON + 1));
     }
 
     private static void assertRemembers(BareLedgers ledgers, Event[] events) {
