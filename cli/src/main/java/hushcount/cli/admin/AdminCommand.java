@@ -185,6 +185,18 @@ public final class AdminCommand {
     }
 
     @Command(
+            name = "begin",
+            header = "Let a cluster count that was first started over a week after 'init'.",
+            description =
+                    "It waits, since it may replace a lost one. If it does, restore first, and run this only if the"
+                            + " lost one did not run on the UTC day on which this one was started. Otherwise that day's budget"
+                            + " would be spent twice: abandon the day instead.")
+    void begin() throws IOException {
+        request(new AdminRequest.Begin());
+        System.out.println("The cluster counts.");
+    }
+
+    @Command(
             name = "backup",
             header = "Copy closed days, settings, tokens and the audit log into a folder.",
             description =

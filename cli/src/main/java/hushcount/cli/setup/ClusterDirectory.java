@@ -81,7 +81,8 @@ public record ClusterDirectory(Path root) {
         List<Token> tokens = Stream.of(Role.INGEST, Role.ANALYST, Role.OPERATOR)
                 .map(role -> Token.of(role.name().toLowerCase(Locale.ROOT), role, secrets.of(role)))
                 .toList();
-        Genesis genesis = Genesis.create(nodes, settings, tokens, testClock == null ? null : testClock.toEpochMilli());
+        Genesis genesis = Genesis.create(nodes, settings, tokens, testClock == null ? null : testClock.toEpochMilli())
+                .writtenAt((testClock == null ? Instant.now() : testClock).toEpochMilli());
 
         // Written aside, so that an interrupted run leaves no half of a cluster.
         ClusterDirectory draft = new ClusterDirectory(root.resolve(".draft"));

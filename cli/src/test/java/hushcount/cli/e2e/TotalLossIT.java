@@ -141,6 +141,39 @@ class TotalLossIT {
         }
     }
 
+    @Test
+    void aClusterFromOldFoldersTakesNoEventsUntilItIsRestoredAndToldToBegin() throws IOException {
+        Path backups = work.resolve("backups");
+        Instant late = RESTART.plus(ofDays(30));
+        try (Drill drill = new Drill(work, 1, Drill.NOISY, START)) {
+            drill.playMinute();
+            drill.playMinute();
+            Path tighter = Files.writeString(work.resolve("tighter.toml"), Drill.NOISY.replace("20", "10"));
+            drill.run("admin", "config", "apply", tighter).ok();
+            drill.run("admin", "backup", backups).ok();
+
+            drill.restartAll(node -> {
+                makeUnused(node);
+                changeGenesis(node.directory().config(), "testClockMillis", late.toEpochMilli());
+            });
+            assertThat(drill.awaitWithheld("over a week ago").remedy()).contains("admin begin");
+            drill.assertTakesNoEvents();
+            assertThat(drill.run("admin", "restore", backups).ok()).contains("withheld");
+            drill.assertUnchanged(START, START);
+            drill.assertTakesNoEvents();
+
+            drill.run("admin", "begin").ok();
+            drill.setClock(late);
+            drill.playMinute();
+            assertThat(drill.api(Role.ANALYST)
+                            .read("/v1/privacy")
+                            .require()
+                            .required("epsilon")
+                            .asDouble())
+                    .isEqualTo(10);
+        }
+    }
+
     private static void makeUnusedAtRestart(LocalNode node) throws IOException {
         makeUnused(node);
         changeGenesis(node.directory().config(), "testClockMillis", RESTART.toEpochMilli());

@@ -55,6 +55,7 @@ record Administration(
             case AdminRequest.GiveUp(String node) -> giveUp(node);
             case AdminRequest.DeclareLost(int shard, String survivor) -> declareLost(shard, survivor);
             case AdminRequest.DeclareMoved() -> declareMoved();
+            case AdminRequest.Begin() -> begin();
             case AdminRequest.AbandonDay(LocalDate day) -> abandon(day);
             case AdminRequest.CreateToken(Token token) -> createToken(token);
             case AdminRequest.RevokeToken(String name) -> revokeToken(name);
@@ -247,6 +248,14 @@ record Administration(
                                 + " may still be acknowledging events, for under a minute. Ask again.");
             }
         }
+    }
+
+    private Decision begin() {
+        Progress begun = state.progress().without(Progress.Hold.LATE_START);
+        if (begun.halted()) {
+            throw new Refusal(409, "The cluster is halted for another reason, which `hushcount status` gives.");
+        }
+        return new Decision(state.progress().halted() ? state.with(begun) : state, "begin", Map.of("begun", true));
     }
 
     private Decision declareMoved() {

@@ -40,6 +40,9 @@ final class Calendar {
                 genesis.tokens());
         Schedule schedule = new Schedule(1, minute, 0, List.of());
         Progress progress = new Progress(null, minute, minute - 1, genesis.onTestClock() ? nowMillis : 0, 0);
+        if (genesis.isOldAt(nowMillis)) {
+            progress = progress.with(Progress.Hold.LATE_START);
+        }
         Policy policy = Policy.first(genesis.settings(), ledgers.size() + 1);
         return new ControllerState(new View(1, topology, schedule, progress), policy, List.of());
     }
@@ -58,6 +61,9 @@ final class Calendar {
      */
     static Optional<ControllerState> freeze(
             ControllerState state, long nowMillis, IntFunction<Optional<DayPlan>> plans) {
+        if (state.progress().holds(Progress.Hold.LATE_START)) {
+            return Optional.empty();
+        }
         int number = firstUnfrozenDay(state);
         // A hold may end every day that has a plan, and tomorrow can still be spared.
         long ahead = state.progress().holds().isEmpty() ? FREEZE_AHEAD_MILLIS : 0;
@@ -69,7 +75,8 @@ final class Calendar {
 
     /** Producers go by the newest plan, so until one has the restored fields their events would be invalid. */
     private static boolean lacksRestoredFields(ControllerState state) {
-        return state.progress().holds().contains(Progress.Hold.RESTORED)
+        return state.progress().holds(Progress.Hold.RESTORED)
+                && !state.schedule().days().isEmpty()
                 && !hasFieldsOf(
                         state.policy().settings(), state.schedule().days().getLast());
     }
@@ -152,7 +159,7 @@ final class Calendar {
                 old.durableMinute(),
                 clock,
                 lostThrough,
-                old.holds());
+                old.without(Progress.Hold.LATE_START).holds());
         // Nodes that kept running hold versions from the lost history, and accept only higher ones.
         long version = Math.max(state.version(), seenVersion) + (1L << 32);
         Topology lost = state.topology();

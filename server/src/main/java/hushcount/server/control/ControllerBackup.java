@@ -97,10 +97,13 @@ record ControllerBackup(
                 .orElse(next);
         Progress held = state.progress().with(Progress.Hold.RESTORED);
         boolean settingsReturn = !policy.settings().equals(state.policy().settings());
-        boolean mustEnd = old.days().stream()
-                .filter(day -> !day.closed())
-                .anyMatch(
-                        day -> wasBegunUnderAnotherSecret(day) || (settingsReturn && !Calendar.allows(settings, day)));
+        boolean ranToday = state.progress().holds(Progress.Hold.LATE_START)
+                && takenDay() >= Minutes.day(state.progress().nextMinute());
+        boolean mustEnd = ranToday
+                || old.days().stream()
+                        .filter(day -> !day.closed())
+                        .anyMatch(day ->
+                                wasBegunUnderAnotherSecret(day) || (settingsReturn && !Calendar.allows(settings, day)));
         return mustEnd && !held.equals(state.progress()) ? next.with(held) : next;
     }
 

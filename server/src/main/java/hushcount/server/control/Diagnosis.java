@@ -40,6 +40,15 @@ record Diagnosis(ControllerState state, NodeReports nodeReports) {
                             + ABANDON + ". " + resumption()
                             + " Only if you moved the folders of stopped nodes, and the originals have not run since and never will, run `hushcount admin declare-moved` instead.");
         }
+        if (progress.holds(Progress.Hold.LATE_START) && !progress.holds(Progress.Hold.RESTORED)) {
+            return withheld(
+                    "The cluster was created from folders that `init` wrote over a week ago, so an earlier one may have spent today's budget and changed its settings and tokens.",
+                    List.of(),
+                    "If there was an earlier one, run `hushcount admin restore` first. Then, if none has run on "
+                            + Minutes.formatDay(Minutes.day(minute))
+                            + " (UTC), run `hushcount admin begin`. Otherwise run "
+                            + ABANDON + ".");
+        }
         if (progress.halted() && !progress.rolledBack()) {
             return withheld(
                     "A restored backup shows that the day cannot go on: it was begun before the loss, or its plan was fixed under a larger budget or other key fields than the restored settings have.",

@@ -29,7 +29,9 @@ public record Progress(
         /** They may be: too few witnesses vouch for them. It ends by itself if one that was silent makes enough. */
         UNVOUCHED,
         /** A restored backup shows that an open day was begun before, or that its plan has too large a budget or other fields. */
-        RESTORED
+        RESTORED,
+        /** The cluster was created from old folders, so an earlier one may have run from them. No day is planned meanwhile. */
+        LATE_START
     }
 
     public Progress {
@@ -53,6 +55,10 @@ public record Progress(
     /** Whether the next minute may have been published before. */
     public boolean rolledBack() {
         return lostThroughMinute >= nextMinute;
+    }
+
+    public boolean holds(Hold hold) {
+        return holds.contains(hold);
     }
 
     public boolean copied() {

@@ -288,6 +288,41 @@ class ControllerBackupTest {
                 .containsEntry("unrecorded_days", List.of("2026-03-06", "2026-03-07"));
     }
 
+    @Test
+    void aClusterFromOldFoldersPlansNothingUntilItIsToldToBegin() {
+        cluster.order(new AdminRequest.ApplyConfig(epsilon(1)));
+        ControllerBackup backup = backUp();
+        recreateAtNoonOf(8, genesis().writtenAt(START));
+        restore(backup);
+        cluster.freeze(now);
+        assertThat(cluster.state.schedule().days()).isEmpty();
+        assertThat(new Diagnosis(cluster.state, cluster.nodeReports).withheld().remedy())
+                .contains("admin begin");
+
+        cluster.order(new AdminRequest.Begin());
+        cluster.freeze(now);
+        assertThat(cluster.state.progress().halted()).isFalse();
+        assertThat(epsilonsThrough(8).subList(8, 9)).containsExactly(1.0);
+    }
+
+    @Test
+    void aClusterFromOldFoldersCannotBeginADayOnWhichTheLostOneWasBackedUp() {
+        runUntilNoonOf(8);
+        ControllerBackup backup = backUp();
+        recreateAtNoonOf(8, genesis().writtenAt(START));
+        restore(backup);
+        assertThatThrownBy(() -> cluster.order(new AdminRequest.Begin())).hasMessageContaining("another reason");
+        abandon();
+        assertThat(cluster.state.progress().nextMinute()).isEqualTo(Minutes.firstOf(DAY + 9));
+        assertThat(cluster.state.progress().halted()).isFalse();
+    }
+
+    @Test
+    void aFirstStartWithinAWeekNeedsNoOrder() {
+        recreateAtNoonOf(7, genesis().writtenAt(START));
+        assertThat(cluster.state.progress().halted()).isFalse();
+    }
+
     private void store(String catalogue, Instant restoredFrom) {
         cluster.commit(new Administration(cluster.state, cluster.nodeReports, now, false, (_, _) -> Optional.empty())
                 .store(new Protocol.NewCatalogue("root", catalogue, restoredFrom))
@@ -304,8 +339,12 @@ class ControllerBackupTest {
     }
 
     private void recreateAtNoonOf(int day) {
+        recreateAtNoonOf(day, genesis());
+    }
+
+    private void recreateAtNoonOf(int day, Genesis genesis) {
         now = noonOf(day);
-        cluster.state = Calendar.create(genesis(), now);
+        cluster.state = Calendar.create(genesis, now);
         cluster.freeze(now);
     }
 
