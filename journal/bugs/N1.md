@@ -7,7 +7,7 @@ and were given their old `data/`. A minute was published again under the same no
 
 **Cause.** Any first start wrote a witness of minute 0 that vouched. A majority of such witnesses need not meet the majority that recorded the last release.
 
-**Fix.** A new witness records, and vouches only once it is adopted: by the leader of an empty log, by witnesses that vouch and meet every majority, or by the operator.
+**Fix.** A new witness records, and vouches only once it is adopted: by the leader of an empty log, by a majority that vouches, or by the operator.
 Each adoption is also named in `data/witnessed`. That closes a twin: machines that were installed anew and ran *together* have a witness that was adopted at the new
 cluster's birth, and it does not vouch for the old data either. A controller's move ends only once its new members can vouch.
 

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -141,7 +140,15 @@ final class Witness {
             if (original && !Files.exists(mark)) {
                 mark();
             }
-            state = new Answer(content.minute(), original && isMarked(), content.generations());
+            String marked = original ? new String(Files.readAllBytes(mark), UTF_8) : "";
+            state = new Answer(
+                    content.minute(),
+                    original && marked.lines().findFirst().orElse("").equals(lineage),
+                    content.generations());
+            if (vouches() && !marked.equals(markFor(mark))) {
+                // The data was copied here, and its original must not pass for it again.
+                write(state, true);
+            }
         } catch (DamagedFileException e) {
             throw new IOException(
                     file + " is damaged. Copy the file of the same name from another node of this cluster, or delete it"
@@ -153,7 +160,7 @@ final class Witness {
     private void write(Answer next, boolean newLineage) throws IOException {
         IdentifiedFile.write(file, FORMAT, identity -> {
             if (newLineage) {
-                lineage = identity.inode() + "@" + identity.birth();
+                lineage = nameOf(identity);
             }
             return Json.write(
                     new Content(next.minute(), next.vouches() ? identity : null, lineage, next.generations()));
@@ -164,14 +171,18 @@ final class Witness {
         state = next;
     }
 
-    private boolean isMarked() throws IOException {
-        return Arrays.equals(Files.readAllBytes(mark), lineage.getBytes(UTF_8));
+    private String markFor(Path markFile) throws IOException {
+        return lineage + "\n" + nameOf(FileIdentity.of(markFile));
+    }
+
+    private static String nameOf(FileIdentity identity) {
+        return identity.inode() + "@" + identity.birth();
     }
 
     private void mark() throws IOException {
         Path draft = mark.resolveSibling(mark.getFileName() + ".next");
         Directories.create(Objects.requireNonNull(mark.getParent()));
-        Directories.sync(Files.writeString(draft, lineage));
+        Directories.sync(Files.writeString(draft, markFor(Files.writeString(draft, ""))));
         Directories.move(draft, mark);
     }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has the controller's nodes write a minute to their {@link Witness} files, and gives their answer as one. A majority records
- * each release, so witnesses that vouch and meet every majority know the newest.
+ * each release, so a majority that vouches knows the newest.
  */
 final class WitnessQuorum {
     static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -107,8 +107,9 @@ final class WitnessQuorum {
             }
             List<String> doubted =
                     nodes.stream().filter(node -> isDoubted(node, newest)).toList();
-            boolean vouched = answers.size() - doubted.size() > nodes.size() - majority;
-            boolean settled = doubted.size() >= majority || answers.size() + silent.size() == nodes.size();
+            boolean vouched = answers.size() - doubted.size() >= majority;
+            boolean settled =
+                    doubted.size() > nodes.size() - majority || answers.size() + silent.size() == nodes.size();
             if (answers.size() >= majority && (vouched || settled)) {
                 verdict.complete(new Verdict(
                         answers.values().stream().mapToInt(Answer::minute).max().orElseThrow(), vouched, doubted));

@@ -124,6 +124,8 @@ final class WitnessedLog {
         // Before the log: a leader that took over in between would find copies, and hold the cluster again.
         if (state.progress().copied() && !next.progress().copied()) {
             witness(next.progress().accountedMinute(), Adopt.ALL);
+            // So that each hears of the others' new generations.
+            witness(0, Adopt.NONE);
         }
         append(next, action);
         reveal();

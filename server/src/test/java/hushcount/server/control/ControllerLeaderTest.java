@@ -161,6 +161,16 @@ class ControllerLeaderTest implements Peers {
     }
 
     @Test
+    void ofTwoMembersOneDoesNotSpeakForBothSinceNobodyWouldKnowThatItIsRetired() throws Exception {
+        startFromCopies(List.of("n1"));
+        assertThat(new WitnessQuorum(this)
+                        .ask(List.of("n1", "n2"), 0, Witness.Adopt.NONE)
+                        .join()
+                        .vouched())
+                .isFalse();
+    }
+
+    @Test
     void aLeaderThatKeptItsTermLogsNoReleaseBesideCopies() throws Exception {
         startFromCopies(List.of("n2", "n3"));
         closeMinute();

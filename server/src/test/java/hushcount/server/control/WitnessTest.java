@@ -81,6 +81,20 @@ class WitnessTest {
     }
 
     @Test
+    void itFollowsDataThatIsMovedAndNoLongerVouchesForTheOriginal() throws IOException {
+        found();
+        restartAndRecord(5);
+        Files.move(node.data(), saved);
+        Files.copy(saved.resolve("witnessed"), Directories.create(node.data()).resolve("witnessed"), COPY_ATTRIBUTES);
+        assertVouches(restartAndRecord(0), 5);
+        assertVouches(restartAndRecord(0), 5);
+
+        Directories.deleteTree(node.data());
+        Files.move(saved, node.data());
+        assertAbstains(restartAndRecord(0), 5);
+    }
+
+    @Test
     void itCeasesToVouchOnceItHearsOfASuccessor() throws IOException {
         Generations later = found().generations().next("n1");
         assertAbstains(restart().record(new Request(4, Adopt.NONE, later)), 4);
