@@ -23,3 +23,12 @@ go on. Clocks do not help, since an outage may be of any length. So no rule on t
 The fault checker had copied all nodes' `data` at once, to volumes and back, to cut their power. It now moves one node at a time, and restarts them on the volumes that lost power.
 
 **Tests.** `CopiedFolderTest`, `IntactMarkTest`, and `WithholdingIT.oldCopiesOfMostDataFoldersHaltTheCluster`. The other tests' old disks now imitate images, so that they still test the gate's own rule.
+
+## The originals of moved folders
+
+A model that tried to break this fix, and had not written it, moved folders one at a time and then started the originals. They keep their identity, so they counted as intact, and 200 of 500 events were published.
+
+Files that begin to vouch for a replica now take a higher number than any that it had, and have the other members record it in their marks before its gate opens. A replica whose number is lower than another knows counts as a copy.
+The last original to be left knows of the others' successors, but nobody present knows of its own. So a group of three or five stops, and a group of one or two cannot tell. Nor can folders that were all copied at once.
+
+**Test.** `CopiedFolderTest.theOriginalsOfMovedFoldersCountAsCopies`.

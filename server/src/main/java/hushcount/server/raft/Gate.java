@@ -47,12 +47,18 @@ final class Gate {
         CompletableFuture<Optional<ReplicaStanding>> ask(String node, long leastTerm);
     }
 
+    /** Has another replica record this one's new number of {@link Successions}. */
+    interface Herald {
+        CompletableFuture<?> announce(String node, long number);
+    }
+
     private record Deaths(Set<String> nodes, long untilNanos) {}
 
     private final Clock clock;
     private final String self;
     private final Tuning tuning;
     private final Survey others;
+    private final Herald herald;
     private final ReplicaFiles files;
     private final long startedNanos;
     private volatile @Nullable Floor floor;
@@ -64,14 +70,16 @@ final class Gate {
     private volatile boolean floorIsFromCopies;
     private volatile boolean adopted;
     private final AtomicBoolean adoptionIsDue = new AtomicBoolean();
+    private long heardOfSelf;
     private long nextSurveyNanos;
     private @Nullable Long unfencedSinceNanos;
 
-    Gate(Clock clock, String self, Tuning tuning, ReplicaFiles files, Survey others) {
+    Gate(Clock clock, String self, Tuning tuning, ReplicaFiles files, Survey others, Herald herald) {
         this.clock = clock;
         this.self = self;
         this.tuning = tuning;
         this.others = others;
+        this.herald = herald;
         startedNanos = clock.nanoTime();
         nextSurveyNanos = startedNanos;
         this.files = files;
@@ -169,8 +177,10 @@ final class Gate {
 
     /** Returns whether the gate has opened just now. Blocks. */
     boolean advance(Supplier<ReplicaStanding> own, Supplier<TermIndex> synced, GroupView view) throws IOException {
-        if (adoptionIsDue.getAndSet(false) && (open || files.markState() == IntactMark.State.COPY)) {
-            files.markIntact();
+        // Retired files show as such only after a survey, which may follow the adoption.
+        boolean adopts = adoptionIsDue.getAndSet(false) || (adopted && floor == null);
+        if (adopts && (open || files.markState() == IntactMark.State.COPY)) {
+            vouch(view);
         }
         if (open) {
             return false;
@@ -181,16 +191,31 @@ final class Gate {
             nextSurveyNanos = clock.nanoTime() + tuning.heartbeat().toNanos();
         }
         if (reachesFloor(synced.get())) {
-            vouch();
+            vouch(view);
             open = true;
         }
         return open;
     }
 
-    private void vouch() throws IOException {
-        if (!restsOnCopies()) {
-            files.markIntact();
+    private void vouch(GroupView view) throws IOException {
+        if (restsOnCopies()) {
+            return;
         }
+        if (files.markState() == IntactMark.State.INTACT) {
+            files.markIntact();
+            return;
+        }
+        // The clock outbids a number that only a silent member knows.
+        long number = Math.max(
+                clock.currentTimeMillis(),
+                Math.max(heardOfSelf, files.successions().of(self)) + 1);
+        files.learn(Successions.one(self, number));
+        files.markIntact();
+        view.members().stream()
+                .filter(node -> !node.equals(self))
+                .map(node -> herald.announce(node, number).handle((_, _) -> true))
+                .toList()
+                .forEach(CompletableFuture::join);
     }
 
     private boolean reachesFloor(TermIndex synced) {
@@ -226,7 +251,7 @@ final class Gate {
         switch (outcome) {
             case Floor found -> adopt(found);
             case FloorRule.Birth(Floor found) -> {
-                vouch();
+                vouch(view);
                 adopt(found);
             }
             case FloorRule.Waiting(String why) -> reason = why;
@@ -250,8 +275,8 @@ final class Gate {
     }
 
     /** Asks the caller's members and everyone that an answer names, and keeps the answers from the given term on. */
-    private Map<String, ReplicaStanding> survey(ReplicaStanding own, GroupView view, long leastTerm) {
-
+    private Map<String, ReplicaStanding> survey(ReplicaStanding own, GroupView view, long leastTerm)
+            throws IOException {
         Map<String, ReplicaStanding> answers = new HashMap<>(Map.of(self, own));
         Set<String> asked = new HashSet<>(answers.keySet());
         Set<String> toAsk = new HashSet<>(view.members());
@@ -267,6 +292,12 @@ final class Gate {
             answers.values().forEach(answer -> toAsk.addAll(answer.members().all()));
             toAsk.removeAll(asked);
         }
-        return answers;
+        Successions heard = Successions.knownTo(answers.values());
+        heardOfSelf = Math.max(heardOfSelf, heard.of(self));
+        if (heardOfSelf > files.successions().of(self)) {
+            files.markRetired();
+        }
+        files.learn(heard.without(self));
+        return ReplicaStanding.doubtingRetired(answers);
     }
 }

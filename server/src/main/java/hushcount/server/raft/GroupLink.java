@@ -33,6 +33,7 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
         VOTE(PeerMethod.RAFT_VOTE),
         TAKE_OVER(PeerMethod.RAFT_TAKE_OVER),
         SHRINK(PeerMethod.RAFT_SHRINK),
+        SUCCESSION(PeerMethod.RAFT_SUCCESSION),
         STANDING(PeerMethod.RAFT_STANDING),
         OFFER_SNAPSHOT(PeerMethod.RAFT_OFFER_SNAPSHOT),
         DESCRIBE_SNAPSHOT(PeerMethod.RAFT_DESCRIBE_SNAPSHOT);
@@ -94,6 +95,10 @@ record GroupLink(Peers peers, long groupId, Tuning tuning) {
 
     static boolean cameFromTheNode(@Nullable Throwable failure) {
         return failure == null || RpcException.is(RpcException.Kind.REMOTE, failure);
+    }
+
+    CompletableFuture<byte[]> announceSuccession(String node, long number) {
+        return send(Method.SUCCESSION, node, withNumber(number));
     }
 
     void askToShrink(String leader) {

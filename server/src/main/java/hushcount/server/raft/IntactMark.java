@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.util.function.CheckedRunnable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file by which a replica vouches for its past. It holds its own identity, which tells a copied folder. Its name says
@@ -24,7 +25,7 @@ final class IntactMark {
     enum State {
         /** The replica has never caught up, or has noticed a loss since. */
         ABSENT,
-        /** It has noticed no loss, but these files may be an old copy. */
+        /** It has noticed no loss, but these files may be an old copy, or are retired. */
         COPY,
         INTACT
     }
@@ -33,10 +34,14 @@ final class IntactMark {
     /** Stored formats 1 and 2 have an empty file of just this name. */
     private static final String NAME = "intact";
 
+    /** @param identity null once the files are retired */
+    private record Content(@Nullable FileIdentity identity, Successions successions) {}
+
     private final Path directory;
     private final Lock lock = new ReentrantLock();
     private volatile State state = State.ABSENT;
     private volatile long syncedEntries;
+    private volatile Successions successions = Successions.NONE;
 
     IntactMark(Path directory) {
         this.directory = directory;
@@ -62,7 +67,7 @@ final class IntactMark {
             state = State.ABSENT;
             syncedEntries = Math.max(0, entries);
             if (entries >= 0) {
-                state = isOriginal() ? State.INTACT : State.COPY;
+                state = read() ? State.INTACT : State.COPY;
             } else if (Files.exists(directory.resolve(NAME))) {
                 write();
             }
@@ -78,6 +83,31 @@ final class IntactMark {
         if (state != State.INTACT) {
             locked(this::write);
         }
+    }
+
+    Successions successions() {
+        return successions;
+    }
+
+    /** Files that do not vouch keep it in memory until they do. */
+    void learn(Successions heard) throws IOException {
+        if (!successions.merge(heard).equals(successions)) {
+            locked(() -> {
+                successions = successions.merge(heard);
+                if (state == State.INTACT) {
+                    write();
+                }
+            });
+        }
+    }
+
+    void retire() throws IOException {
+        locked(() -> {
+            if (state == State.INTACT) {
+                state = State.COPY;
+                IdentifiedFile.write(file(), FORMAT, _ -> Json.write(new Content(null, successions)));
+            }
+        });
     }
 
     void clear() throws IOException {
@@ -114,17 +144,19 @@ final class IntactMark {
         }
     }
 
-    private boolean isOriginal() throws IOException {
+    /** Returns whether the file is the one that was written, and is not retired. */
+    private boolean read() throws IOException {
         try {
-            return Json.read(AtomicFile.read(file(), FORMAT), FileIdentity.class)
-                    .equals(FileIdentity.of(file()));
+            Content content = Json.read(AtomicFile.read(file(), FORMAT), Content.class);
+            successions = content.successions();
+            return FileIdentity.of(file()).equals(content.identity());
         } catch (DamagedFileException e) {
             return false;
         }
     }
 
     private void write() throws IOException {
-        IdentifiedFile.write(file(), FORMAT, Json::write);
+        IdentifiedFile.write(file(), FORMAT, identity -> Json.write(new Content(identity, successions)));
         state = State.INTACT;
     }
 

@@ -200,6 +200,10 @@ final class RatisReplica implements Replica {
                     CompletableFuture.completedFuture(
                             inbox.takeOver(body(StartLeaderElectionRequestProto.parser(), request))
                                     .toByteArray());
+                case SUCCESSION -> {
+                    parts.files().learn(Successions.one(GroupLink.senderOf(request), GroupLink.numberOf(request)));
+                    yield CompletableFuture.completedFuture(new byte[0]);
+                }
                 case SHRINK -> {
                     voters.shrinkNow();
                     yield CompletableFuture.completedFuture(new byte[0]);

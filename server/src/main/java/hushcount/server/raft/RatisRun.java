@@ -195,6 +195,7 @@ final class RatisRun implements MachineDriver.Run {
                 leader,
                 parts.gate().state(),
                 parts.files().markState(),
+                parts.files().successions(),
                 log.diskHangs(link.tuning().patience()),
                 driver.appliedIndex(),
                 parts.files().snapshotLabel().position().getIndex());

@@ -144,6 +144,19 @@ final class ReplicaFiles {
         return mark.state();
     }
 
+    Successions successions() {
+        return mark.successions();
+    }
+
+    void learn(Successions successions) throws IOException {
+        mark.learn(successions);
+    }
+
+    /** Other files have vouched for this replica since these did. */
+    void markRetired() throws IOException {
+        mark.retire();
+    }
+
     /** Ratis would go on writing to a deleted segment. */
     void checkPresent() throws IOException {
         if (mark.hasVanished()) {

@@ -6,6 +6,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 
@@ -23,6 +25,7 @@ record ReplicaStanding(
         boolean leader,
         Gate.State gate,
         IntactMark.State mark,
+        Successions successions,
         boolean stuck,
         long appliedIndex,
         long snapshotIndex) {
@@ -42,15 +45,27 @@ record ReplicaStanding(
         return mark == IntactMark.State.COPY;
     }
 
+    /** The answers, with the retired files among them counted as copies. */
+    static Map<String, ReplicaStanding> doubtingRetired(Map<String, ReplicaStanding> answers) {
+        Successions newest = Successions.knownTo(answers.values());
+        Map<String, ReplicaStanding> judged = new TreeMap<>(answers);
+        judged.replaceAll((node, answer) -> answer.intact() && answer.successions.of(node) < newest.of(node)
+                ? answer.with(IntactMark.State.COPY, answer.stuck)
+                : answer);
+        return judged;
+    }
+
     ReplicaStanding trustingCopy() {
-        return isCopy()
-                ? new ReplicaStanding(
-                        term, last, members, leader, gate, IntactMark.State.INTACT, stuck, appliedIndex, snapshotIndex)
-                : this;
+        return isCopy() ? with(IntactMark.State.INTACT, stuck) : this;
     }
 
     ReplicaStanding asStuck() {
-        return new ReplicaStanding(term, last, members, leader, gate, mark, true, appliedIndex, snapshotIndex);
+        return with(mark, true);
+    }
+
+    private ReplicaStanding with(IntactMark.State newMark, boolean isStuck) {
+        return new ReplicaStanding(
+                term, last, members, leader, gate, newMark, successions, isStuck, appliedIndex, snapshotIndex);
     }
 
     /** Whether it can take entries. */
@@ -64,10 +79,9 @@ record ReplicaStanding(
             out.writeVarint(ids.size());
             ids.forEach(out::writeString);
         }
-        return out.writeBoolean(leader)
-                .writeByte(gate.code)
-                .writeString(mark.name())
-                .writeBoolean(stuck)
+        out.writeBoolean(leader).writeByte(gate.code).writeString(mark.name());
+        successions.writeTo(out);
+        return out.writeBoolean(stuck)
                 .writeSignedVarint(appliedIndex)
                 .writeSignedVarint(snapshotIndex)
                 .toByteArray();
@@ -82,6 +96,7 @@ record ReplicaStanding(
                 in.readBoolean(),
                 Gate.State.of(in.readByte()),
                 IntactMark.State.valueOf(in.readString()),
+                Successions.readFrom(in),
                 in.readBoolean(),
                 in.readSignedVarint(),
                 in.readSignedVarint());

@@ -174,7 +174,7 @@ final class Voters {
                         _ -> {
                             Map<String, ReplicaStanding> answers = new TreeMap<>(Map.of(self, own));
                             calls.forEach((node, call) -> call.join().ifPresent(answer -> answers.put(node, answer)));
-                            return answers;
+                            return ReplicaStanding.doubtingRetired(answers);
                         },
                         env::spawn);
     }

@@ -4,6 +4,7 @@ import static hushcount.server.raft.TestGroup.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +69,31 @@ class CopiedFolderTest extends RaftContract {
                 group.start(node);
             }
             group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void theOriginalsOfMovedFoldersCountAsCopies() throws Exception {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            for (String node : List.of("a", "b")) {
+                group.assertNothingLost();
+                group.stop(node);
+                group.backUp(node);
+                Files.move(group.disk(node), group.disk(node + "-original"));
+                group.putCopyBack(node);
+                group.start(node);
+            }
+            group.assertNothingLost();
+            group.stop("c");
+            group.write(3, SMALL);
+            group.stopAll();
+            for (String node : List.of("a", "b")) {
+                group.wipe(node);
+                Files.move(group.disk(node + "-original"), group.disk(node));
+            }
+            group.startAll();
+            group.members().forEach(node -> group.awaitProblem(node, COPIES));
+            group.assertNoLeader();
         }
     }
 

@@ -21,6 +21,7 @@ class FloorRuleTest {
             false,
             Gate.State.NO_FLOOR,
             IntactMark.State.ABSENT,
+            Successions.NONE,
             false,
             -1,
             -1);
@@ -52,6 +53,7 @@ class FloorRuleTest {
                 true,
                 Gate.State.OPEN,
                 IntactMark.State.INTACT,
+                Successions.NONE,
                 false,
                 -1,
                 -1);
@@ -82,6 +84,7 @@ class FloorRuleTest {
                         false,
                         Gate.State.NO_FLOOR,
                         IntactMark.State.ABSENT,
+                        Successions.NONE,
                         false,
                         -1,
                         -1));
@@ -104,6 +107,7 @@ class FloorRuleTest {
                 true,
                 Gate.State.OPEN,
                 IntactMark.State.INTACT,
+                Successions.NONE,
                 false,
                 -1,
                 -1);
@@ -117,6 +121,7 @@ class FloorRuleTest {
                 false,
                 Gate.State.OPEN,
                 IntactMark.State.INTACT,
+                Successions.NONE,
                 false,
                 -1,
                 -1);

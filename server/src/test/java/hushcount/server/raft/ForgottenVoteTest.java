@@ -31,7 +31,8 @@ class ForgottenVoteTest implements Clock {
                 "a",
                 TestGroup.TUNING,
                 new ReplicaFiles(directory, RaftGroupId.emptyGroupId()),
-                (node, _) -> CompletableFuture.completedFuture(Optional.ofNullable(others.get(node))));
+                (node, _) -> CompletableFuture.completedFuture(Optional.ofNullable(others.get(node))),
+                (_, _) -> CompletableFuture.completedFuture(null));
         advance(gate);
         assertThat(gate.admitsCandidate(false, 4, LAST)).isFalse();
 
@@ -61,6 +62,15 @@ class ForgottenVoteTest implements Clock {
 
     private static ReplicaStanding standing(long term, boolean leader) {
         return new ReplicaStanding(
-                term, LAST, Membership.of(MEMBERS), leader, Gate.State.OPEN, IntactMark.State.INTACT, false, -1, -1);
+                term,
+                LAST,
+                Membership.of(MEMBERS),
+                leader,
+                Gate.State.OPEN,
+                IntactMark.State.INTACT,
+                Successions.NONE,
+                false,
+                -1,
+                -1);
     }
 }

@@ -62,6 +62,7 @@ class VoterRuleTest {
                 false,
                 Gate.State.NO_FLOOR,
                 IntactMark.State.ABSENT,
+                Successions.NONE,
                 false,
                 -1,
                 -1);
@@ -83,6 +84,7 @@ class VoterRuleTest {
                 false,
                 Gate.State.OPEN,
                 IntactMark.State.INTACT,
+                Successions.NONE,
                 false,
                 -1,
                 -1);

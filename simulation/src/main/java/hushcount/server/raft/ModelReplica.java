@@ -9,6 +9,7 @@ import hushcount.simulation.machine.Costs;
 import hushcount.simulation.machine.SimulatedProcess;
 import hushcount.wire.ByteReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -62,7 +63,13 @@ final class ModelReplica implements Replica {
         this.files = files;
         this.machine = machine;
         this.view = view;
-        gate = new Gate(process, link.self(), link.tuning(), files, this::standingOf);
+        gate = new Gate(
+                process,
+                link.self(),
+                link.tuning(),
+                files,
+                this::standingOf,
+                (node, number) -> link.call(node, GroupLink.Method.SUCCESSION, link.request(number)));
         voters = new Voters(process, link.self(), link.groupId(), link.tuning(), this::standingOf, new Voter());
         wakeUp = new Signal(process);
         snapshots = new ModelSnapshots(link, files, copier, snapshotTurn, wakeUp::raise);
@@ -128,6 +135,9 @@ final class ModelReplica implements Replica {
             }
             case DESCRIBE_SNAPSHOT -> {
                 return CompletableFuture.completedFuture(snapshots.describe().encode());
+            }
+            case SUCCESSION -> {
+                return CompletableFuture.supplyAsync(() -> learn(Successions.one(sender, term)), process::spawn);
             }
             case SHRINK -> voters.shrinkNow();
             case TAKE_OVER -> voter.takeOver(term);
@@ -230,6 +240,15 @@ final class ModelReplica implements Replica {
                         new ReplicaStatus(ReplicaStatus.Role.STOPPED, 0, List.of(), false, -1, -1, snapshot, problem));
     }
 
+    private byte[] learn(Successions successions) {
+        try {
+            files.learn(successions);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new byte[0];
+    }
+
     private Optional<ModelVoter> running() {
         return run != null && run.health.isUp() ? Optional.of(run) : Optional.empty();
     }
@@ -250,6 +269,7 @@ final class ModelReplica implements Replica {
                 voter.asLeader().isPresent(),
                 gate.state(),
                 files.markState(),
+                files.successions(),
                 false,
                 voter.reportedIndex(),
                 files.snapshotLabel().position().getIndex());
