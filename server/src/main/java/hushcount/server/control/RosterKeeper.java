@@ -41,7 +41,6 @@ public final class RosterKeeper {
     private static final FileFormat FORMAT = new FileFormat("HCRO", 1);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final FileFormat ORDER_FORMAT = new FileFormat("HCCL", 1);
-    private static final FileFormat SUPERSEDED_FORMAT = new FileFormat("HCSU", 1);
     /** Asking another node opens a connection, so a large cluster does it only every so many rounds. */
     private static final int NODES_PER_ROUND_WITHOUT_OTHER = 32;
 
@@ -61,9 +60,8 @@ public final class RosterKeeper {
     private final AtomicInteger rounds = new AtomicInteger();
     private final Roster firstRoster;
     private final boolean startedBlank;
-    private final CompletableFuture<String> stopped = new CompletableFuture<>();
+    private final SecondCluster secondCluster;
     private volatile boolean confirmed;
-    private volatile boolean superseded;
     private long savedVersion;
     private int nextOther;
 
@@ -75,9 +73,7 @@ public final class RosterKeeper {
         this.peers = peers;
         this.seeds = config.seeds();
         this.addressBook = addressBook;
-        if (Files.exists(supersededMark())) {
-            throw new IOException(secondCluster());
-        }
+        secondCluster = new SecondCluster(peers.self(), file.resolveSibling("superseded"));
         firstRoster = Placements.firstRoster(config.genesis());
         Optional<Roster> saved = read(file);
         startedBlank = saved.isEmpty();
@@ -144,7 +140,7 @@ public final class RosterKeeper {
 
     /** Completes, with the reason, if this node must stop for good. */
     public CompletableFuture<String> stopped() {
-        return stopped;
+        return secondCluster.stopped();
     }
 
     Roster current() {
@@ -233,8 +229,7 @@ public final class RosterKeeper {
         if (roster != null && (blank || !isLoneFounder())) {
             adopt(roster);
         } else if (roster != null && !roster.controller().members().equals(controllerMembers())) {
-            // Its logs have the real ones' names and terms, so it must not join with them.
-            superseded = true;
+            secondCluster.noteFound();
         }
         return true;
     }
@@ -244,23 +239,8 @@ public final class RosterKeeper {
                 && controllerMembers().equals(List.of(peers.self()));
     }
 
-    private Path supersededMark() {
-        return file.resolveSibling("superseded");
-    }
-
-    private String secondCluster() {
-        return "%s has run as a cluster of its own, although the cluster has grown: it started from a new or old folder while no other node could reach it. The events that it acknowledged meanwhile are not counted, so send them again. Its releases spent their days' budget a second time. Move %s away, and install the folder again as 'init' wrote it while the other nodes run."
-                .formatted(peers.self(), file.getParent());
-    }
-
     void save() throws IOException {
-        if (superseded) {
-            try {
-                AtomicFile.write(supersededMark(), SUPERSEDED_FORMAT, new byte[0]);
-            } finally {
-                stopped.complete(secondCluster());
-            }
-        }
+        secondCluster.stopIfFound();
         Roster roster = current();
         if (roster.version() != savedVersion && (confirmed || roster.version() > firstRoster.version())) {
             AtomicFile.write(file, FORMAT, Json.write(roster));
