@@ -20,6 +20,8 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** Apicurio's schema registry on loopback, behind a proxy that wants a login and can feign an outage. */
 final class Registry implements AutoCloseable {
@@ -59,10 +61,7 @@ final class Registry implements AutoCloseable {
     /** Returns the schema's id. Each reference is the name of an import, and also the subject that holds it. */
     int register(String subject, String type, String schema, String... references) {
         assertThat(Eventually.holdsWithin(
-                        Cli.PATIENCE,
-                        () -> http.sendAsync(request("/subjects").build(), HttpResponse.BodyHandlers.discarding())
-                                .handle((answer, _) -> answer != null && answer.statusCode() == 200)
-                                .join()))
+                        Cli.PATIENCE, () -> send(request("/subjects")).statusCode() == 200))
                 .isTrue();
         List<?> referred = List.of(references).stream()
                 .map(name -> Map.of("name", name, "subject", name, "version", 1))
@@ -92,9 +91,15 @@ final class Registry implements AutoCloseable {
         return HttpRequest.newBuilder(URI.create(backend + path)).version(HttpClient.Version.HTTP_1_1);
     }
 
+    /** The registry may still be starting, or leave a request hanging. Each one here can be repeated. */
     private HttpResponse<byte[]> send(HttpRequest.Builder request) {
-        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
-                .join();
+        return Eventually.obtain(
+                "the registry's answer",
+                Cli.PATIENCE,
+                () -> http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+                        .orTimeout(20, TimeUnit.SECONDS)
+                        .handle((answer, _) -> Optional.ofNullable(answer))
+                        .join());
     }
 
     @Override
