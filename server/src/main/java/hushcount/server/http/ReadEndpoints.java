@@ -227,8 +227,10 @@ final class ReadEndpoints {
         Release release = release(exchange, query.option("minute"));
         Period period = Objects.requireNonNull(Query.since(given, release));
         List<String> groupBy = query.names("group_by");
-        if (groupBy != null) {
+        if (groupBy != null || period.spansDays()) {
             makeRoomForPages(exchange);
+        }
+        if (groupBy != null) {
             send(exchange, listings(exchange).topGroups(release, period, query.selection(), groupBy, n), format);
             return;
         }

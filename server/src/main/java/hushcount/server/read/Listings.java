@@ -16,13 +16,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -34,10 +34,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers that name keys, and so hold listed keys only. */
 public final class Listings {
-    private static final int CANDIDATES_PER_ROW = 4;
-    private static final int LEAST_CANDIDATES = 200;
+    /** So many published counts of listed keys are read at a time. */
+    private static final int VALUES_AT_ONCE = 100_000;
+
+    private static final Comparator<Reading> LARGEST_RISE_FIRST =
+            Comparator.comparingLong(Reading::rise).reversed().thenComparing(Reading::key, Arrays::compareUnsigned);
+
     /** Beside its bytes: its array, and its places in a sorted set and a list. */
     private static final int BYTES_PER_CANDIDATE = 72;
+
+    private static final int BYTES_PER_READING = 360;
 
     private final Environment env;
     private final CounterReader counters;
@@ -67,15 +73,15 @@ public final class Listings {
 
     public Table top(Release release, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys(), catalogue);
-        List<Reading> readings = readings(release, null, () -> largest(new Span(null, release), filter, n, n));
+        List<Reading> readings = readings(release, null, () -> largest(new Span(null, release), filter, n));
         return table(new Stop(release, null), filter, Set.of(), readings.stream());
     }
 
     public Table risers(Release release, Period period, Selection selection, int n) {
         KeyFilter filter = selection.in(release.keys(), catalogue);
-        Stream<Reading> readings = period.spans().size() > 1
+        Stream<Reading> readings = period.spansDays()
                 ? risersOverDays(new Stop(period), selection, filter, n)
-                : readings(release, period, () -> largest(period.spans().getFirst(), filter, n, n)).stream();
+                : readings(release, period, () -> largest(period.spans().getFirst(), filter, n)).stream();
         return table(new Stop(period), filter, Set.of(Extra.CHANGE), readings);
     }
 
@@ -142,60 +148,66 @@ public final class Listings {
         if (stop.spans().size() == 1) {
             return StreamSupport.stream(new Pages(stop.release(), stop.period(), filter), false);
         }
-        return overDays(
-                stop,
-                selection,
-                filter,
-                (span, ofDay) -> StreamSupport.stream(new Pages(span.end(), null, ofDay), false)
-                        .map(Reading::key));
-    }
-
-    /** Keys are listed by the day, so each day names its own risers, and these are ranked by their whole change. */
-    private Stream<Reading> risersOverDays(Stop stop, Selection selection, KeyFilter filter, int n) {
-        int each = Math.clamp(CANDIDATES_PER_ROW * (long) n, LEAST_CANDIDATES, CounterReader.MOST_TOP_ROWS);
-        return overDays(
-                        stop,
-                        selection,
-                        filter,
-                        (span, ofDay) -> largest(span, ofDay, n, each).stream().map(Row::key))
-                .sorted(Comparator.comparingLong(reading -> -reading.rise()))
-                .limit(n);
-    }
-
-    /** Reads the keys that any of a stop's days names. A day's filter is for its own index of the same key or rollup. */
-    private Stream<Reading> overDays(
-            Stop stop, Selection selection, KeyFilter filter, BiFunction<Span, KeyFilter, Stream<byte[]>> keysOfDay) {
         SteadyLookUp lookUp = new SteadyLookUp(env, counters);
+        List<byte[]> keys = listedOnAnyDay(stop, selection, filter);
+        int atOnce = Math.ceilDiv(VALUES_AT_ONCE, stop.values());
+        return IntStream.iterate(0, from -> from < keys.size(), from -> from + atOnce)
+                .mapToObj(from -> keys.subList(from, Math.min(keys.size(), from + atOnce)))
+                .flatMap(some -> {
+                    Readings readings = new Readings(lookUp, room, List.of(stop), stop.release(), some, true);
+                    return readings.at(0).onClose(() -> room.reuse(readings.heapBytes()));
+                });
+    }
+
+    /** In the encoding of the stop's last day. Each day has its own index for the same key or rollup. */
+    private List<byte[]> listedOnAnyDay(Stop stop, Selection selection, KeyFilter filter) {
         Release shown = stop.release();
         Selection ofSameKey = new Selection(
                 Set.copyOf(shown.keyFields().get(filter.keyIndex())), selection.filters(), selection.search());
         SortedSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-        int values = stop.values();
         for (Span span : stop.spans()) {
             DayKeys day = span.end().keys();
-            keysOfDay.apply(span, ofSameKey.in(day, catalogue)).forEach(key -> {
-                if (keys.add(shown.keys().encode(filter.keyIndex(), day.decode(key)))) {
-                    Readings.requireRoom(keys.size(), values);
-                    room.reserve(BYTES_PER_CANDIDATE + key.length);
+            new Pages(span.end(), null, ofSameKey.in(day, catalogue)).forEachRemaining(reading -> {
+                if (keys.add(shown.keys().encode(filter.keyIndex(), day.decode(reading.key())))) {
+                    room.reserve(BYTES_PER_CANDIDATE + reading.key().length);
                 }
             });
         }
-        return new Readings(lookUp, room, List.of(stop), shown, List.copyOf(keys), true).at(0);
+        return List.copyOf(keys);
+    }
+
+    /** A key may lead over the whole period and on none of its days, so all are read. */
+    private Stream<Reading> risersOverDays(Stop stop, Selection selection, KeyFilter filter, int n) {
+        int kept = Math.min(n, CounterReader.MOST_TOP_ROWS);
+        room.reserve((long) kept * BYTES_PER_READING);
+        PriorityQueue<Reading> best = new PriorityQueue<>(LARGEST_RISE_FIRST.reversed());
+        everyListed(stop, selection, filter).forEach(reading -> {
+            best.add(reading);
+            if (best.size() > kept) {
+                best.remove();
+            }
+        });
+        requireRanked(n, best.size());
+        return best.stream().sorted(LARGEST_RISE_FIRST);
     }
 
     /** The keys that rose most in a span. Any n will do, as long as the answer stays within the limit. */
-    private List<Row> largest(Span span, KeyFilter filter, int n, int wanted) {
+    private List<Row> largest(Span span, KeyFilter filter, int n) {
         Release end = span.end();
         Integer since = span.since();
-        int most = Math.min(wanted, CounterReader.MOST_TOP_ROWS);
+        int most = Math.min(n, CounterReader.MOST_TOP_ROWS);
         List<Row> rows = Waiting.awaitCounters(
                 since == null
                         ? counters.top(end.topology(), end.day(), end.minute(), filter, most)
                         : counters.risers(end.topology(), end.day(), since, end.minute(), filter, most));
-        if (n > rows.size() && rows.size() == CounterReader.MOST_TOP_ROWS) {
+        requireRanked(n, rows.size());
+        return rows;
+    }
+
+    private static void requireRanked(int n, int rows) {
+        if (n > rows && rows == CounterReader.MOST_TOP_ROWS) {
             throw new Refusal(400, "At most 10,000 rows are ranked. Give a smaller n, or download the release.");
         }
-        return rows;
     }
 
     private Table table(Stop stop, KeyFilter filter, Set<Extra> extras, Stream<Reading> readings) {

@@ -75,6 +75,10 @@ public final class Period {
         return length;
     }
 
+    public boolean spansDays() {
+        return spans.size() > 1;
+    }
+
     /** In order, and at least one. */
     List<Span> spans() {
         return spans;

@@ -31,6 +31,7 @@ final class Readings {
     private final List<byte[]> keys;
     private final List<StopFigures> stops;
     private final Map<Integer, List<Part>> partsByDay;
+    private final long heapBytes;
 
     /**
      * @param shown a release whose day gives the keys their encoding, and the rows their columns
@@ -56,8 +57,9 @@ final class Readings {
                 })
                 .toList();
         List<List<Piece>> batches = Piece.batches(pieces);
-        room.reserve(StopFigures.heapBytesOf(this.stops)
-                + batches.stream().mapToLong(Piece::heapBytesOf).max().orElse(0));
+        heapBytes = StopFigures.heapBytesOf(this.stops)
+                + batches.stream().mapToLong(Piece::heapBytesOf).max().orElse(0);
+        room.reserve(heapBytes);
         if (keys.size() * values > BULK_VALUES || Piece.heapBytesOf(pieces) > BULK_BYTES) {
             room.takeTurn();
         }
@@ -66,7 +68,7 @@ final class Readings {
         }
     }
 
-    static void requireRoom(int keys, long valuesPerKey) {
+    private static void requireRoom(int keys, long valuesPerKey) {
         if (keys * valuesPerKey > MOST_VALUES) {
             throw new Refusal(413, "The request needs more than 750,000 counts. Ask for fewer keys or days.");
         }
@@ -106,6 +108,11 @@ final class Readings {
 
     Stop stop(int position) {
         return stops.get(position).stop();
+    }
+
+    /** What it has reserved. */
+    long heapBytes() {
+        return heapBytes;
     }
 
     int keys() {

@@ -40,6 +40,26 @@ class PeriodsTest extends WithStagedNode {
     }
 
     @Test
+    void theTopRiserAcrossMidnightMayLeadOnNeitherDay() throws Exception {
+        int midnight = StagedController.minute("2026-03-06T00:00:00Z");
+        for (int track = 0; track < 250; track++) {
+            node.counters.play(0, 0, "today" + track, "SE");
+            node.counters.surge(midnight, 10_000, "today" + track, "SE");
+            node.counters.play(10_000, 0, "yesterday" + track, "SE");
+            node.counters.surge(midnight, -10_000, "yesterday" + track, "SE");
+        }
+        node.counters.play(8000, 0, "steady", "SE");
+
+        for (int n : List.of(1, 100)) {
+            assertThat(node.get("/v1/risers?region=SE&minute=2026-03-06T00:29:00Z&since=1h&n=" + n)
+                            .json()
+                            .at("/rows/0/track")
+                            .asString())
+                    .isEqualTo("steady");
+        }
+    }
+
+    @Test
     void aLengthThatReachesBeforeTheClusterCoversAllOfItsDays() throws Exception {
         assertEveryReadGives("28d", countAt(FIRST + 59) + countAt(LATEST), FIRST - 1, FOUR_WEEKS - 60 - TODAY);
         assertEveryReadGives("1h", countAt(LATEST) - countAt(LATEST - 60), LATEST - 60, 0);
