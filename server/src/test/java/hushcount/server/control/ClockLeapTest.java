@@ -3,6 +3,7 @@ package hushcount.server.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Clock;
+import hushcount.fixtures.KnownBug;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.Peers;
 import java.time.Duration;
@@ -22,7 +23,7 @@ class ClockLeapTest {
     private long elapsedMillis;
 
     ClockLeapTest() {
-        GROUP.forEach(node -> machines.put(node, new Machine(node)));
+        GROUP.forEach(node -> machines.put(node, new Machine(node, 0)));
         letTimePass();
     }
 
@@ -68,6 +69,17 @@ class ClockLeapTest {
         assertAllAgreeOn(0);
     }
 
+    @Test
+    @KnownBug(ids = "L28", shownBy = "the time on the node whose clock is right")
+    void twoNodesThatRestartWithClocksAheadMoveNoTime() {
+        machines.put("a", new Machine("a", DAY));
+        machines.put("b", new Machine("b", DAY));
+        letTimePass();
+        assertThat(machines.get("c").clock.agreedMillis(GROUP).orElse(0))
+                .as("the time on the node whose clock is right")
+                .isLessThanOrEqualTo(START + elapsedMillis);
+    }
+
     private void assertAllAgreeOn(long errorMillis) {
         assertThat(machines.values())
                 .allSatisfy(machine ->
@@ -92,8 +104,9 @@ class ClockLeapTest {
         long suspendedMillis;
         private RpcHandler handler;
 
-        Machine(String id) {
+        Machine(String id, long errorMillis) {
             this.id = id;
+            this.errorMillis = errorMillis;
             clock = new SampledClock(this, this);
         }
 

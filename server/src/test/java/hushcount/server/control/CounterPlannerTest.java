@@ -2,9 +2,11 @@ package hushcount.server.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.view.Placement;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +67,19 @@ class CounterPlannerTest {
         cluster.lacking.clear();
         cluster.settle();
         assertThat(placement().holders()).hasSize(3).doesNotContainAnyElementsOf(lost);
+    }
+
+    @Test
+    @KnownBug(ids = "H23", shownBy = "the holders of counter shards that lack a day")
+    void shardsThatHaveLostADaySpreadToANewNode() {
+        PaperCluster small = new PaperCluster(3, 0);
+        IntStream.range(0, small.state.topology().counters().size()).forEach(small.lacking::add);
+        small.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
+        small.settle();
+        assertThat(small.state.topology().counters())
+                .flatMap(Placement::holders)
+                .as("the holders of counter shards that lack a day")
+                .contains("n4");
     }
 
     private String planUntilOneArrives() {

@@ -4,6 +4,7 @@ import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.Agreement.Claim;
@@ -50,6 +51,15 @@ class SavepointsTest {
         cluster.order(new AdminRequest.Drain("n3"));
         abandon(FIRST_MINUTE + 32);
         assertThat(standing(FIRST_MINUTE + 29)).isInstanceOf(View.Published.class);
+    }
+
+    @Test
+    @KnownBug(ids = "L25", shownBy = "the release that no counter had saved")
+    void aPublishedMinuteOutlivesAPowerCutThatTwoNodesDoNotSurvive() {
+        abandonAfter(FIRST_MINUTE + 30, 1, TWO);
+        assertThat(standing(FIRST_MINUTE + 30))
+                .as("the release that no counter had saved")
+                .isInstanceOf(View.Published.class);
     }
 
     private void abandonAfter(int last, int unsavedMinutes, List<String> lost) {

@@ -3,8 +3,10 @@ package hushcount.server.control;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.server.control.Witness.Adopt;
 import hushcount.server.control.Witness.Answer;
@@ -120,6 +122,19 @@ class WitnessTest {
         assertVouches(restartAndRecord(5), 5);
         Files.move(saved, node.witness(), REPLACE_EXISTING);
         assertThatThrownBy(this::restart).hasMessageContaining("damaged");
+    }
+
+    @Test
+    @KnownBug(ids = "H23", shownBy = "a start with a damaged witness")
+    void aNodeWithADamagedWitnessStartsWithoutTheOperator() throws IOException {
+        found();
+        restartAndRecord(5);
+        byte[] bytes = Files.readAllBytes(node.witness());
+        for (int at = 0; at < bytes.length; at++) {
+            bytes[at] ^= 1;
+        }
+        Files.write(node.witness(), bytes);
+        assertThatCode(this::restart).as("a start with a damaged witness").doesNotThrowAnyException();
     }
 
     @Test

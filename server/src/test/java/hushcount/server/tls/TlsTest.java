@@ -1,8 +1,10 @@
 package hushcount.server.tls;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.rpc.RpcConnection;
 import hushcount.rpc.RpcServer;
 import hushcount.rpc.TrustedCertificates;
@@ -103,6 +105,22 @@ class TlsTest {
                 dir.resolve("expired"), "n3", List.of(HOST), Instant.now().minus(years));
         SSLContext expired = TlsFiles.load(dir.resolve("expired"));
         assertThatThrownBy(() -> echo(server, HOST, expired)).hasMessageContaining("RpcException");
+    }
+
+    /** To such a node its own certificate has expired like its peer's. The peer here asks for none, so only the node judges. */
+    @Test
+    @KnownBug(ids = "H25", shownBy = "a call from a node whose clock is years ahead")
+    void aNodeWhoseClockIsPastAllCertificatesReachesItsPeers() throws IOException {
+        Instant issued = Instant.now().minus(Duration.ofDays(3000));
+        authority.issue(dir.resolve("ahead"), "n2", List.of(HOST), issued);
+        authority.issue(dir.resolve("peer"), "n3", List.of(HOST), issued);
+        SSLContext ahead = TlsFiles.load(dir.resolve("ahead"));
+        try (RpcServer peer = new RpcServer(ANY_PORT, TlsFiles.load(dir.resolve("peer")), "token"::equals)) {
+            peer.register(1, CompletableFuture::completedFuture);
+            assertThatCode(() -> echo(peer, WireProtocol.INGEST, HOST, ahead))
+                    .as("a call from a node whose clock is years ahead")
+                    .doesNotThrowAnyException();
+        }
     }
 
     @Test

@@ -6,6 +6,7 @@ import static hushcount.server.ledger.Fixtures.batch;
 import static hushcount.server.ledger.Fixtures.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
@@ -83,10 +84,7 @@ class LedgerTest {
     @ParameterizedTest(name = "after a day of {0} points")
     @CsvSource({"10,COUNTED,DUPLICATE", "2000,LATE,LATE"})
     void aRaisedLatenessHoldsFromMidnightIfTheIdsOfTheDayBeforeAreKept(int points, Verdict ofNew, Verdict ofResent) {
-        List<Day> days = List.of(planned(DAY, points, 1), planned(DAY + 1, points, 24));
-        Schedule schedule = new Schedule(1, NOON, 0, days);
-        ledger.apply(
-                new Entry(days.stream().map(day -> DayRules.of(day, schedule)).toList(), T0, 0, List.of()));
+        raiseLatenessAfterADayOf(points);
         Event counted = new Event(1, 1, T0, "a");
         Event delayed = new Event(1, 2, T0, "b");
         assertThat(judge(T0, counted)).containsExactly(Verdict.COUNTED);
@@ -94,6 +92,23 @@ class LedgerTest {
 
         assertThat(judge(MIDNIGHT + HOUR, delayed, counted)).containsExactly(ofNew, ofResent);
         assertThat(judge(T0 + 24 * HOUR + 1, new Event(1, 3, T0, "c"))).containsExactly(Verdict.LATE);
+    }
+
+    @Test
+    @KnownBug(ids = "A8", shownBy = "an event of 13 hours under a lateness of 24")
+    void aRaisedLatenessHoldsFromMidnightAfterLargeCapsToo() {
+        raiseLatenessAfterADayOf(2000);
+        judge(MIDNIGHT - 1);
+        assertThat(judge(MIDNIGHT + HOUR, new Event(1, 1, T0, "a")))
+                .as("an event of 13 hours under a lateness of 24")
+                .containsExactly(Verdict.COUNTED);
+    }
+
+    private void raiseLatenessAfterADayOf(int points) {
+        List<Day> days = List.of(planned(DAY, points, 1), planned(DAY + 1, points, 24));
+        Schedule schedule = new Schedule(1, NOON, 0, days);
+        ledger.apply(
+                new Entry(days.stream().map(day -> DayRules.of(day, schedule)).toList(), T0, 0, List.of()));
     }
 
     private static Day planned(int day, int points, int latenessHours) {
