@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNullElseGet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -72,6 +74,16 @@ class OpenPipeTest implements Destination {
     void linesMayEndWithACarriageReturnAlone() throws IOException {
         write(HEADER + "\re,u,@,a\re,u,@,b\r");
         awaitRows("a", "b");
+    }
+
+    @Test
+    @KnownBug(ids = "R6", shownBy = "the rows of one quoted cell")
+    void aCellWhoseWriterPausesInsideItIsNotReadAsRows() throws IOException {
+        write(HEADER + "\ne,u,@,\"title\ne,other,@,forged\n");
+        Eventually.holdsWithin(Duration.ofMinutes(1), () -> rows.size() >= 2);
+        write("end\"\n");
+
+        assertThat(rows).as("the rows of one quoted cell").doesNotContain("forged");
     }
 
     /** An @ stands for a time. */
