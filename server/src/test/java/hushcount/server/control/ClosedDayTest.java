@@ -4,6 +4,7 @@ import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
@@ -111,6 +112,21 @@ class ClosedDayTest {
         assertThat(standing(LAST_OF_DAY + 1)).isEqualTo(Unreadable.UNKNOWN);
         publishThrough(Minutes.firstOf(DAY + 3));
         assertThat(standing(LAST_OF_DAY + 1)).isEqualTo(Unreadable.ABANDONED);
+    }
+
+    @Test
+    @KnownBug(ids = "A20", shownBy = "a minute that a late restore brings back")
+    void aMinuteThatWasCalledAbandonedStaysSo() {
+        publishThrough(LAST_OF_DAY - 10);
+        ControllerState old = cluster.state;
+        ClosedDay backup = backUp(DAY);
+        cluster.state = Calendar.noticeRollback(old, now, 0).orElseThrow();
+        abandon();
+        publishThrough(Minutes.firstOf(DAY + 2));
+        View.Standing before = standing(LAST_OF_DAY);
+        restore(backup);
+        assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
+        assertThat(before).as("a minute that a late restore brings back").isNotEqualTo(Unreadable.ABANDONED);
     }
 
     private void assertBeginsAt(int minute) {

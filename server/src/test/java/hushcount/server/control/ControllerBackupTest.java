@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
@@ -321,6 +322,18 @@ class ControllerBackupTest {
     void aFirstStartWithinAWeekNeedsNoOrder() {
         recreateAtNoonOf(7, genesis().writtenAt(START));
         assertThat(cluster.state.progress().halted()).isFalse();
+    }
+
+    @Test
+    @KnownBug(ids = "N6", shownBy = "a successor on a day that the lost cluster had begun")
+    void aClusterThatIsLostInItsFirstWeekDoesNotSpendThatDayTwice() {
+        ControllerBackup yesterdays = backUp();
+        runUntilNoonOf(1);
+        recreateAtNoonOf(1, genesis().writtenAt(START));
+        restore(yesterdays);
+        assertThat(cluster.state.progress().halted())
+                .as("a successor on a day that the lost cluster had begun")
+                .isTrue();
     }
 
     private void store(String catalogue, Instant restoredFrom) {

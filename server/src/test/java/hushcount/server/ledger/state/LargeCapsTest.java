@@ -4,6 +4,7 @@ import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.FIELDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Repeats;
@@ -150,6 +151,60 @@ class LargeCapsTest {
         assertThat(Arrays.stream(bytes).max().orElseThrow()).isLessThan(5_000L * listeners + slack);
         assertThat(bytes[MINUTES - 1]).isLessThanOrEqualTo(bytes[240] + slack);
         assertThat(bytes[MINUTES + 5]).isLessThan(bytes[MINUTES - 1] * 3 / 4);
+    }
+
+    @Test
+    @KnownBug(ids = "A7", shownBy = "a counted id later on its day")
+    void aCountedIdIsADuplicateAllDay() {
+        int noon = FIRST + 720;
+        Event event = new Event(0, 1, Minutes.startMillis(noon), "t");
+        Event retimed = new Event(0, 1, Minutes.startMillis(noon + 62), "t");
+        try (Ledger ledger = empty()) {
+            assertThat(judge(ledger, SQUARED, noon, List.of(event))).containsExactly(Verdict.COUNTED);
+            assertThat(judge(ledger, SQUARED, noon + 62, List.of(event, retimed)))
+                    .as("a counted id later on its day")
+                    .containsOnly(Verdict.DUPLICATE);
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "A17", shownBy = "share of a late surge that fits and is capped")
+    void aSurgeInTheLastHourLosesAtMostOnePercent() {
+        Caps caps = new Caps(20_000, 1, 0);
+        Listening day = new Listening(8, 19_000, 0, MINUTES, false);
+        List<Event> events = IntStream.range(FIRST, FIRST + MINUTES)
+                .mapToObj(day::eventsIn)
+                .flatMap(List::stream)
+                .toList();
+        int quiet = 8 * 200;
+        long capped = 0;
+        try (Ledger ledger = empty()) {
+            for (int index = 0; index < events.size(); index += 8) {
+                int minute = FIRST + (index < quiet ? index * 1380 / quiet : 1439);
+                List<Event> now = events.subList(index, index + 8).stream()
+                        .map(event -> new Event(event.user(), event.id(), Minutes.startMillis(minute), event.track()))
+                        .toList();
+                capped += judge(ledger, caps, minute, now).stream()
+                        .filter(verdict -> verdict == Verdict.CAPPED_PER_KEY)
+                        .count();
+            }
+        }
+        assertThat((double) capped / events.size())
+                .as("share of a late surge that fits and is capped")
+                .isLessThanOrEqualTo(0.01);
+    }
+
+    @Test
+    @KnownBug(ids = "A17", shownBy = "first plays of two keys under exact caps")
+    void twoKeysWithTheSameFingerprintHaveACapEach() {
+        // Found by search, for this listener and the fixtures' secret.
+        Event earlier = new Event(0, 1, Minutes.startMillis(FIRST), "t32476");
+        Event event = new Event(0, 2, Minutes.startMillis(FIRST), "t62660");
+        try (Ledger ledger = empty()) {
+            assertThat(judge(ledger, new Caps(100, 1, 0), FIRST, List.of(earlier, event)))
+                    .as("first plays of two keys under exact caps")
+                    .containsOnly(Verdict.COUNTED);
+        }
     }
 
     private static Ledger empty() {

@@ -1,4 +1,4 @@
-# O8-backups: a silent node stopped `restore` and `backup`
+# O8: a silent node stopped `restore` and `backup`
 
 **Found by** a model that tested the backups and had not written them.
 
@@ -11,3 +11,5 @@
 **Cost.** One more round trip for each file.
 
 **Tests.** `BackupsTest.aRestoreOffersNothingToAHolderThatIsSilent`.
+
+**Left.** A command whose first node is the paused one still waits two minutes, and fails. `PausedNodeTest` shows that.
