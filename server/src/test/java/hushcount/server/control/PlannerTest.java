@@ -3,6 +3,7 @@ package hushcount.server.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.LedgerShard;
@@ -242,17 +243,34 @@ class PlannerTest {
                                         .orElseThrow()
                                         .zone()))
                         .containsExactlyInAnyOrder("z0", "z1", "z2"));
-        DoubleSummaryStatistics shares = topology.roster().nodes().stream()
-                .mapToDouble(node -> topology.ledgers().stream()
-                        .filter(shard -> shard.placement().heldBy(node.id()))
-                        .mapToDouble(Placements::weight)
-                        .sum())
-                .summaryStatistics();
+        DoubleSummaryStatistics shares = ledgerShares(topology);
         assertThat(shares.getMax() / shares.getAverage()).isLessThan(1.1);
         // The hundredth node gives one zone of one small cell a node more than the others have.
         assertThat(shares.getMin() / shares.getAverage()).isGreaterThan(0.5);
         assertThat(topology.roster().nodes())
                 .allMatch(node -> topology.counters().stream().anyMatch(placement -> placement.heldBy(node.id())));
+    }
+
+    @Test
+    @KnownBug(ids = "T1", shownBy = "the busiest node's share over the idlest's")
+    void noneOfAHundredNodesHasAQuarterMoreThanAnother() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        IntStream.range(3, 100).forEach(i -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(i, 3))));
+        cluster.settle();
+
+        DoubleSummaryStatistics shares = ledgerShares(cluster.state.topology());
+        assertThat(shares.getMax() / shares.getMin())
+                .as("the busiest node's share over the idlest's")
+                .isLessThan(1.25);
+    }
+
+    private static DoubleSummaryStatistics ledgerShares(Topology topology) {
+        return topology.roster().nodes().stream()
+                .mapToDouble(node -> topology.ledgers().stream()
+                        .filter(shard -> shard.placement().heldBy(node.id()))
+                        .mapToDouble(Placements::weight)
+                        .sum())
+                .summaryStatistics();
     }
 
     @Test
