@@ -8,4 +8,11 @@
   </parent>
   <artifactId>hushcount-privacy</artifactId>
   <description>Caps, noise, listing and the accountant</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>hushcount</groupId>
+      <artifactId>hushcount-fixtures</artifactId>
+    </dependency>
+  </dependencies>
 </project>
