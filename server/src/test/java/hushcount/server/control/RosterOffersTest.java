@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
+import hushcount.fixtures.KnownBug;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
@@ -95,6 +96,35 @@ class RosterOffersTest {
         offer(3, new Roster(99, nodes, Placement.on(List.of("n4"))), true);
 
         assertThat(restarted.current()).isEqualTo(grown);
+    }
+
+    @Test
+    @KnownBug(ids = "L13", shownBy = "founding while the real members are out of reach")
+    void aFounderThatNobodyReachesDoesNotFoundAgain() throws IOException {
+        start(1).adoptFromController(grown);
+        RosterKeeper founder = start(0);
+
+        ask(founder, MANY_ROUNDS);
+
+        assertThat(founder.confirmed())
+                .as("founding while the real members are out of reach")
+                .isFalse();
+    }
+
+    @Test
+    @KnownBug(ids = "H13", shownBy = "the roster of an old folder")
+    void anOldFolderFindsTheClusterAfterAllItsPeersWereReplaced() throws IOException {
+        RosterKeeper member = start(0);
+        member.adoptFromController(grown);
+        member.save();
+        RosterKeeper old = start(0);
+        var replaced =
+                new Roster(20, List.of(nodes.get(0), nodes.get(3), nodes.get(4)), Placement.on(List.of("n4", "n5")));
+
+        offer(3, replaced, true);
+        ask(old, MANY_ROUNDS);
+
+        assertThat(old.current()).as("the roster of an old folder").isEqualTo(replaced);
     }
 
     private void offer(int from, Roster roster, boolean leads) throws IOException {

@@ -1,0 +1,56 @@
+package hushcount.server.ledger;
+
+import static hushcount.server.ledger.BareLedgers.until;
+import static hushcount.server.ledger.Fixtures.DAY;
+import static hushcount.server.ledger.Fixtures.NOON;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.fixtures.KnownBug;
+import hushcount.fixtures.Lengthy;
+import hushcount.formats.Minutes;
+import hushcount.server.admin.NodeReport;
+import hushcount.server.ledger.Fixtures.Event;
+import hushcount.server.store.Directories;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SnapshotReserveTest {
+    @Test
+    @Lengthy
+    @KnownBug(ids = "S7", shownBy = "a snapshot copied into the reserve", byChance = true)
+    void aNodeWithinItsReserveCopiesNoSnapshot(@TempDir Path root) throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, List.of("a", "b", "c"))) {
+            ledgers.send(1, new Event(1, 1, Minutes.startMillis(NOON), "x"));
+            until(() -> isReady(ledgers));
+            ledgers.stop("c");
+            Directories.deleteTree(ledgers.directoryOf("c"));
+            // The day's erasure replaces the logs with snapshots.
+            ledgers.setClock(Minutes.firstOf(DAY + 1) + 120);
+            until(() -> !has(ledgers, "a", "log_(inprogress_)?0.*") && !has(ledgers, "b", "log_(inprogress_)?0.*"));
+
+            ledgers.freeBytes = 0;
+            ledgers.start("c");
+            until(() -> isReady(ledgers));
+
+            assertThat(has(ledgers, "c", "\\.label"))
+                    .as("a snapshot copied into the reserve")
+                    .isFalse();
+        }
+    }
+
+    private static boolean isReady(BareLedgers ledgers) {
+        return ledgers.copy("c", 1).filter(NodeReport.LedgerCopy::ready).isPresent();
+    }
+
+    private static boolean has(BareLedgers ledgers, String node, String name) {
+        try {
+            return Directories.filesUnder(ledgers.directoryOf(node).resolve("raft")).stream()
+                    .anyMatch(file -> file.getFileName().toString().matches(name));
+        } catch (IOException changedMeanwhile) {
+            return has(ledgers, node, name);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package hushcount.server.raft;
+
+import static hushcount.server.raft.TestGroup.LARGE;
+import static hushcount.server.raft.TestGroup.SMALL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
+import hushcount.rpc.RpcHandler;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class KnownLimitsTest {
+    private static final String KEPT = "the acknowledged entries";
+    private static final String LED = "a leader while a majority is up";
+
+    @TempDir
+    Path root;
+
+    @Test
+    @KnownBug(ids = "L16", shownBy = KEPT)
+    void oldImagesOfTwoWholeDisksLoseNothing() throws IOException {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            group.stopAll();
+            group.backUp("a");
+            group.backUp("b");
+            group.startAll().assertNothingLost();
+            group.stop("c");
+            List<Long> acknowledged = writeAndStop(group);
+
+            group.rollBack("a");
+            group.rollBack("b");
+
+            assertHolds(group.startAll(), acknowledged);
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "L16", shownBy = KEPT)
+    void theOriginalsOfBothMovedFoldersOfTwoLoseNothing() throws IOException {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b").startAll()) {
+            for (String node : group.members()) {
+                group.assertNothingLost();
+                group.stop(node);
+                group.backUp(node);
+                Files.move(group.disk(node), group.disk(node + "-original"));
+                group.putCopyBack(node);
+                group.start(node);
+            }
+            List<Long> acknowledged = writeAndStop(group);
+
+            for (String node : group.members()) {
+                group.wipe(node);
+                Files.move(group.disk(node + "-original"), group.disk(node));
+            }
+
+            assertHolds(group.startAll(), acknowledged);
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "H19", shownBy = LED)
+    void anElectionEndsAlthoughAVoteTakesLongerThanARoundToSync() {
+        var slow = new AtomicBoolean();
+        Rig ratis = Rig.ratis(root);
+        Executor afterSync = ratis.env().after(TestGroup.TUNING.voteTimeout());
+        var rig = new Rig(
+                ratis.env(),
+                root,
+                (disk, peers, copier, tuning) ->
+                        ratis.hosts().start(disk, new SlowVotes(peers, slow, afterSync), copier, tuning));
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            slow.set(true);
+            group.stopAll();
+
+            assertLed(group.startAll());
+        }
+    }
+
+    /** The restore stands for one of a large state on a busy machine, which takes minutes. */
+    @Test
+    @KnownBug(
+            ids = {"H19", "H20"},
+            shownBy = LED)
+    void aSecondFaultDoesNotWaitForALoad() {
+        var mayRestore = new CompletableFuture<Void>();
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
+            try {
+                group.write(12, LARGE);
+                group.members()
+                        .forEach(node -> group.await(
+                                "a snapshot", () -> group.status(node).snapshotIndex() > 0));
+                group.unload("c");
+                group.stop("b");
+                var loading = new NumberList();
+                loading.mayRestore = mayRestore;
+                group.start("b", loading);
+                group.awaitRole("b", ReplicaStatus.Role.LOADING);
+
+                group.stop("a");
+                group.node("c").machine().mayRestore = mayRestore;
+                group.setStoresOnly("c", false);
+
+                assertLed(group);
+            } finally {
+                mayRestore.complete(null);
+            }
+        }
+    }
+
+    private static List<Long> writeAndStop(TestGroup group) {
+        group.write(3, SMALL);
+        group.assertNothingLost();
+        List<Long> acknowledged = group.node("a").machine().numbers();
+        group.stopAll();
+        return acknowledged;
+    }
+
+    private static void assertHolds(TestGroup group, List<Long> acknowledged) {
+        group.write(1, SMALL);
+        assertThat(group.node(group.leader()).machine().numbers()).as(KEPT).containsAll(acknowledged);
+    }
+
+    private static void assertLed(TestGroup group) {
+        Duration manyRounds = TestGroup.TUNING.electionTimeout().multipliedBy(20);
+        assertThat(Eventually.holdsWithin(
+                        manyRounds, () -> group.currentLeader().isPresent()))
+                .as(LED)
+                .isTrue();
+    }
+
+    /** Holds back the answer to each real vote, as a slow sync does. */
+    private record SlowVotes(Peers peers, AtomicBoolean slow, Executor afterSync) implements Peers {
+        @Override
+        public String self() {
+            return peers.self();
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
+            return peers.call(lane, node, method, request, timeout);
+        }
+
+        @Override
+        public void register(int method, RpcHandler handler) {
+            peers.register(method, request -> {
+                boolean held = slow.get()
+                        && method == PeerMethod.RAFT_VOTE
+                        && !GroupLink.parse(RequestVoteRequestProto.parser(), request, GroupLink.HEADER_BYTES)
+                                .getPreVote();
+                CompletableFuture<byte[]> answer = handler.handle(request);
+                return held ? answer.thenApplyAsync(bytes -> bytes, afterSync) : answer;
+            });
+        }
+    }
+}
