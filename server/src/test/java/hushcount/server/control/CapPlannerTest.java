@@ -3,6 +3,7 @@ package hushcount.server.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Parameters;
@@ -105,6 +106,31 @@ class CapPlannerTest {
         assertThat(afterSeconds(0)).isEmpty();
         publish(1);
         assertThat(afterSeconds(11)).contains(Parameters.DEFAULT);
+    }
+
+    @Test
+    @KnownBug(ids = "H17", shownBy = "the plan of a day that has begun")
+    void aSlowCatchUpDoesNotHoldUpADayThatHasBegun() {
+        long begun = Minutes.startMillis(MIDNIGHT + 24 * 60 + 10);
+        Optional<Parameters> plan = Optional.empty();
+        for (int seconds = 0; seconds < 300 && plan.isEmpty(); seconds += 5) {
+            publish(1);
+            nanos += Duration.ofSeconds(5).toNanos();
+            plan = planner.next(cluster.state, begun);
+        }
+        assertThat(plan)
+                .as("the plan of a day that has begun, after five minutes")
+                .isPresent();
+    }
+
+    @Test
+    @KnownBug(ids = "N11", shownBy = "a plan without the activity")
+    void aReadThatStallsForSecondsDoesNotDecideTheCaps() {
+        publish(Activity.MINUTE + 1);
+        assertThat(afterSeconds(0)).isEmpty();
+        assertThat(afterSeconds(11))
+                .as("a plan without the activity, an hour before it is needed")
+                .isEmpty();
     }
 
     @ParameterizedTest

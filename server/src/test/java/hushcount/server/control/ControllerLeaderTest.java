@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.admin.AdminRequest;
@@ -237,6 +238,33 @@ class ControllerLeaderTest implements Peers {
         restartFromCopies(NODES);
         order(new AdminRequest.DeclareMoved());
         assertThat(posted().halted()).isTrue();
+    }
+
+    /** An image of a disk keeps each file's identity, as these originals do while their copies run. */
+    @Test
+    @KnownBug(ids = "N5", shownBy = "a second release of the minute under the same secret")
+    void imagesOfWholeDisksThatArePutBackReuseNoNoise() throws Exception {
+        ControllerState imaged = replica.machine.state();
+        for (String node : NODES) {
+            Path image = Files.move(folder(node).root(), work.resolve("image-" + node));
+            Files.copy(new NodeDirectory(image).witness(), folder(node).witness());
+        }
+        restart();
+        order(new AdminRequest.DeclareMoved());
+        closeMinute();
+        assertThat(posted().accountedMinute()).isEqualTo(FIRST_MINUTE);
+
+        for (String node : NODES) {
+            Directories.deleteTree(folder(node).root());
+            Files.move(work.resolve("image-" + node), work.resolve(node));
+        }
+        replica.machine.reset();
+        replica.machine.apply(0, ControllerMachine.encode(Change.between(null, imaged, null)));
+        restart();
+        closeMinute();
+        assertThat(posted().published())
+                .as("a second release of the minute under the same secret")
+                .isNull();
     }
 
     private void restartFromCopies(List<String> nodes) throws Exception {

@@ -292,6 +292,21 @@ class PlannerTest {
         assertThat(rescued.placement().holders()).hasSize(3).doesNotContainAnyElementsOf(cluster.down);
     }
 
+    @Test
+    @KnownBug(ids = "O6", shownBy = "the controller's members in one zone")
+    void theControllerSpreadsOverTheZonesInWhateverOrderNodesJoin() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        for (List<Integer> joining : List.of(List.of(3, 6), List.of(4, 5, 7, 8))) {
+            joining.forEach(index -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(index, 3))));
+            cluster.settle();
+        }
+        List<String> members = cluster.state.topology().roster().controller().members();
+        assertThat(members).hasSize(5);
+        assertThat(members.stream().filter(List.of("n1", "n4", "n7")::contains))
+                .as("the controller's members in one zone")
+                .hasSizeLessThan(3);
+    }
+
     private static void assertTiled(PaperCluster cluster) {
         long next = 0;
         for (LedgerShard shard : cluster.state.topology().ledgers()) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.server.admin.NodeReport.LedgerCopy;
@@ -40,6 +41,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -377,6 +379,39 @@ class LedgerServiceTest {
             ledgers.setClock(NOON + 2);
             until(() -> Stream.of("b", "c")
                     .noneMatch(id -> Files.exists(ledgers.directoryOf(id).resolve("raft/1"))));
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "L26", shownBy = "a first try after its resend was refused")
+    void aRefusalStaysFinalAfterARescue() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE)) {
+            Event ordinary = new Event(1, 1, T0, "x");
+            ledgers.send(1, ordinary);
+            until(() -> ledgers.copy("c", 1).filter(copy -> copy.bytes() > 0).isPresent());
+            ledgers.stop("c");
+            Event early = new Event(2, 2, T0 + 10 * Minutes.MILLIS, "x");
+            until(() -> Stream.of("a", "b")
+                    .anyMatch(id -> ledgers.offer(id, 1, new Stamp(7, 1), early) instanceof Ingest.Judged judged
+                            && judged.verdicts().verdict(0) == Verdict.EARLY));
+            ledgers.stop("a");
+            ledgers.stop("b");
+
+            ledgers.place(rescued("c", 5, null));
+            ledgers.start("c");
+            ledgers.send(1, ordinary);
+            ledgers.setClock(NOON + 10);
+            until(() -> ledgers.copy("c", 1).orElseThrow().sealedMinute() == NOON + 9);
+            Ingest.Outcome heldUp = Eventually.obtain(
+                    "an answer",
+                    () -> Optional.of(ledgers.offer("c", 1, new Stamp(7, 0), early))
+                            .filter(outcome -> outcome instanceof Ingest.Judged || outcome instanceof Ingest.Fenced));
+            assertThat(
+                            heldUp instanceof Ingest.Judged judged
+                                    ? judged.verdicts().verdict(0)
+                                    : Verdict.RETRY)
+                    .as("a first try after its resend was refused")
+                    .isNotEqualTo(Verdict.COUNTED);
         }
     }
 
