@@ -12,8 +12,7 @@ the other is retired, and the cluster halts.
 **Two holes that a model found in this fix.** With two members, one witness was enough to vouch, so nobody knew that the last original was retired. It now takes a majority, and
 a cluster of two needs `declare-moved` for each move, as before. And a move of `data/` alone retired nothing. Its mark now records its own identity, and a witness that finds a copy names it anew.
 
-**What is left.** Raft's gate knows nothing of generations. If a minority of the controller's nodes start from their originals, nothing halts, and a ledger shard that has two of them can lose
-the events that were acknowledged since the last release. Folders that were all copied at once, with `declare-moved`, never hear of their successors. If they run again, they cannot be told from a power cut.
+**What is left.** Folders that were all copied at once, with `declare-moved`, never hear of their successors. If they run again, they cannot be told from a power cut.
 
 **Cost.** Two rounds to the controller's nodes for each adoption.
 
