@@ -206,7 +206,12 @@ record Administration(
         }
         int nextMinute = state.progress().nextMinute();
         // The copies that an earlier order has stopped cannot be examined, but each checks itself once it leads.
-        LedgerShard.Rescue failed = shard.awaitsProof(nextMinute) ? shard.rescue() : null;
+        // Only after a failed check is there something published that a node without a copy would fail on too.
+        LedgerShard.Rescue failed = shard.awaitsProof(nextMinute)
+                        && nodeReports.copiesOf(shard).stream()
+                                .anyMatch(copy -> LedgerShard.Rescue.FAILED.equals(copy.trouble()))
+                ? shard.rescue()
+                : null;
         if (failed == null
                 ? !shard.placement().heldBy(survivor)
                         || nodeReports.ledger(survivor, id).isEmpty()

@@ -168,7 +168,7 @@ final class Copy implements FeedServer.Source {
             return "this node lacks the memory to load the copy, so it only stores and votes; add nodes";
         }
         if (rescueProof.hasFailed(shard)) {
-            return "this copy lacks part of what was published, so the shard cannot go on from it; name another survivor, or abandon the day";
+            return LedgerShard.Rescue.FAILED;
         }
         return memoryHasRoom || machine.storesOnly()
                 ? conflict

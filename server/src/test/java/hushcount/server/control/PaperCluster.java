@@ -59,6 +59,9 @@ final class PaperCluster {
     /** Nodes that are up, but that the ledgers' leaders cannot reach. */
     final Set<String> leftOut = new HashSet<>();
 
+    /** Survivors that have found that they lack a release. */
+    final Set<String> disproven = new HashSet<>();
+
     final Set<String> crowded = new HashSet<>();
     final Set<String> withoutSharedFiles = new HashSet<>();
 
@@ -207,7 +210,8 @@ final class PaperCluster {
                 .toList();
         boolean leads = !restarted
                 && live.size() > members.size() / 2
-                && live.getFirst().equals(node);
+                && live.getFirst().equals(node)
+                && !disproven.contains(node);
         return new LedgerCopy(
                 shard.id(),
                 leads,
@@ -220,7 +224,7 @@ final class PaperCluster {
                 shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),
                 new Seals(state.progress().nextMinute(), seals.apply(shard)),
                 shard.isOnlyStoredBy(node) ? 0 : SHARD_BYTES,
-                gated.contains(node) ? "waiting" : null);
+                disproven.contains(node) ? LedgerShard.Rescue.FAILED : gated.contains(node) ? "waiting" : null);
     }
 
     private CounterCopy counter(String node, int shard, List<Agreement.Claim> claims) {

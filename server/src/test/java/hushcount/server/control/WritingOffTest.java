@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.LedgerShard;
 import java.time.LocalDate;
@@ -27,17 +28,21 @@ class WritingOffTest {
     }
 
     @Test
-    void anotherSurvivorCanBeNamedWhileTheFirstDoesNotLead() {
+    void anotherSurvivorCanBeNamedOnlyOnceTheFirstHasFailedItsCheck() {
         cluster.down.addAll(members.subList(0, 2));
         cluster.waitUntilGone();
         give(new AdminRequest.DeclareLost(shard.id(), members.get(2)));
         AdminRequest second = new AdminRequest.DeclareLost(shard.id(), members.getFirst());
         cluster.down.clear();
         pass(1);
-        assertThatThrownBy(() -> give(second)).hasMessageContaining("has a leader");
-
+        assertThatThrownBy(() -> give(second)).isInstanceOf(Refusal.class);
         cluster.down.add(members.get(2));
         cluster.waitUntilGone();
+        assertThatThrownBy(() -> give(second)).hasMessageContaining("is not up with a copy");
+
+        cluster.down.clear();
+        cluster.disproven.add(members.get(2));
+        pass(1);
         give(second);
         assertThat(cluster.state
                         .topology()
