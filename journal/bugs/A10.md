@@ -9,6 +9,7 @@
 **Fix.** Every key that is listed on any of the days is read, 100,000 counts at a time, and the largest are kept. Rankings of groups go the same way, and so lose their limit on listed keys. Pruning by each day's list
 was considered, but nothing bounds a key's rise on a day when it is not listed.
 
-**Cost.** Such a request reads each day's whole release, where it read a few hundred rows.
+**Cost.** Such a request reads each day's whole release, where it read a few hundred rows. A model that tested the fix measured 40,000 listed keys on two cores of a busy machine: 1.0 s
+for a day and 4.4 s for a week, both up from 0.1 s, and beside eight such requests a download got 429. Ranking on counts alone, and estimating only the winners, would win most of that back.
 
 **Test.** `PeriodsTest.theTopRiserAcrossMidnightMayLeadOnNeitherDay`.

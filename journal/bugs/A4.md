@@ -8,7 +8,7 @@ dropped that record, read all later ones by the wrong columns, and gave wrong su
 **Cause.** An event's row is told from a later header by its time. Keys have no time, so any row that named most of the wanted columns passed for a header.
 
 **Fix.** `KeyFileRows` decides. A row is a header if it has the present header's names in any order, or names the wanted columns and has another
-number of cells. It is a record if it is the file's first, or repeats a name that an earlier record had in that column. Any other row that names the columns is refused, by
+number of cells. It is a record if it is the file's first, or repeats a name that an earlier record had in that column and has at most one further name, in a column that is not read. (At first one repeat was enough, and a model that tested the fix showed a joined header passing for a record.) Any other row that names the columns is refused, by
 line. The twin is mended too: in a file of one field a later header had been read as a key.
 
 **Cost.** Joined files of equal width but other columns are refused, where they were read. One case is still guessed: a file without records, joined to one of the same width

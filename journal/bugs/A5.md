@@ -10,6 +10,8 @@
 **Fix.** It has a row with a null change, and is ranked as if its hidden counts were 0, which uses published values only. A sum that holds it has a null change. Two twins are mended
 too: a sum of hidden keys alone was a sure 0, and a group's movement left such a key out and was called level.
 
+A model that tested the fix found that a sum still left out a key that was listed only on an earlier day of the period. That is mended too.
+
 **Cost.** A program that reads risers or sums under that setting must expect a null change.
 
 **Tests.** `HiddenKeysTest`. The counters' reference, `Expect`, had the old omission built in, and now demands the row.

@@ -12,3 +12,5 @@
 **Cost.** Until those days are restored or past the retention, the copy keeps the secrets of older days too.
 
 **Tests.** `ControllerCopiesTest`. `WithholdingIT`: `withTwoDisksOfThreeEmptiedTheThirdNodeRefillsThem`, `aSurvivorThatLacksADayCostsNothingWhileAnotherNodeHasIt`.
+
+`WithholdingIT`'s case of two emptied disks now compares the published minutes after the order, and no longer while the controller is down.

@@ -22,7 +22,7 @@ go on. Clocks do not help, since an outage may be of any length. So no rule on t
 
 The fault checker had copied all nodes' `data` at once, to volumes and back, to cut their power. It now moves one node at a time, and restarts them on the volumes that lost power.
 
-**Tests.** `CopiedFolderTest`, `IntactMarkTest`, and `WithholdingIT.oldCopiesOfMostDataFoldersHaltTheCluster`. The other tests' old disks now imitate images, so that they still test the gate's own rule.
+**Tests.** `CopiedFolderTest`, `IntactMarkTest`, and `WithholdingIT.oldCopiesOfMostDataFoldersHaltTheCluster`. The Raft tests' old disks now imitate images, so that they still test the gate's own rule. The simulation and the fault checker still put back copies of files, and so no longer stand for images.
 
 ## The originals of moved folders
 

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `NodeOrdersIT.aNodeWithoutAControllerNamesThePeerOfAnotherRelease`.
+
+The script that showed it now publishes a minute before the upgrade. Without that it meets the halt that [N1](N1.md) names as a cost.

@@ -19,6 +19,7 @@ import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import hushcount.server.store.Directories;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -353,6 +354,15 @@ final class Drill implements AutoCloseable {
                         .valueStream()
                         .map(result -> result.required("status").asString()))
                 .containsOnly("retry");
+    }
+
+    /** In its whole log, since a stack trace can push a line out of the tail. */
+    static boolean hasLogged(LocalNode node, String text) {
+        try {
+            return Files.readString(node.log(), StandardCharsets.ISO_8859_1).contains(text);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The sum over all labels. */

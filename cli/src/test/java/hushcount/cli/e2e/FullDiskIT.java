@@ -76,7 +76,7 @@ class FullDiskIT {
             moveOnto("-t ramfs ramfs", node);
             node.start();
             drill.await("the node to refuse", () -> !node.isAlive());
-            assertThat(node.logTail()).contains("keeps no birth times");
+            assertThat(Drill.hasLogged(node, "keeps no birth times")).isTrue();
         }
     }
 

@@ -60,7 +60,7 @@ class NewDiskIT {
             }
 
             drill.await("the node to exit", () -> !node.isAlive());
-            assertThat(node.logTail()).contains("was emptied while the node ran");
+            assertThat(Drill.hasLogged(node, "was emptied while the node ran")).isTrue();
             node.start();
             drill.playUntilSettled(3);
             drill.assertUnchanged();

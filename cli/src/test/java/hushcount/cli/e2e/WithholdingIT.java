@@ -243,7 +243,7 @@ class WithholdingIT {
         LocalNode survivor = drill.node("n1");
         drill.restart(List.of(drill.node("n2"), drill.node("n3")), LocalNode::wipe);
         drill.run("status").failsWith("declare-controller-lost");
-        drill.await("the reason in the log", () -> hasLogged(drill.node("n2"), "too few copies are intact"));
+        drill.await("the reason in the log", () -> Drill.hasLogged(drill.node("n2"), "too few copies are intact"));
         assertThat(drill.latest()).isEmpty();
 
         drill.restart(
@@ -275,7 +275,7 @@ class WithholdingIT {
 
         goOnFrom(behind);
         Path former = whole.directory().data().resolve("former-controller");
-        drill.await("the copy to be set aside", () -> hasLogged(whole, "so that is kept in"));
+        drill.await("the copy to be set aside", () -> Drill.hasLogged(whole, "so that is kept in"));
         behind.kill();
         whole.kill();
         Path present = whole.directory().data().resolve("raft/0");
@@ -358,14 +358,6 @@ class WithholdingIT {
             assertThat(analyst.get("/v1/releases/latest").status()).isEqualTo(503);
         }
         assertThat(drill.readStatus(lost)).isEqualTo(503);
-    }
-
-    private static boolean hasLogged(LocalNode node, String text) {
-        try {
-            return Files.readString(node.log(), StandardCharsets.ISO_8859_1).contains(text);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private static void damage(Path file) throws IOException {

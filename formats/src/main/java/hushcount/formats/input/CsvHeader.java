@@ -73,6 +73,20 @@ final class CsvHeader {
                 .count();
     }
 
+    /** As {@link #isHeader}, but optional sources that this file lacks are not needed. */
+    boolean namesMostOfItsSources(List<String> cells, EventLayout layout) {
+        long named = namedSources(cells, layout);
+        return named > 1
+                && 2 * named
+                        > Arrays.stream(columnOfSource)
+                                .filter(column -> column != ABSENT)
+                                .count();
+    }
+
+    boolean isRead(int column) {
+        return Arrays.stream(columnOfSource).anyMatch(read -> read == column);
+    }
+
     static boolean namesSource(String cell, EventLayout layout) {
         return namedSources(List.of(cell), layout) > 0;
     }

@@ -19,7 +19,7 @@ final class KeyFileRows {
 
     private final CsvHeader header;
     private final EventLayout layout;
-    /** Records' cells that spell a column's name. No header has a name where the file before it had that value. */
+    /** Records' cells that spell a column's name. */
     private final Set<Cell> namesAsValues = new HashSet<>();
 
     private boolean hasRecords;
@@ -34,17 +34,26 @@ final class KeyFileRows {
         if (header.hasSameNames(cells)) {
             return Kind.HEADER;
         }
-        boolean likeHeader = CsvHeader.isHeader(cells, layout) || namesTheOnlySource(cells);
+        boolean likeHeader = header.namesMostOfItsSources(cells, layout) || namesTheOnlySource(cells);
         if (likeHeader && !fitsHeader) {
             return Kind.HEADER;
         }
-        boolean repeatsValue = false;
+        int repeated = 0;
+        int firstTime = 0;
+        boolean inReadColumn = false;
         for (int column = 0; column < cells.size(); column++) {
-            if (CsvHeader.namesSource(cells.get(column), layout)) {
-                repeatsValue |= !namesAsValues.add(new Cell(column, CsvHeader.folded(cells.get(column))));
+            if (!CsvHeader.namesSource(cells.get(column), layout)) {
+                continue;
+            }
+            if (namesAsValues.add(new Cell(column, CsvHeader.folded(cells.get(column))))) {
+                firstTime++;
+                inReadColumn |= header.isRead(column);
+            } else {
+                repeated++;
             }
         }
-        boolean ambiguous = likeHeader && hasRecords && !repeatsValue;
+        boolean likeEarlierRecords = repeated > 0 && firstTime <= 1 && !inReadColumn;
+        boolean ambiguous = likeHeader && hasRecords && !likeEarlierRecords;
         hasRecords = true;
         return ambiguous ? Kind.AMBIGUOUS : Kind.RECORD;
     }

@@ -166,6 +166,24 @@ class MisleadingInputTest {
                 .hasMessageContainingAll("line 3", "a record or another file's header");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "track,type,title,artist,album,label\na,Track,One,Ada,Tide,L\nupc,track,title,album,artist,label\n1,b,Two,Tide,Ada,L",
+                "track,type,artist\na,Track,Ada\nupc,track,artist\n1,b,Ada"
+            })
+    void aJoinedCataloguesHeaderIsNoRecordForOneCellThatARecordHadToo(String file) throws IOException {
+        List<String> details = List.of("title", "artist", "album", "label", "released");
+        EventReader reader = EventReader.open(
+                new ByteArrayInputStream(file.getBytes(UTF_8)),
+                null,
+                EventLayout.ofFields(
+                        List.of("track", "title", "artist", "album", "label", "released"), details, Map.of()));
+        assertThat(reader.next().field(0)).hasToString("a");
+
+        assertThatThrownBy(reader::next).hasMessageContaining("a record or another file's header");
+    }
+
     @Test
     void aKeyFilesLaterHeaderOfAnotherWidthReplacesTheFirst() throws IOException {
         assertThat(readKeys("track,region\na,US\nnote,region,track\nx,DE,b")).containsExactly("a|US", "b|DE");

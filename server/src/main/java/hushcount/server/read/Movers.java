@@ -58,7 +58,7 @@ final class Movers {
                 earlier.add(before.change());
                 later.add(after.change());
             } else {
-                lacksChange |= before.listed() || after.listed() || before.rise() != 0 || after.rise() != 0;
+                lacksChange |= before.listed() || after.listed() || before.lacksChange() || after.lacksChange();
             }
         }
     }

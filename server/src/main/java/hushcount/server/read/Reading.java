@@ -18,4 +18,9 @@ record Reading(
         @Nullable Figure total,
         @Nullable Figure change,
         long rise,
-        @Nullable Coverage coverage) {}
+        @Nullable Coverage coverage) {
+    /** Whether it was listed at some time that its change needs, and hidden at another. */
+    boolean lacksChange() {
+        return change == null && (listed || rise != 0);
+    }
+}

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row that adds up distinct keys. It leaves out those without a count. It has no change unless each of the others has one, and no
+ * A row that adds up distinct keys. It leaves out those without a count. It has no change if a key lacks one, and no
  * figures if it leaves out all.
  */
 final class Sum {
@@ -20,6 +20,7 @@ final class Sum {
     private final FigureSum totals = new FigureSum();
     private final FigureSum changes = new FigureSum();
     private boolean hasKeys;
+    private boolean lacksChange;
     private long rise;
 
     Sum(FigureColumns figures, Stop stop) {
@@ -31,6 +32,7 @@ final class Sum {
         totals.add(reading.total());
         changes.add(reading.change());
         hasKeys = true;
+        lacksChange |= reading.lacksChange();
         rise += reading.rise();
     }
 
@@ -57,9 +59,7 @@ final class Sum {
                 cells,
                 labels.size(),
                 isHidden ? null : totals.total(totals.figures()),
-                isHidden || changes.figures() < totals.figures()
-                        ? null
-                        : changes.total(changes.figures() * stop.values()),
+                isHidden || lacksChange ? null : changes.total(changes.figures() * stop.values()),
                 stop.coverage());
         cells[cells.length - 1] = totals.figures();
         return cells;

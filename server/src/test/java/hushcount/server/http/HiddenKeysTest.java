@@ -59,6 +59,19 @@ class HiddenKeysTest extends WithStagedNode {
     }
 
     @Test
+    void norHasOneThatHoldsAKeyWhichWasListedOnlyYesterday() throws Exception {
+        node.counters.play(5000, 0, "gone", "US");
+        node.counters.listOnlyBefore(StagedController.minute("2026-03-06T00:00:00Z"), "gone", "US");
+
+        JsonNode sum = node.lookUp(
+                        "{'since':'330m','keys':[{'track':'old','region':'US'},{'track':'gone','region':'US'}]}")
+                .json()
+                .required("sum");
+
+        assertThat(sum.required("change").isNull()).isTrue();
+    }
+
+    @Test
     void aSumOfHiddenKeysAloneIsNoSureZero() throws Exception {
         JsonNode sum =
                 node.lookUp("{'keys':[{'track':'none','region':'US'}]}").json().required("sum");

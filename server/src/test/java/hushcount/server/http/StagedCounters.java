@@ -34,6 +34,7 @@ final class StagedCounters implements CounterReader {
     private final NavigableMap<byte[], Long> playsAMinute = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
     private final NavigableMap<byte[], Integer> listings = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+    private final NavigableMap<byte[], Integer> listingEnds = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
     final LongAccumulator mostBytesAsked = new LongAccumulator(Math::max, 0);
     private final LocalFiles files;
 
@@ -58,8 +59,14 @@ final class StagedCounters implements CounterReader {
         listings.put(KeyCodec.encode(0, List.of(values)), minute);
     }
 
+    void listOnlyBefore(int minute, String... values) {
+        listingEnds.put(KeyCodec.encode(0, List.of(values)), minute);
+    }
+
     private boolean isListed(byte[] key, int minute) {
-        return playsAMinute.containsKey(key) && minute >= listings.getOrDefault(key, 0);
+        return playsAMinute.containsKey(key)
+                && minute < listingEnds.getOrDefault(key, Integer.MAX_VALUE)
+                && minute >= listings.getOrDefault(key, 0);
     }
 
     private boolean isHidden(Published day, byte[] key, int minute) {

@@ -1,0 +1,43 @@
+# Were the changed tests kept as strict?
+
+A model that had written none of it read every change to an existing test, scenario and planted bug from `bd205f7d` to `b70bed82`. It ran nothing.
+No time limit or margin was loosened, no seed was swapped for another, and no test was deleted. Three tests ask less of the system than they did, and one lost a check.
+
+## Tests
+
+| Test | Change | Verdict | Disclosed |
+|---|---|---|---|
+| `DeadPeerIT`, `ShrinkTest` | Beside a dead node, a restart and an emptied disk now come one after the other. | **Weaker:** both at once used to heal unasked. That was unsafe, and a new `ShrinkTest` case demands the wait and no loss. With real nodes the combination is no longer tested here. | L15 |
+| `SoakTest` | Declares the absent member dead when the gate gives one particular reason. | **Weaker** on going on unasked, and it takes the gate's word that the reason holds. As strict on loss. | L15 |
+| `WithholdingIT`, two disks emptied | Published minutes are compared after `declare-controller-lost`, no longer before it. A refusal is checked too. | **One check lost:** reads while the controller is down. The new `ReadsWithoutControllerIT` has that for killed nodes, not for emptied ones. | No |
+| Old disks in the simulation and the fault checker | None, but they are file copies, which the product now recognises. | **Narrower in effect:** they no longer stand for an image of a whole disk. Only the Raft tests' `rollBack` imitates one. | No; L16 reads as if all did |
+| `Saboteur`, `Volume` | Data moves to and from the volumes one node at a time. | As strict: power still fails on all victims at once, and they restart on those disks. | L16 |
+| The simulation's `Producers` | Without cells it asks any node for the route. | Changed after a seed failed, and easier, but the old model was wrong: the real client already did this. | H27 |
+| `PlannerTest` | The dead nodes are those leaving, not all the members. | As strict on keeping them; further members are now allowed, as the fix requires. | L11 |
+| `ControllerLeaderTest` | One copy beside a silent node is a hold, not a failed start. | As strict: nothing may be published meanwhile. | Not as a test's change |
+| `WitnessTest` | Witnesses are founded first; one that does not vouch now records minutes. | As strict: nothing vouches that did not. | Not as a test's change |
+| `counter/Expect` | Demands the rows of keys that were hidden earlier. | Stricter. | A5 |
+| `KafkaIT` | Exit code 1 and a total, for 3 and a log line. | As strict. | L6 |
+| `CommandsIT` | Misuse exits with 2; an old disk is named as such. | As strict. | R24; the wording only in its commit |
+| `TotalLossIT` | Two more files a day; the parity is deleted before a missing shard must fail. | As strict, and a damaged shard is added. | L8 names the test |
+| `FullDiskIT`, `ExactCountsIT` | Wait for a condition where they slept. | As strict, except that the refusal of events is no longer due within a second. | T4 |
+| `EstimatesIT`, `KnownKeysIT`, `PreferredKeysIT`, `SelfSetCapsIT`, `CommandsIT` | Fixed secrets; `PreferredKeysIT` publishes one release earlier. | The same margins, on one draw. `PreferredKeysIT` now avoids a race that the product keeps. | T4 |
+| The dashboard's test | Starts at midnight; a direction control is dropped from a name. | As strict: both old expectations were the bugs. | D6, D12 |
+| `Registry`, `ModelContractTest` | Set-up requests are repeated; simulations run one at a time. | As strict: only the harness changed. | In their commits |
+| `kafka-commits-early.patch` | Follows a renamed variable. | The same bug and expectation. | Not needed |
+| `StoredFormatsIT` | None. | Format 3 was not yet pinned. | |
+
+The rest follow renamed methods or the format's number, or only add checks.
+
+## Scripts that showed bugs
+
+| Script | Change | Verdict |
+|---|---|---|
+| `abandon-after-power-cut-loses-the-whole-day` (L29) | The order may be refused; the last release must be readable too. | Agreed, and stricter on data. Once refused, it does not reach the fix's second case, which `SavepointsTest` is named for. |
+| The witnesses' scenarios (N4) | A cluster of two gets `declare-moved` after each move. | Agreed: N4 names that cost. The same check for a minute published twice. |
+| `declare-dead-cannot-start-child-of-split` (H15) | Waits for a seed, not a directory. | Agreed; the same moment and verdict. |
+| `disk-emptied-under-running-node` (L37) | Starts the node again if it exits. | Agreed; the same verdict. The refill now needs a service manager, as L37 says. |
+| `proxys-502-ends-export-follow` (R18) | Its message bears an empty log. | Agreed; the same verdict. |
+| `published-minutes-are-called-abandoned` (A20) | The stream may give an error. | Agreed, but looser than need be: any error passes, where A20 promises 503. |
+| `status-hides-the-node-left-on-1.0.0` (O12) | Publishes a minute before the upgrade. | The same verdict, but the original was not wrong: it met a new halt, which N1 names as a cost. O12 does not mention the change. |
+| `old-folders-wait` (N6), `two-clocks-leap-ahead` (L28) | No original of that name. | Not compared. Each checks only the part that its bug's file calls fixed. |
