@@ -2,7 +2,8 @@
 
 Why each part is as it is: the options tried, their numbers, the wrong guesses and the bugs. Figures here are from the time
 of each decision; [the manual](../docs) has the current ones. Models wrote all of it, the reviews too. [`bugs/`](bugs) has a file for each
-bug of the last round of testing: who found it, its cause, the fix and the test. [changed-tests.md](changed-tests.md) judges the tests that those fixes changed.
+bug of the last round of testing: who found it, its cause, the fix and the test. [changed-tests.md](changed-tests.md) judges the tests that those fixes changed, and
+[leads.md](leads.md) lists what is still untried.
 
 | Part | File | Records |
 |---|---|---|
