@@ -10,6 +10,7 @@
 
 **What is left.** Two nodes that *start* with the same wrong time look exactly like one slow clock, which must cost nothing. So do clocks that creep ahead, and a leap of all clocks looks like a suspended machine.
 Minutes that closed then stay closed, since they are published. Events that are older than the lateness when the true time has caught up are `late` then.
+The guard also lets go for good once the node that did not leap is silent for 5 s, as in a pause (the known bug `ClockLeapTest.aLeapStaysLeftOutWhenTheSteadyNodePauses`).
 
 **Cost.** If all clocks were slow, the time stays slow until the last is set right, or its node stops. A leap of all clocks is followed a second or two later.
 

@@ -43,7 +43,8 @@ final class ClockWatch {
         Instant now = status.clock();
         return now != null && clock.isDisputed(now.toEpochMilli(), nodes)
                 ? status.withProblem("no majority of the clocks of " + String.join(", ", nodes)
-                        + " agree, so events that seem early or late get `retry`; set the clocks right")
+                        + " agree with the cluster's time, so events that seem early or late get `retry`;"
+                        + " set the clocks right, and check them all, since one that did not leap may be the wrong one")
                 : status;
     }
 }

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 
 /**
  * The time that most of a group's clocks have reached: the median of three, or the lower of two. A peer's reading is
@@ -62,14 +63,20 @@ public final class SampledClock implements ClusterClock {
 
     @Override
     public OptionalLong agreedMillis(List<String> nodes) {
-        long[] readings = sortedReadings(nodes);
+        long[] readings = sortedReadings(nodes, ownMillis(), Sample::guardedLead);
         int last = readings.length - majorityOf(nodes);
         return last < 0 ? OptionalLong.empty() : OptionalLong.of(readings[last]);
     }
 
+    /** The wall clocks must show it too: a leap that is left out may be one by which slow clocks were set right. */
     @Override
     public boolean isDisputed(long millis, List<String> nodes) {
-        long backers = Arrays.stream(sortedReadings(nodes))
+        return lacksMajority(millis, sortedReadings(nodes, ownMillis(), Sample::guardedLead), nodes)
+                || lacksMajority(millis, sortedReadings(nodes, machine.currentTimeMillis(), Sample::wallLead), nodes);
+    }
+
+    private static boolean lacksMajority(long millis, long[] readings, List<String> nodes) {
+        long backers = Arrays.stream(readings)
                 .filter(reading -> ClockOffset.between(reading, millis).isTolerated())
                 .count();
         return backers < majorityOf(nodes);
@@ -89,16 +96,16 @@ public final class SampledClock implements ClusterClock {
         return nodes.size() / 2 + 1;
     }
 
-    private long[] sortedReadings(List<String> nodes) {
+    private long[] sortedReadings(List<String> nodes, long ownMillis, ToLongFunction<Sample> lead) {
         long[] readings = new long[nodes.size()];
         int known = 0;
         for (String node : nodes) {
             if (node.equals(peers.self())) {
-                readings[known++] = ownMillis();
+                readings[known++] = ownMillis;
             } else {
                 Optional<Sample> sample = sampleOf(node);
                 if (sample.isPresent()) {
-                    readings[known++] = steadyMillis() + sample.get().guardedLead();
+                    readings[known++] = steadyMillis() + lead.applyAsLong(sample.get());
                 }
             }
         }

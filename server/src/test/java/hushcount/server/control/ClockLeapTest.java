@@ -80,6 +80,40 @@ class ClockLeapTest {
                 .isLessThanOrEqualTo(START + elapsedMillis);
     }
 
+    @Test
+    void aTimeThatOneSlowClockHoldsBackIsDisputedUntilItIsSetRightToo() {
+        GROUP.forEach(node -> machines.put(node, new Machine(node, -DAY)));
+        letTimePass();
+        machines.get("a").errorMillis = 0;
+        machines.get("b").errorMillis = 0;
+        letTimePass();
+
+        assertAllAgreeOn(-DAY);
+        assertThat(machines.values()).allMatch(machine -> machine.clock.isDisputed(START + elapsedMillis - DAY, GROUP));
+
+        machines.get("c").errorMillis = 0;
+        letTimePass();
+        assertAllAgreeOn(0);
+        assertThat(machines.values()).noneMatch(machine -> machine.clock.isDisputed(START + elapsedMillis, GROUP));
+    }
+
+    @Test
+    @KnownBug(ids = "L28", shownBy = "the time after the pause")
+    void aLeapStaysLeftOutWhenTheSteadyNodePauses() {
+        machines.get("a").errorMillis = DAY;
+        machines.get("b").errorMillis = DAY;
+        letTimePass();
+        assertAllAgreeOn(0);
+
+        Machine paused = machines.remove("c");
+        letTimePass();
+        machines.put("c", paused);
+        letTimePass();
+        assertThat(paused.clock.agreedMillis(GROUP).orElse(0))
+                .as("the time after the pause")
+                .isLessThanOrEqualTo(START + elapsedMillis);
+    }
+
     private void assertAllAgreeOn(long errorMillis) {
         assertThat(machines.values())
                 .allSatisfy(machine ->
@@ -127,7 +161,8 @@ class ClockLeapTest {
 
         @Override
         public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
-            return machines.get(node).handler.handle(request);
+            Machine peer = machines.get(node);
+            return peer == null ? new CompletableFuture<>() : peer.handler.handle(request);
         }
 
         @Override
