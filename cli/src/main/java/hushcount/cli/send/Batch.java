@@ -28,6 +28,7 @@ final class Batch {
         final String source;
         final long line;
         final Row.Rereader rereader;
+        final boolean wasEvent;
         byte[] text;
         int indexInBuffer;
 
@@ -36,6 +37,7 @@ final class Batch {
             source = row.source();
             line = row.line();
             rereader = row.rereader();
+            wasEvent = row.problem() == null;
             text = row.raw();
         }
     }
@@ -46,6 +48,8 @@ final class Batch {
     private List<Kept> open = new ArrayList<>();
     private EventBuffer buffer;
     private long keptBytes;
+    private boolean bufferHasEvent;
+    private boolean lostEvent;
 
     Batch(HushcountClient client, boolean reportsText) {
         this.client = client;
@@ -64,7 +68,9 @@ final class Batch {
     private void put(Kept record, Row row) {
         record.indexInBuffer = buffer.size();
         String problem = row.problem();
+        lostEvent |= record.wasEvent && problem != null;
         if (problem == null) {
+            bufferHasEvent = true;
             // A row and a buffer with the same fields have the same columns.
             for (int column = 0; column < row.columns(); column++) {
                 buffer.set(column, row.array(column), row.offset(column), row.length(column));
@@ -77,7 +83,17 @@ final class Batch {
         }
     }
 
-    private List<String> fields() {
+    /** Tells whether some record is an event by the present {@link #fields}. */
+    synchronized boolean hasEvent() {
+        return bufferHasEvent;
+    }
+
+    /** Tells whether a record came as an event, and was invalid when it was read again. */
+    synchronized boolean lostEvent() {
+        return lostEvent;
+    }
+
+    List<String> fields() {
         return buffer.columns().subList(Row.FIRST_FIELD, buffer.columns().size());
     }
 
@@ -139,6 +155,7 @@ final class Batch {
             return false;
         }
         buffer = client.newBuffer(open.size());
+        bufferHasEvent = false;
         open.forEach(record -> put(record, record.rereader.read(record.text, fields())));
         return true;
     }

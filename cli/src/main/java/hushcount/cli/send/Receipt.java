@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 public enum Receipt {
     /** Each has a final verdict, and the refused ones are reported. */
     FINAL,
-    /** Some have no verdict, so their source must not forget them. */
+    /** Some have no verdict, or one that a wrong option may have caused, so their source must not forget them. */
     NO_VERDICT;
 
     public CompletableFuture<Receipt> atOnce() {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** How a command's records become rows, by fields that may change while it runs. For any thread. */
 public final class RowRules {
-    private static final byte[] NOTHING = {};
-
     private final LayoutOptions options;
     private final boolean readIds;
     private final Supplier<List<String>> needed;
@@ -110,14 +109,15 @@ public final class RowRules {
     }
 
     /** Empty if the record has no sound value for the field. */
-    private byte[] valueOf(String field, Origin origin, byte[] raw) {
+    private Optional<byte[]> valueOf(String field, Origin origin, byte[] raw) {
         try {
             ParsedEvent event = origin.parser.parse(raw, layout(List.of(field)));
             return event.problem() != null
-                    ? NOTHING
-                    : Arrays.copyOf(event.field(0).bytes(), event.field(0).length());
+                    ? Optional.empty()
+                    : Optional.of(
+                            Arrays.copyOf(event.field(0).bytes(), event.field(0).length()));
         } catch (IOException lacksIt) {
-            return NOTHING;
+            return Optional.empty();
         }
     }
 }

@@ -27,6 +27,7 @@ public final class Uploader implements Destination {
     private final Refusals refusals;
     private final Semaphore room = new Semaphore(ROOM_BYTES);
     private final Set<Sent> unjudged = ConcurrentHashMap.newKeySet();
+    private final Set<List<String>> foundFields = ConcurrentHashMap.newKeySet();
     private @Nullable Batch batch;
     private CompletableFuture<Receipt> accounted = Receipt.FINAL.atOnce();
 
@@ -110,8 +111,17 @@ public final class Uploader implements Destination {
             Receipt receipt = full.settle(verdicts);
             return receipt == Receipt.NO_VERDICT && full.refillForNewFields()
                     ? judge(full)
-                    : CompletableFuture.completedFuture(new Judged(receipt, full.refused()));
+                    : CompletableFuture.completedFuture(new Judged(receipt.and(checkNewFields(full)), full.refused()));
         });
+    }
+
+    /** Until the options have found a new field in some record, those that lack it may be sound, and must be kept. */
+    private Receipt checkNewFields(Batch full) {
+        if (full.hasEvent()) {
+            foundFields.add(full.fields());
+        }
+        boolean inDoubt = full.lostEvent() && !refusals.needsRecords() && !foundFields.contains(full.fields());
+        return inDoubt ? Receipt.NO_VERDICT : Receipt.FINAL;
     }
 
     private Receipt account(Receipt before, Judged judged) {

@@ -40,7 +40,26 @@ class RowRulesTest {
         assertThat(failure.isMisuse()).as("a wrong pattern is misuse").isTrue();
     }
 
+    @Test
+    void playsThatLackTheirDaysFieldAreToldApartByItsReplacement() throws IOException {
+        List<PlannedFields.OfDay> days = List.of(
+                new PlannedFields.OfDay(EVE, List.of("track")), new PlannedFields.OfDay(EVE + 1, List.of("album")));
+
+        assertThat(idUnder(days, playOfTheEve("\"album\": \"A\"")))
+                .isNotEqualTo(idUnder(days, playOfTheEve("\"album\": \"B\"")));
+        byte[] whole = playOfTheEve("\"album\": \"A\", \"track\": \"t\"");
+        assertThat(idUnder(days, whole)).isEqualTo(idUnder(days.subList(0, 1), whole));
+    }
+
+    private static byte[] playOfTheEve(String fields) {
+        return ("{\"user\": \"u\", \"time\": \"2026-03-06T23:58:00Z\", " + fields + "}").getBytes(UTF_8);
+    }
+
     private static String idUnder(List<PlannedFields.OfDay> days) throws IOException {
+        return idUnder(days, PLAY);
+    }
+
+    private static String idUnder(List<PlannedFields.OfDay> days, byte[] play) throws IOException {
         LayoutOptions options = new LayoutOptions();
         options.idsFromContent = true;
         List<String> fields = days.getLast().fields();
@@ -50,8 +69,8 @@ class RowRulesTest {
         rules.load(
                 row,
                 new RowRules.Origin("plays", 1, null, RecordParser.JSON),
-                RecordParser.JSON.parse(PLAY, rules.layout(fields)),
-                () -> PLAY);
+                RecordParser.JSON.parse(play, rules.layout(fields)),
+                () -> play);
         return row.value(Row.EVENT_ID);
     }
 }

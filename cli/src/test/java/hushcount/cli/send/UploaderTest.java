@@ -41,15 +41,52 @@ class UploaderTest {
         sendBesideAStuckShard(20_000, 1);
     }
 
+    @Test
+    void eventsThatLackANewFieldAreNotFinalUntilSomeRecordHasIt() throws Exception {
+        stuck = false;
+        try (RpcServer node = Loopback.bind(address -> new RpcServer(address, null, _ -> true))) {
+            node.register(Ingest.METHOD, request -> completedFuture(answer(request)));
+            HttpServer http = serveRoute(node.port());
+            try (HushcountClient client = connect(http)) {
+                Uploader doubting = new Uploader(client, new Totals(), new RefusalSamples(""));
+                doubting.add(eventThatLacksTheNewField());
+                assertThat(doubting.flush().join()).isEqualTo(Receipt.NO_VERDICT);
+
+                Uploader proven = new Uploader(client, new Totals(), new RefusalSamples(""));
+                upload(proven, 1, 1);
+                proven.add(eventThatLacksTheNewField());
+                assertThat(proven.flush().join()).isEqualTo(Receipt.FINAL);
+            } finally {
+                http.stop(0);
+            }
+        }
+    }
+
+    private static Row eventThatLacksTheNewField() {
+        Row row = new Row(List.of("album"));
+        row.begin("plays", 1, 1_772_000_000_000L, () -> new byte[1]);
+        row.setRereader((raw, fields) -> {
+            Row again = new Row(fields);
+            again.begin("plays", 1, 0, () -> raw);
+            again.refuse("it has no track");
+            return again;
+        });
+        return row;
+    }
+
+    private static HushcountClient connect(HttpServer http) throws Exception {
+        return HushcountClient.builder()
+                .url("http://127.0.0.1:" + http.getAddress().getPort())
+                .token("any")
+                .connect();
+    }
+
     private void sendBesideAStuckShard(int events, int perFlush) throws Exception {
         Totals totals = new Totals();
         try (RpcServer node = Loopback.bind(address -> new RpcServer(address, null, _ -> true))) {
             node.register(Ingest.METHOD, request -> completedFuture(answer(request)));
             HttpServer http = serveRoute(node.port());
-            HushcountClient client = HushcountClient.builder()
-                    .url("http://127.0.0.1:" + http.getAddress().getPort())
-                    .token("any")
-                    .connect();
+            HushcountClient client = connect(http);
             try {
                 Uploader uploader = new Uploader(client, totals, new RefusalSamples(""));
                 CompletableFuture<?> done = CompletableFuture.runAsync(() -> upload(uploader, events, perFlush));
