@@ -12,3 +12,6 @@
 A leader reads its samples of the clocks once more for each round of entries.
 
 **Tests.** `ClockLeapTest.aTimeThatOneSlowClockHoldsBackIsDisputedUntilItIsSetRightToo`, with `ProposerTest.noEventIsRefusedByATimeThatIsInDoubt`.
+
+The finder's script resent on `retry` until it timed out, although `retry` is the right answer here. It now posts once, sets the last clock right, and demands that the events then count. A model
+that had not written the fix agreed. The script never ends with a count, so it does not show that each counted once.
