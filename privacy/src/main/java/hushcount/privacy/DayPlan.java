@@ -6,20 +6,30 @@ import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that decides a day's published values, given its exact counts.
+ * All that decides a day's published values, given its exact counts and {@link Salts}.
  *
  * @param day since the epoch
  * @param knownKeys the hash of the file of its {@link KnownKeys}; null if it has none
+ * @param salted whether salts enter its noise; stored formats 1 and 2 do not say, and have none
  */
 public record DayPlan(
         int day,
         Calibration calibration,
         DaySecret secret,
-        @Nullable String knownKeys) {
+        @Nullable String knownKeys,
+        @Nullable Boolean salted) {
     private static final byte FINGERPRINT_DOMAIN = 'F';
+
+    public DayPlan(int day, Calibration calibration, DaySecret secret, @Nullable String knownKeys) {
+        this(day, calibration, secret, knownKeys, true);
+    }
 
     public DayPlan(int day, Calibration calibration, DaySecret secret) {
         this(day, calibration, secret, null);
+    }
+
+    boolean hasSalts() {
+        return Boolean.TRUE.equals(salted);
     }
 
     /** Differs between plans that would publish differently, and says nothing about the secret. */
@@ -64,6 +74,7 @@ public record DayPlan(
         if (preferred != null) {
             names.append(" preferred ").append(preferred.bits());
         }
+        names.append(hasSalts() ? " salted" : "");
         Mac mac = secret.mac();
         mac.update(numbers.flip());
         return ByteBuffer.wrap(mac.doFinal(names.toString().getBytes(StandardCharsets.UTF_8)))

@@ -7,6 +7,7 @@ import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
+import javax.crypto.ShortBufferException;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
@@ -14,10 +15,10 @@ import javax.crypto.spec.SecretKeySpec;
  * storage format. One per thread.
  *
  * <p>HMAC-SHA256(secret, 'N' ‖ day ‖ key) is the key's own AES-256 key, so no two keys share a block however many are
- * looked up. A node's block is the encryption of its number. The top bit is the sign, and the other 127 bits, m, give
- * the tail probability (m + ½)·2⁻¹²⁸. If m's top 63 bits are zero, a second block gives 64 more.
+ * looked up. A Gaussian's block is the encryption of a salt and its number. The top bit is the sign, and the other 127
+ * bits, m, give the tail probability (m + ½)·2⁻¹²⁸. If m's top 63 bits are zero, a second block gives 64 more.
  */
-final class Gaussians {
+final class Gaussians implements TreeNoise.Source {
     /** No value is larger in magnitude: the least tail probability is 2⁻¹⁹³. */
     static final double LIMIT = 16.2;
 
@@ -28,8 +29,8 @@ final class Gaussians {
     private final Mac mac;
     private final Cipher cipher;
     private final byte[] prefix;
-    private final byte[] numbers = new byte[Tree.LEAVES * BLOCK];
-    private final byte[] blocks = new byte[Tree.LEAVES * BLOCK];
+    private final byte[] input = new byte[BLOCK];
+    private final byte[] block = new byte[BLOCK];
 
     Gaussians(DaySecret secret, int day) {
         mac = secret.mac();
@@ -46,43 +47,34 @@ final class Gaussians {
         return Cipher.getInstance("AES/ECB/NoPadding");
     }
 
-    /** Sets {@code byNode[n]} for each n among the first {@code count} nodes given. */
-    void derive(byte[] key, int offset, int length, int[] nodes, int count, double[] byNode) {
-        encrypt(key, offset, length, nodes, count);
-        for (int i = 0; i < count; i++) {
-            long high = (long) LONGS.get(blocks, i * BLOCK);
-            long low = (long) LONGS.get(blocks, i * BLOCK + Long.BYTES);
-            byNode[nodes[i]] = gaussian(high, low, high << 1 == 0 ? moreBits(nodes[i]) : 0);
-        }
-    }
-
-    /** Makes the blocks of the first {@code count} nodes given. */
-    void encrypt(byte[] key, int offset, int length, int[] nodes, int count) {
+    /** Chooses the key whose Gaussians follow. */
+    void select(byte[] key, int offset, int length) {
         mac.update(prefix);
         mac.update(key, offset, length);
-        for (int i = 0; i < count; i++) {
-            LONGS.set(numbers, i * BLOCK + Long.BYTES, (long) nodes[i]);
-        }
         try {
             cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(mac.doFinal(), "AES"));
-            cipher.update(numbers, 0, count * BLOCK, blocks);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("this JDK lacks AES-256", e);
         }
     }
 
-    /** Bounds the magnitudes of some of the nodes last encrypted, by the least tail probability that they may have. */
-    double largestMagnitude(int from, int to) {
-        long least = Long.MAX_VALUE;
-        for (int i = from; i < to; i++) {
-            least = Math.min(least, (long) LONGS.get(blocks, i * BLOCK) & Long.MAX_VALUE);
-        }
-        return Math.abs(gaussian(least, 0, 0));
+    @Override
+    public double of(long salt, int number) {
+        long high = encrypt(salt, number);
+        long low = (long) LONGS.get(block, Long.BYTES);
+        return gaussian(high, low, high << 1 == 0 ? encrypt(salt + 1, number) : 0);
     }
 
-    private long moreBits(int node) {
-        byte[] number = ByteBuffer.allocate(BLOCK).putLong(1).putLong(node).array();
-        return (long) LONGS.get(cipher.update(number), 0);
+    /** Fills {@link #block}, and returns its first half. */
+    private long encrypt(long salt, long number) {
+        LONGS.set(input, 0, salt);
+        LONGS.set(input, Long.BYTES, number);
+        try {
+            cipher.update(input, 0, BLOCK, block);
+        } catch (ShortBufferException e) {
+            throw new IllegalStateException(e);
+        }
+        return (long) LONGS.get(block, 0);
     }
 
     static double gaussian(long high, long low, long more) {

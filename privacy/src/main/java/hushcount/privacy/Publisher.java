@@ -1,45 +1,40 @@
 package hushcount.privacy;
 
+import java.util.List;
 import java.util.Objects;
 
 /**
  * The only code that turns an exact count into a published one, or decides that a key is listed. One per thread and
  * day; making one takes about a millisecond. Keys are in {@link KeyCodec}'s encoding and minutes are minutes of the
- * day. Ranges of minutes include both ends, and a range costs little more than one of its minutes.
+ * day. Ranges of minutes include both ends.
  *
- * <p>The caller must never publish two different counts for one key and minute: they would carry the same noise.
+ * <p>The caller must never publish two different counts for one key and minute under the same {@link Salts}: they would carry the same noise.
  */
 public final class Publisher {
     public static final int NOT_LISTED = -1;
 
-    /** Far more than the rounding errors of a quantile and of a sum. */
-    private static final double ARITHMETIC_MARGIN = 1 + 1e-9;
-
     private final Calibration calibration;
     private final Gaussians gaussians;
-    private final double[] weights = new double[Tree.MINUTES * Tree.LEVELS];
-    /** By minute: the length of its vector of weights. */
-    private final double[] weightNorms = new double[Tree.MINUTES];
-
+    private final TreeNoise tree;
     private final long[][] thresholds;
-    /** By key index: no rounded noise is larger. */
+    /** By key index: rounded noise is larger with a chance under 2⁻¹⁹⁰. */
     private final long[] largestNoise;
 
-    private final int[] nodes = new int[Tree.LEAVES];
-    private final double[] byNode = new double[Tree.LEAVES];
+    private final double[] unscaled = new double[Tree.MINUTES];
     private final long[] noise = new long[Tree.MINUTES];
+    private Salts salts = Salts.NONE;
 
     public Publisher(DayPlan plan) {
         calibration = plan.calibration();
         gaussians = new Gaussians(plan.secret(), plan.day());
+        List<Double> shares = calibration.levelShares();
+        tree = plan.hasSalts() ? new SaltedNoise(shares) : new UnsaltedNoise(shares);
         thresholds = new long[calibration.floors().size()][Tree.MINUTES];
         double heaviest = 0;
         for (int minute = 0; minute < Tree.MINUTES; minute++) {
             double sum = 0;
             for (int level = 0; level < Tree.LEVELS; level++) {
-                weights[minute * Tree.LEVELS + level] = Tree.weight(calibration.levelShares(), level, minute);
-                sum += weights[minute * Tree.LEVELS + level];
-                weightNorms[minute] = Math.hypot(weightNorms[minute], weights[minute * Tree.LEVELS + level]);
+                sum += Tree.weight(shares, level, minute);
             }
             heaviest = Math.max(heaviest, sum);
             for (int keyIndex = 0; keyIndex < thresholds.length; keyIndex++) {
@@ -50,6 +45,12 @@ public final class Publisher {
         largestNoise = calibration.scales().stream()
                 .mapToLong(scale -> Math.round(scale * reach))
                 .toArray();
+    }
+
+    /** Uses these salts from now on. The last one holds for the rest of the day, so a bar holds until there is a new one. */
+    public Publisher under(Salts newSalts) {
+        salts = newSalts;
+        return this;
     }
 
     /** The published count of any key, played or not. */
@@ -105,31 +106,6 @@ public final class Publisher {
     }
 
     /**
-     * A count below which a key, not a tally, is listed in no minute of the range. It is at most the {@link #listingBar},
-     * as secret, and far cheaper: it takes one Gaussian a level, the largest, and the Cauchy-Schwarz inequality.
-     */
-    public long safeBelow(byte[] key, int offset, int length, int first, int last) {
-        int keyIndex = KeyCodec.keyIndex(key, offset);
-        double squares = 0;
-        if (largestNoise[keyIndex] > 0) {
-            gaussians.encrypt(key, offset, length, nodes, findNodes(first, last));
-            for (int level = 0, from = 0; level < Tree.LEVELS; level++) {
-                int to = from + Tree.node(level, last) - Tree.node(level, first) + 1;
-                double largest = gaussians.largestMagnitude(from, to);
-                squares += largest * largest;
-                from = to;
-            }
-        }
-        double reach = calibration.scale(keyIndex) * Math.sqrt(squares) * ARITHMETIC_MARGIN;
-        long bar = Long.MAX_VALUE;
-        for (int minute = first; minute <= last; minute++) {
-            bar = Math.min(bar, thresholds[keyIndex][minute] - (long) (reach * weightNorms[minute]));
-        }
-        // The noise is rounded to the nearest integer, and its bound was rounded down.
-        return bar - 1;
-    }
-
-    /**
      * The least exact count, perhaps negative, with which one of the {@link KnownKeys} passes its test at this minute. So
      * the outcome follows from the published count alone. It is as secret as the noise.
      */
@@ -138,27 +114,13 @@ public final class Publisher {
                 - publish(key, 0, key.length, minute, 0);
     }
 
-    /** Fills {@link #nodes} level by level with those above a range of minutes, and returns their number. */
-    private int findNodes(int first, int last) {
-        Objects.checkFromToIndex(first, last + 1, Tree.MINUTES);
-        int count = 0;
-        for (int level = 0; level < Tree.LEVELS; level++) {
-            for (int node = Tree.node(level, first), end = Tree.node(level, last); node <= end; node++) {
-                nodes[count++] = node;
-            }
-        }
-        return count;
-    }
-
     private void deriveNoise(byte[] key, int offset, int length, int first, int last) {
-        gaussians.derive(key, offset, length, nodes, findNodes(first, last), byNode);
+        Objects.checkFromToIndex(first, last + 1, Tree.MINUTES);
+        gaussians.select(key, offset, length);
+        tree.derive(gaussians, salts, first, last, unscaled);
         double scale = calibration.scale(KeyCodec.keyIndex(key, offset));
         for (int minute = first; minute <= last; minute++) {
-            double sum = 0;
-            for (int level = 0; level < Tree.LEVELS; level++) {
-                sum += weights[minute * Tree.LEVELS + level] * byNode[Tree.node(level, minute)];
-            }
-            noise[minute] = Math.round(scale * sum);
+            noise[minute] = Math.round(scale * unscaled[minute]);
         }
     }
 }

@@ -9,7 +9,7 @@ package hushcount.privacy;
 record SamplerError(double sum, double sumOfSquares) {
     static final SamplerError NONE = new SamplerError(0, 0);
 
-    /** The most by which computed noise differs from the real-valued noise, as a multiple of its scale. */
+    /** Bounds the mean over a day's minutes of how far computed noise is from the real-valued, as a multiple of its scale. */
     static final double NOISE_ERROR = 5e-13;
 
     /** The chance that some key of a day has noise too far out for that bound. */

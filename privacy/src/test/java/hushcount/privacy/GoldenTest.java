@@ -7,19 +7,36 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The noise is part of the storage format: if these numbers change, published days read differently. */
 class GoldenTest {
-    private static final String GOLDEN = "-3653250378041 -117642613825 4752387538249 -8586162276222021502";
+    private static final String GOLDEN = "-3653250378041 -117642613825 4752387538249 -8586162276222021502 SALTED";
 
     static String values() {
+        return values(null, Salts.NONE) + " "
+                + values(
+                        true,
+                        Salts.of(
+                                5,
+                                LongStream.range(0, 1400)
+                                        .map(minute -> minute * minute / 40_000)
+                                        .toArray()));
+    }
+
+    private static String values(Boolean salted, Salts salts) {
         Calibration plain = Calibration.of(Fixtures.plain());
         // A scale this large shows the Gaussians' low bits, and a stored calibration never changes with the defaults.
-        Publisher publisher = Fixtures.publisher(
-                new Calibration(plain.parameters(), plain.levelShares(), 11, 11, List.of(1e12), List.of(1L)));
+        Publisher publisher = new Publisher(new DayPlan(
+                        Fixtures.DAY,
+                        new Calibration(plain.parameters(), plain.levelShares(), 11, 11, List.of(1e12), List.of(1L)),
+                        Fixtures.SECRET,
+                        null,
+                        salted))
+                .under(salts);
         long digest = 0;
         for (int number = 0; number < 100; number++) {
             digest = 31 * digest + Arrays.hashCode(Fixtures.noise(publisher, Fixtures.key(number)));

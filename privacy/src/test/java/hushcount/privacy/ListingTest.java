@@ -37,20 +37,6 @@ class ListingTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(doubles = {2, 200, 1e7})
-    void theCheapBoundIsNeverAboveTheBar(double epsilon) {
-        Publisher publisher = Fixtures.publisher(Calibration.of(Parameters.DEFAULT.withEpsilon(epsilon)));
-        SplittableRandom random = new SplittableRandom(4);
-        for (int number = 0; number < 20_000; number++) {
-            byte[] key = Fixtures.key(number);
-            int first = random.nextInt(MINUTES);
-            int last = Math.min(MINUTES - 1, first + random.nextInt(1 << (number % 9)));
-            assertThat(publisher.safeBelow(key, 0, key.length, first, last))
-                    .isLessThanOrEqualTo(publisher.listingBar(key, 0, key.length, first, last));
-        }
-    }
-
     @Test
     void onlyAnExactTestListsFromUnder100WhateverTheCaps() {
         Parameters loose = Parameters.DEFAULT.withCaps(new Caps(1_000_000, 1000, 0));

@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SamplerTest {
+    /** Of a quantile, as the proof assumes. */
+    private static final double RELATIVE_ERROR = 1.1e-15;
+
+    private static final double ABSOLUTE_ERROR = 2e-16;
+
     /** From mpmath at 60 digits, on both sides of each of AS241's branches. */
     @ParameterizedTest
     @CsvSource({
@@ -30,7 +34,7 @@ class SamplerTest {
         "1e-58, 16.1150506615465761"
     })
     void quantilesAreAsPreciseAsTheProofAssumes(double tail, double expected) {
-        assertThat(Quantile.ofTail(tail)).isCloseTo(expected, within(2e-15 * expected + 3e-16));
+        assertThat(Quantile.ofTail(tail)).isCloseTo(expected, within(RELATIVE_ERROR * expected + ABSOLUTE_ERROR));
         assertThat(Normal.tail(expected)).isCloseTo(tail, withinPercentage(1e-11));
     }
 
@@ -52,14 +56,13 @@ class SamplerTest {
     @Test
     void drawnValuesHaveNormalTailsOnBothSides() {
         Gaussians gaussians = new Gaussians(Fixtures.SECRET, Fixtures.DAY);
-        int[] nodes = IntStream.range(0, Tree.LEAVES).toArray();
-        double[] values = new double[Tree.LEAVES];
         long[][] beyond = new long[2][5];
         int keys = 5000;
         for (int number = 0; number < keys; number++) {
             byte[] key = Fixtures.key(number);
-            gaussians.derive(key, 0, key.length, nodes, nodes.length, values);
-            for (double value : values) {
+            gaussians.select(key, 0, key.length);
+            for (int node = 0; node < Tree.LEAVES; node++) {
+                double value = gaussians.of(0, node);
                 for (int sigmas = 0; sigmas < 5 && Math.abs(value) > sigmas; sigmas++) {
                     beyond[value < 0 ? 0 : 1][sigmas]++;
                 }
@@ -67,7 +70,7 @@ class SamplerTest {
         }
         for (long[] side : beyond) {
             for (int sigmas = 0; sigmas < 5; sigmas++) {
-                double expected = Normal.tail(sigmas) * keys * nodes.length;
+                double expected = Normal.tail(sigmas) * keys * Tree.LEAVES;
                 assertThat((double) side[sigmas]).isCloseTo(expected, within(4 * Math.sqrt(expected)));
             }
         }
@@ -77,10 +80,12 @@ class SamplerTest {
     @Test
     void gaussiansAgreeWithAnIndependentImplementation() {
         int[] nodes = {0, 1, 2, 1024, 1743};
-        double[] values = new double[Tree.LEAVES];
         byte[] key = Fixtures.key(77);
-        new Gaussians(Fixtures.SECRET, Fixtures.DAY).derive(key, 0, key.length, nodes, nodes.length, values);
-        assertThat(Arrays.stream(nodes).mapToDouble(node -> values[node]).toArray())
+        Gaussians gaussians = new Gaussians(Fixtures.SECRET, Fixtures.DAY);
+        gaussians.select(key, 0, key.length);
+        assertThat(Arrays.stream(nodes)
+                        .mapToDouble(node -> gaussians.of(0, node))
+                        .toArray())
                 .containsExactly(
                         new double[] {
                             -0.9191651146430838,
@@ -94,13 +99,28 @@ class SamplerTest {
 
     @ParameterizedTest
     @ValueSource(doubles = {1, 0.2})
-    void theBoundOnTheNoisesErrorHolds(double fineWeight) {
+    void theBoundOnUnsaltedNoisesErrorHoldsInEveryMinute(double fineWeight) {
         List<Double> shares = Tree.bestShares(fineWeight);
         for (int minute = 0; minute < MINUTES; minute++) {
             double stddev = Math.sqrt(Tree.covariance(shares, minute, minute));
-            double ofQuantiles = 2e-15 * 17 * stddev + 3e-16 * Math.sqrt(Tree.LEVELS) * stddev;
+            double ofQuantiles = RELATIVE_ERROR * 17 * stddev + ABSOLUTE_ERROR * Math.sqrt(Tree.LEVELS) * stddev;
             double ofArithmetic = 16 * 0x1p-53 * 17 * stddev;
             assertThat(ofQuantiles + ofArithmetic).isLessThan(SamplerError.NOISE_ERROR);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 0.325, 0.2})
+    void theBoundOnSaltedNoisesErrorHoldsOnAverageOverTheMinutes(double fineWeight) {
+        List<Double> shares = Tree.bestShares(fineWeight);
+        double sum = 0;
+        for (int minute = 0; minute < MINUTES; minute++) {
+            double gaussians = Math.sqrt(2 * minute + Tree.LEVELS);
+            double ofQuantiles = (RELATIVE_ERROR + 3 * 0x1p-53) * (gaussians + 14.3) + ABSOLUTE_ERROR * gaussians;
+            double ofFixedPoint = 0x1p-55 * Math.sqrt((18 * 18 + 1) * (minute + 1.0) + Tree.LEVELS);
+            double ofScaling = 2 * 0x1p-53 * 17;
+            sum += (ofQuantiles + ofFixedPoint + ofScaling) * Math.sqrt(Tree.covariance(shares, minute, minute));
+        }
+        assertThat(sum / MINUTES).isLessThan(SamplerError.NOISE_ERROR);
     }
 }

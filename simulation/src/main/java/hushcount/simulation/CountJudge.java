@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * At the end of a run, holds every value that was read against the verdicts. It knows each day's secret, so it can take
+ * At the end of a run, holds every value that was read against the verdicts. It knows each day's secret and salts, so it can take
  * the noise off, and is exact at any budget.
  */
 final class CountJudge {
@@ -30,13 +30,13 @@ final class CountJudge {
 
     private final Map<Key, List<Integer>> possible = new HashMap<>();
 
-    CountJudge(World world, List<Play> plays, Map<Integer, DayPlan> plans) {
+    CountJudge(World world, List<Play> plays, Publications publications) {
         this.world = world;
-        this.plans = plans;
+        this.plans = publications.plans();
         Map<String, List<Play>> byUser =
                 plays.stream().collect(Collectors.groupingBy(play -> play.user, TreeMap::new, Collectors.toList()));
         for (DayPlan plan : plans.values()) {
-            publishers.put(plan.day(), new Publisher(plan));
+            publishers.put(plan.day(), new Publisher(plan).under(publications.saltsOf(plan.day())));
             byUser.values().forEach(own -> take(plan, own));
         }
         byUser.values().forEach(this::judgeRefusals);

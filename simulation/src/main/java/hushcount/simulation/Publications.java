@@ -2,12 +2,14 @@ package hushcount.simulation;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
+import hushcount.privacy.Salts;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
@@ -17,6 +19,11 @@ final class Publications {
     private final NavigableMap<Integer, Publication> byMinute = new TreeMap<>();
     private final Map<Integer, DayPlan> plans = new HashMap<>();
     private LongSupplier mostMillis = () -> Long.MAX_VALUE;
+    /** By day: its newest release whose salts are not known yet. */
+    private final NavigableMap<Integer, Publication> withoutSalts = new TreeMap<>();
+
+    private final Map<Integer, Salts> salts = new HashMap<>();
+    private List<SimulatedNode> nodes = List.of();
     private int nextMinute;
     private double maxLagSeconds;
     private double recentLagSeconds;
@@ -30,6 +37,11 @@ final class Publications {
     /** From now on, no minute may be published before this time has reached its end. */
     void boundBy(LongSupplier millis) {
         mostMillis = millis;
+    }
+
+    /** From now on, these nodes' counters are asked for the salts of what is published. */
+    void learnSaltsFrom(List<SimulatedNode> all) {
+        nodes = all;
     }
 
     void see(View view) {
@@ -53,6 +65,11 @@ final class Publications {
                     () -> "published " + Minutes.format(minute) + " before its end");
         }
         if (minute >= nextMinute) {
+            view.schedule()
+                    .days()
+                    .forEach(day -> view.newestOf(day.number())
+                            .filter(newest -> newest.proof().minute() >= nextMinute)
+                            .ifPresent(newest -> withoutSalts.put(day.number(), newest.proof())));
             int oldest = nextMinute == 0 ? view.schedule().firstMinute() : nextMinute;
             maxLagSeconds = Math.max(
                     maxLagSeconds,
@@ -61,6 +78,7 @@ final class Publications {
             nextMinute = minute + 1;
             world.note("Published " + Minutes.format(minute));
         }
+        withoutSalts.values().removeIf(this::learnSalts);
     }
 
     /** The minute after the newest that any node has known to be published; 0 before the first. */
@@ -75,6 +93,10 @@ final class Publications {
     /** Those of the days with a release. */
     Map<Integer, DayPlan> plans() {
         return plans;
+    }
+
+    Salts saltsOf(int day) {
+        return salts.getOrDefault(day, Salts.NONE);
     }
 
     double maxLagSeconds() {
@@ -97,6 +119,14 @@ final class Publications {
 
     boolean hasSplit() {
         return hasSplit;
+    }
+
+    private boolean learnSalts(Publication published) {
+        Optional<Salts> found = nodes.stream()
+                .flatMap(node -> node.saltsThrough(published).stream())
+                .findFirst();
+        found.ifPresent(known -> salts.put(Minutes.day(published.minute()), known));
+        return found.isPresent();
     }
 
     private void note(DayPlan plan) {

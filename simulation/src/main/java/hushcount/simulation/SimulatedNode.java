@@ -2,6 +2,7 @@ package hushcount.simulation;
 
 import hushcount.env.Environment;
 import hushcount.formats.Json;
+import hushcount.privacy.Salts;
 import hushcount.rpc.RpcException;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.RosterKeeper;
@@ -12,6 +13,7 @@ import hushcount.server.peer.Peers;
 import hushcount.server.raft.ModelHost;
 import hushcount.server.read.Releases;
 import hushcount.server.store.Directories;
+import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import hushcount.simulation.disk.Disk;
 import hushcount.simulation.machine.Endpoint;
@@ -183,6 +185,10 @@ final class SimulatedNode {
 
     Optional<View> view() {
         return api().map(api -> api.services().link.current());
+    }
+
+    Optional<Salts> saltsThrough(Publication published) {
+        return api().flatMap(api -> api.services().counter.saltsThrough(published));
     }
 
     /** Runs a request on one of the node's threads, and waits. Empty if it is refused, or there is no answer. */

@@ -45,6 +45,7 @@ public final class Simulation {
         publications = new Publications(world);
         cluster = new Cluster(world, publications::see);
         time = new Timekeeper(world, cluster);
+        publications.learnSaltsFrom(cluster.nodes);
         publications.boundBy(time::mostMillis);
         workload = new Workload(world, time, cluster.genesis.settings());
         analyst = new Analyst(world, cluster, publications);
@@ -164,7 +165,7 @@ public final class Simulation {
     }
 
     private Outcome judge() {
-        CountJudge judge = new CountJudge(world, workload.plays, publications.plans());
+        CountJudge judge = new CountJudge(world, workload.plays, publications);
         analyst.values.forEach(judge::judge);
         analyst.downloads.forEach(judge::judge);
         double seconds = world.scheduler.nowNanos() / 1e9;

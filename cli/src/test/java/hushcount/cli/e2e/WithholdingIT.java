@@ -9,6 +9,7 @@ import hushcount.cli.local.LocalNode;
 import hushcount.cli.setup.ClusterDirectory;
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Lengthy;
+import hushcount.formats.Json;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.Status;
 import hushcount.server.identity.Role;
@@ -28,6 +29,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +129,37 @@ class WithholdingIT {
         drill.abandonToday();
         assertThat(drill.readStatus(lost)).isEqualTo(404);
         drill.assertUnchanged(START, lost.minus(ofMinutes(1)));
+    }
+
+    /** The operator's mistake hides this rollback, as images of whole disks would. */
+    @Test
+    void aMinuteThatIsPublishedAgainAfterAnUnseenRollbackHasOtherNoise() throws IOException {
+        drill.restartAll(drill::saveFolder);
+        drill.awaitSettled();
+        Instant forked = drill.now();
+        drill.setClock(forked.plus(ofMinutes(1)));
+        List<Long> first = countsOncePublished(forked);
+
+        drill.restartAll(drill::putFolderBack);
+        drill.awaitWithheld("are copies");
+        drill.run("admin", "declare-moved").ok();
+        drill.setClock(forked.plus(ofMinutes(1)));
+        List<Long> second = countsOncePublished(forked);
+
+        drill.assertUnchanged();
+        // Nobody played in either, so only noise can differ. One key's two values agree with a chance under a tenth.
+        assertThat(IntStream.range(0, first.size()).filter(key -> first.get(key).equals(second.get(key))))
+                .hasSizeLessThan(first.size() / 2);
+    }
+
+    private List<Long> countsOncePublished(Instant minute) {
+        drill.await("the release of " + minute, () -> drill.latest().equals(Optional.of(minute)));
+        return Json.MAPPER
+                .readTree(drill.lookUp(minute).text())
+                .required("rows")
+                .valueStream()
+                .map(row -> row.required("count").asLong())
+                .toList();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package hushcount.server.counter;
 
 import hushcount.env.Environment;
+import hushcount.privacy.Salts;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.catalogue.KnownKey;
@@ -21,6 +22,7 @@ import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.store.FileCopier;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Day;
+import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -116,6 +118,13 @@ public final class CounterService implements AutoCloseable {
     public Optional<List<Cursor>> publishedCursors(View view) {
         return copies.all().stream()
                 .flatMap(copy -> copy.publishedCursors(view).stream())
+                .findFirst();
+    }
+
+    /** For a judge that knows the day's secret, and takes the noise off. Empty if no copy on this node can say. */
+    public Optional<Salts> saltsThrough(Publication published) {
+        return copies.all().stream()
+                .flatMap(copy -> copy.store().saltsThrough(published).stream())
                 .findFirst();
     }
 

@@ -242,8 +242,8 @@ class ControllerLeaderTest implements Peers {
 
     /** An image of a disk keeps each file's identity, as these originals do while their copies run. */
     @Test
-    @KnownBug(ids = "N5", shownBy = "a second release of the minute under the same secret")
-    void imagesOfWholeDisksThatArePutBackReuseNoNoise() throws Exception {
+    @KnownBug(ids = "L16", shownBy = "a second release of the minute under the same secret")
+    void imagesOfWholeDisksThatArePutBackPublishNoMinuteAgain() throws Exception {
         ControllerState imaged = replica.machine.state();
         for (String node : NODES) {
             Path image = Files.move(folder(node).root(), work.resolve("image-" + node));

@@ -52,8 +52,8 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     private static final Genesis GENESIS =
             new Genesis("test", KEY, KEY, KEY, SHARDS, List.of(), Settings.DEFAULT, List.of(), 1L);
 
-    final ScriptedLedgers ledgers =
-            new ScriptedLedgers((key, day) -> Genesis.counterShardOf(new KeyHasher(KEY).hash(key), shardsOf(day)));
+    final ScriptedLedgers ledgers = new ScriptedLedgers(
+            (key, day) -> Genesis.counterShardOf(new KeyHasher(KEY).hash(key), shardsOf(day)), this::shardsOf);
     final MemoryNetwork network = new MemoryNetwork();
 
     private final Path root;
@@ -134,7 +134,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     }
 
     Reference reference(int day) {
-        return references.get(day);
+        return references.get(day).under(ledgers.saltsOf(day));
     }
 
     /** Writes skewed rows into the ledgers' open minute, and counts them in the reference. */

@@ -7,6 +7,7 @@ import hushcount.privacy.DaySecret;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
+import hushcount.privacy.Salts;
 import hushcount.server.catalogue.KnownKey;
 import java.util.Arrays;
 import java.util.List;
@@ -41,6 +42,11 @@ public final class Reference {
     public static byte[] key(int number) {
         return KeyCodec.encode(
                 0, List.of("t" + number + "x".repeat(number % 7 == 3 ? 150 : number % 5), "r" + number % 3));
+    }
+
+    Reference under(Salts salts) {
+        publisher.under(salts);
+        return this;
     }
 
     public void add(byte[] key, int minute, long events) {

@@ -1,9 +1,11 @@
 package hushcount.server.counter;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.Salts;
 import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Slice;
+import hushcount.server.shuffle.outbox.TagRow;
 import hushcount.server.view.Origin;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
@@ -13,13 +15,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntBiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Ledgers whose chunks a test writes. */
 final class ScriptedLedgers implements DeltaFeed {
     /** By key and day. */
     private final ToIntBiFunction<byte[], Integer> shardOf;
 
+    private final IntUnaryOperator shardsOfDay;
+    private final Map<Integer, Long> seeds = new TreeMap<>();
     private final Map<Integer, Cursor> ends = new TreeMap<>();
     private final Map<Cursor, Chunk> chunks = new HashMap<>();
     private final List<Waiting> waiting = new ArrayList<>();
@@ -30,7 +37,8 @@ final class ScriptedLedgers implements DeltaFeed {
 
     private record Waiting(Cursor from, List<Integer> shards, CompletableFuture<Outcome> outcome) {}
 
-    ScriptedLedgers(ToIntBiFunction<byte[], Integer> shardOf) {
+    ScriptedLedgers(ToIntBiFunction<byte[], Integer> shardOf, IntUnaryOperator shardsOfDay) {
+        this.shardsOfDay = shardsOfDay;
         this.shardOf = shardOf;
     }
 
@@ -58,7 +66,25 @@ final class ScriptedLedgers implements DeltaFeed {
     /** {@code child} is the shard that the first ledger splits off, or 0. */
     synchronized void seal(int minute, int child) {
         List<Integer> ledgers = List.copyOf(ends.keySet());
-        ledgers.forEach(ledger -> append(ledger, Map.of(), minute, ledger.equals(ledgers.getFirst()) ? child : 0));
+        int open = ends.get(ledgers.getFirst()).openMinute();
+        // A leader lasts three minutes.
+        long tag = open / 3;
+        seeds.put(open, tag * ledgers.size());
+        for (int ledger : ledgers) {
+            byte[] row = TagRow.seal(ends.get(ledger), 1, minute, 0, tag).body();
+            Map<Integer, ByteWriter> slices = IntStream.range(0, shardsOfDay.applyAsInt(Minutes.day(open)))
+                    .boxed()
+                    .collect(Collectors.toMap(shard -> shard, _ -> new ByteWriter().writeRaw(row)));
+            append(ledger, slices, minute, ledger == ledgers.getFirst() ? child : 0);
+        }
+    }
+
+    synchronized Salts saltsOf(int day) {
+        return Salts.of(
+                0,
+                IntStream.rangeClosed(Minutes.firstOf(day), Minutes.lastOf(day))
+                        .mapToLong(minute -> seeds.getOrDefault(minute, 0L))
+                        .toArray());
     }
 
     /** Loses every chunk after these cursors. */

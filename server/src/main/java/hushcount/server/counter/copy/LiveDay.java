@@ -1,5 +1,6 @@
 package hushcount.server.counter.copy;
 
+import hushcount.privacy.Salts;
 import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
@@ -70,6 +71,16 @@ final class LiveDay implements AutoCloseable {
                 .map(proof ->
                         compare(proof.minute(), proof.digests().get(identity().shard())))
                 .orElse(Match.UNKNOWN);
+    }
+
+    Optional<Salts> saltsThrough(Publication published) {
+        return identity().shard() < published.counterShards()
+                        && compare(
+                                        published.minute(),
+                                        published.digests().get(identity().shard()))
+                                == Match.SAME
+                ? Optional.of(tally.history().salts())
+                : Optional.empty();
     }
 
     <T> T read(Function<History, T> reader) {

@@ -1,6 +1,7 @@
 package hushcount.server.counter.copy;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.Salts;
 import hushcount.server.counter.file.Commit;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
@@ -14,6 +15,7 @@ import hushcount.server.counter.tally.Plan;
 import hushcount.server.counter.tally.Position;
 import hushcount.server.store.Directories;
 import hushcount.server.view.Day;
+import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -87,6 +89,12 @@ public final class ShardStore implements AutoCloseable {
         return planOf(view, archive.commit().identity())
                 .filter(_ -> Match.of(archive.commit(), proofMinute, digest) == Match.SAME)
                 .map(plan -> reader.apply(History.ofArchive(plan, archive)));
+    }
+
+    /** Empty unless this copy has the release in memory. */
+    public Optional<Salts> saltsThrough(Publication published) {
+        return Optional.ofNullable(live.get(Minutes.day(published.minute())))
+                .flatMap(day -> day.saltsThrough(published));
     }
 
     /** The {@link Position} at the end of a day, if this copy's digest there is the published one. */

@@ -1,11 +1,13 @@
 package hushcount.server.counter.file;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.Salts;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * The section that ends a checkpoint. Whatever follows a file's last commit was never finished.
@@ -23,11 +25,17 @@ public record Commit(Identity identity, int last, int keyCount, List<MinuteStamp
         return Minutes.firstOf(identity.day()) + last;
     }
 
+    /** It must have the stamps of the whole day so far. */
+    public Salts salts() {
+        return Salts.of(first(), stamps.stream().mapToLong(MinuteStamp::seed).toArray());
+    }
+
     Section toSection() {
         ByteWriter out = new ByteWriter();
         out.writeInt(identity.shard()).writeInt(identity.day()).writeInt(identity.origin());
         out.writeLong(identity.fingerprint()).writeInt(keyCount).writeBytes(position);
         stamps.forEach(stamp -> out.writeLong(stamp.history()).writeLong(stamp.digest()));
+        stamps.forEach(stamp -> out.writeLong(stamp.seed()));
         return Section.of(Kind.COMMIT, first(), last, out);
     }
 
@@ -36,9 +44,13 @@ public record Commit(Identity identity, int last, int keyCount, List<MinuteStamp
         Identity identity = new Identity(in.readInt(), in.readInt(), in.readInt(), in.readLong());
         int keyCount = in.readInt();
         byte[] position = in.readBytes();
+        long[] hashes = LongStream.generate(in::readLong)
+                .limit(2L * (section.last() + 1 - section.first()))
+                .toArray();
         List<MinuteStamp> stamps = new ArrayList<>();
-        while (in.hasRemaining()) {
-            stamps.add(new MinuteStamp(in.readLong(), in.readLong()));
+        for (int at = 0; at < hashes.length; at += 2) {
+            // Stored formats 1 and 2 have no seeds.
+            stamps.add(new MinuteStamp(hashes[at], hashes[at + 1], in.hasRemaining() ? in.readLong() : 0));
         }
         return new Commit(identity, section.last(), keyCount, stamps, position);
     }

@@ -41,7 +41,7 @@ public final class LookUp {
         while (question.hasRemaining()) {
             keys.add(question.readBytes());
         }
-        return publish(history.plan(), keys, minutes, new SoughtKeys(history, hasher, keys, minutes));
+        return publish(history, keys, minutes, new SoughtKeys(history, hasher, keys, minutes));
     }
 
     public static KeyCounts readNext(ByteReader answer, int minuteCount) {
@@ -52,9 +52,10 @@ public final class LookUp {
         return new KeyCounts(firstListed, firstValue, values);
     }
 
-    private static byte[] publish(Plan plan, List<byte[]> keys, int[] minutes, SoughtKeys found) {
+    private static byte[] publish(History history, List<byte[]> keys, int[] minutes, SoughtKeys found) {
+        Plan plan = history.plan();
         boolean anyKey = plan.calibration().parameters().lookups() == Lookups.ANY;
-        Publisher publisher = plan.publisher();
+        Publisher publisher = plan.publisher(history.salts());
         ExactCounts exact = found.counts();
         ByteWriter out = new ByteWriter();
         for (int i = 0; i < keys.size(); i++) {

@@ -4,6 +4,7 @@ import hushcount.privacy.ExactCounts;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publisher;
+import hushcount.privacy.Salts;
 import hushcount.privacy.Waypoints;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.Row;
@@ -26,6 +27,7 @@ final class ShardRelease {
     private static final int ROW_BYTES = 64;
 
     private final Plan plan;
+    private final Salts salts;
     private final byte[] keys;
     private final int[] starts;
     private final long[] counts;
@@ -41,6 +43,7 @@ final class ShardRelease {
 
     ShardRelease(int shard, History history, Scan scan, SpanTotals totals) {
         plan = history.plan();
+        salts = history.salts();
         Parameters parameters = plan.calibration().parameters();
         boolean anyKey = parameters.lookups() == Lookups.ANY;
         ListedKeys listed = new ListedKeys(shard, history, scan.filter().keyIndex(), scan.minute(), totals);
@@ -87,7 +90,7 @@ final class ShardRelease {
             ExactCounts exact = atWaypoints.get(at);
             return exact == null || at < shownFrom[index]
                     ? null
-                    : exact.publish(index, plan.publisher(), key, 0, key.length, at);
+                    : exact.publish(index, plan.publisher(salts), key, 0, key.length, at);
         }));
     }
 
@@ -145,7 +148,7 @@ final class ShardRelease {
 
     private long[] published(ListedKeys listed, int minute) {
         ExactCounts exact = listed.countsAt(minute);
-        Publisher publisher = plan.publisher();
+        Publisher publisher = plan.publisher(salts);
         long[] values = new long[exact.size()];
         Arrays.setAll(
                 values, row -> exact.publish(row, publisher, keys, starts[row], starts[row + 1] - starts[row], minute));

@@ -57,7 +57,9 @@ public final class Audit implements Run.Points {
         long digest = 0;
         int minute = commit.first();
         for (MinuteStamp stamp : commit.stamps()) {
-            digest = Digests.chain(hasher, commit.identity(), digest, minute, stamp.history(), audit.contents[minute]);
+            long content = audit.contents[minute];
+            digest = Digests.stamp(hasher, commit.identity(), digest, minute, stamp.history(), content, stamp.seed())
+                    .digest();
             if (digest != stamp.digest()) {
                 throw new DamageException("the counts of minute " + minute + " do not match their digest");
             }

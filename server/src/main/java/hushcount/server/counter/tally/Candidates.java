@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.Salts;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.KeyId;
@@ -16,17 +17,18 @@ import java.util.Objects;
 /**
  * The keys that have reached the floor and are not listed yet, with their bytes. Each has a bar: a count below which it
  * cannot be listed in the coming window of minutes. So a minute's end compares integers, and derives noise only for keys
- * over their bar. Most keys stay far below it, and have a rough bar for a long window. A key that passes that gets exact
- * bars from then on. Windows end at different minutes for different keys, which spreads the cost of new bars evenly.
+ * over their bar. Most keys stay far below it, and have one bar for a long window. A key that passes that gets short
+ * windows from then on. Windows end at different minutes for different keys, which spreads the cost of new bars evenly.
  */
 final class Candidates {
-    private static final int ROUGH_MINUTES = 256;
-    private static final int EXACT_MINUTES = 64;
+    private static final int LONG_MINUTES = 256;
+    private static final int SHORT_MINUTES = 64;
 
-    // A record: the ordinal, with a bit for exact bars | the bar | the key's address, a bit if unsaved, and its length.
+    // A record: the ordinal, with a bit for short windows | the bar | the key's address, a bit if unsaved, and its
+    // length.
     private static final int BAR = 4;
     private static final int KEY = 8;
-    private static final int EXACT = Integer.MIN_VALUE;
+    private static final int SHORT = Integer.MIN_VALUE;
     private static final int UNSAVED = Pages.BYTES;
 
     /** The bar of a key that must be tested even in minutes that leave its count as it is. */
@@ -41,6 +43,7 @@ final class Candidates {
     private final Pages.Lease pages;
     private final Records records;
     private final long[] gathered = new long[KeyBatch.MOST];
+    private Salts salts;
     private long nextKeyAddress;
     private int keyRoom;
     private int withoutBar;
@@ -52,8 +55,9 @@ final class Candidates {
         void key(int ordinal, byte[] key);
     }
 
-    Candidates(Plan plan, KeyHasher hasher, Entries entries, Pages.Lease pages, int openMinute) {
+    Candidates(Plan plan, Salts salts, KeyHasher hasher, Entries entries, Pages.Lease pages, int openMinute) {
         this.plan = plan;
+        this.salts = salts;
         this.hasher = hasher;
         this.entries = entries;
         this.pages = pages;
@@ -97,6 +101,15 @@ final class Candidates {
         }
     }
 
+    /** The noise of this minute and of later ones has changed, so no bar holds. */
+    void renewAll(int minute, Salts newSalts) {
+        salts = newSalts;
+        renewedFor = minute;
+        for (int i = 0; i < records.size(); i++) {
+            setBar(records.address(i));
+        }
+    }
+
     /**
      * Takes out the keys that become listed at the end of this minute, and names the others that are new.
      *
@@ -132,14 +145,14 @@ final class Candidates {
         int ordinal = ordinal(record);
         if (count >= bar(record)) {
             byte[] key = key(record);
-            if (plan.publisher().firstListed(key, 0, key.length, minute, minute, count) == minute) {
+            if (plan.publisher(salts).firstListed(key, 0, key.length, minute, minute, count) == minute) {
                 listed.key(ordinal, key);
                 MemorySegment.copy(ALL, records.address(records.size() - 1), ALL, record, Records.BYTES);
                 records.removeLast();
                 return;
             }
-            ALL.set(JAVA_INT_UNALIGNED, record + BAR, window(record) == ROUGH_MINUTES ? STALE : PASSED);
-            ALL.set(JAVA_INT_UNALIGNED, record, ordinal | EXACT);
+            ALL.set(JAVA_INT_UNALIGNED, record + BAR, window(record) == LONG_MINUTES ? STALE : PASSED);
+            ALL.set(JAVA_INT_UNALIGNED, record, ordinal | SHORT);
         }
         long place = ALL.get(JAVA_LONG_UNALIGNED, record + KEY);
         if ((place & UNSAVED) != 0) {
@@ -151,9 +164,7 @@ final class Candidates {
     private void setBar(long record) {
         byte[] key = key(record);
         int last = Math.min(Minutes.PER_DAY - 1, renewedFor + minutesLeft(record));
-        long bar = window(record) == ROUGH_MINUTES
-                ? plan.publisher().safeBelow(key, 0, key.length, renewedFor, last)
-                : plan.publisher().listingBar(key, 0, key.length, renewedFor, last);
+        long bar = plan.publisher(salts).listingBar(key, 0, key.length, renewedFor, last);
         boolean passed = entries.count(entries.at(ordinal(record))) >= bar;
         ALL.set(JAVA_INT_UNALIGNED, record + BAR, passed ? PASSED : Math.clamp(bar, 0, Integer.MAX_VALUE));
     }
@@ -171,7 +182,7 @@ final class Candidates {
     }
 
     private static int ordinal(long record) {
-        return ALL.get(JAVA_INT_UNALIGNED, record) & ~EXACT;
+        return ALL.get(JAVA_INT_UNALIGNED, record) & ~SHORT;
     }
 
     private static int bar(long record) {
@@ -179,7 +190,7 @@ final class Candidates {
     }
 
     private static int window(long record) {
-        return (ALL.get(JAVA_INT_UNALIGNED, record) & EXACT) == 0 ? ROUGH_MINUTES : EXACT_MINUTES;
+        return (ALL.get(JAVA_INT_UNALIGNED, record) & SHORT) == 0 ? LONG_MINUTES : SHORT_MINUTES;
     }
 
     /** How many more minutes the key's window has. */

@@ -2,6 +2,7 @@ package hushcount.server.counter.tally;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.KnownKeys;
+import hushcount.privacy.Salts;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.Commit;
@@ -74,23 +75,30 @@ public final class DayTally implements AutoCloseable {
 
     /** An empty day. {@code position} is that of the end of the minute before its first. */
     public DayTally(Identity identity, Plan plan, KeyHasher hasher, Pages pages, int firstMinute, byte[] position) {
-        this(identity, plan, hasher, pages.lease(), firstMinute, firstMinute, position);
+        this(identity, plan, hasher, pages.lease(), firstMinute, firstMinute, position, Salts.NONE);
     }
 
     private DayTally(
-            Identity identity, Plan plan, KeyHasher hasher, Pages.Lease pages, int first, int next, byte[] position) {
+            Identity identity,
+            Plan plan,
+            KeyHasher hasher,
+            Pages.Lease pages,
+            int first,
+            int next,
+            byte[] position,
+            Salts salts) {
         this.identity = identity;
         this.plan = plan;
         this.hasher = hasher;
         this.midnight = Minutes.firstOf(identity.day());
         this.firstMinute = first;
         this.keys = new KeyTable(pages, identity.shard());
-        Candidates candidates = new Candidates(plan, hasher, keys.entries(), pages, next - midnight);
-        this.open = new OpenMinute(plan, hasher, keys, candidates, next - midnight);
+        Candidates candidates = new Candidates(plan, salts, hasher, keys.entries(), pages, next - midnight);
+        this.open = new OpenMinute(plan, salts, hasher, keys, candidates, next - midnight);
         this.buffers = new RunBuffers(pages::scratchFile);
         this.streams = new Streams(position, next);
         this.savedPosition = position;
-        this.history = new History(plan, keys.index(), List.of(), null);
+        this.history = new History(plan, salts, keys.index(), List.of(), null);
     }
 
     /** Goes on from a log, after an {@link Audit} of all of it. */
@@ -104,7 +112,8 @@ public final class DayTally implements AutoCloseable {
                 pages.lease(),
                 midnight + commit.first(),
                 commit.lastSinceEpoch() + 1,
-                commit.position());
+                commit.position(),
+                commit.salts());
         try {
             tally.open.restore(log);
         } catch (RuntimeException | InternalError | OutOfMemoryError e) {
@@ -185,12 +194,11 @@ public final class DayTally implements AutoCloseable {
             added = joined(added, takeRun(unwritten));
             unwritten = null;
         }
-        history = new History(plan, keys.index(), joined(history.sections(), added), unwritten);
+        history = new History(plan, open.salts(), keys.index(), joined(history.sections(), added), unwritten);
         long heads = hasher.hash(position);
         int count = stampCount;
         long previous = count == 0 ? 0 : stamps[count - 1].digest();
-        stamps[count] =
-                new MinuteStamp(heads, Digests.chain(hasher, identity, previous, minute, heads, changes.content()));
+        stamps[count] = Digests.stamp(hasher, identity, previous, minute, heads, changes.content(), changes.seed());
         // Last, so that whoever sees the stamp sees the minute's history.
         stampCount = count + 1;
         unsaved.add(new Unsaved(added, keyCount(), position));
@@ -302,7 +310,7 @@ public final class DayTally implements AutoCloseable {
             Unsaved last = unsaved.removeLast();
             unsaved.add(new Unsaved(joined(last.sections(), run), last.keyCount(), last.position()));
             unsavedBytes += unsaved.getLast().bytes() - last.bytes();
-            history = new History(plan, history.keys(), joined(history.sections(), run), null);
+            history = new History(plan, history.salts(), history.keys(), joined(history.sections(), run), null);
         }
     }
 
@@ -335,7 +343,7 @@ public final class DayTally implements AutoCloseable {
         List<Section> sections = new ArrayList<>(log.sections(Kind.RUN));
         sections.addAll(log.sections(Kind.LISTINGS));
         unsaved.forEach(minute -> sections.addAll(minute.sections()));
-        history = new History(plan, index, sections, history.newest());
+        history = new History(plan, history.salts(), index, sections, history.newest());
     }
 
     private Unsaved unsavedAt(int minute) {

@@ -2,6 +2,7 @@ package hushcount.server.counter.tally;
 
 import hushcount.server.counter.file.Identity;
 import hushcount.server.counter.file.KeyHasher;
+import hushcount.server.counter.file.MinuteStamp;
 import hushcount.wire.ByteWriter;
 
 /**
@@ -22,10 +23,11 @@ final class Digests {
         return Long.rotateLeft(weight, Integer.SIZE) | 1;
     }
 
-    /** {@code previous} is 0 for a day's first minute. */
-    static long chain(KeyHasher hasher, Identity identity, long previous, int minute, long history, long content) {
+    /** {@code previous} is 0 for a day's first minute. The seed is added in, so a day without seeds has the digests of stored format 1. */
+    static MinuteStamp stamp(
+            KeyHasher hasher, Identity identity, long previous, int minute, long history, long content, long seed) {
         ByteWriter link = new ByteWriter().writeInt(identity.shard()).writeLong(identity.fingerprint());
-        link.writeLong(previous).writeInt(minute).writeLong(history).writeLong(content);
-        return hasher.hash(link.array(), 0, link.size());
+        link.writeLong(previous).writeInt(minute).writeLong(history).writeLong(content + seed);
+        return new MinuteStamp(history, hasher.hash(link.array(), 0, link.size()), seed);
     }
 }

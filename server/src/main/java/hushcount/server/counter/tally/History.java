@@ -1,5 +1,6 @@
 package hushcount.server.counter.tally;
 
+import hushcount.privacy.Salts;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.KeyIndex;
@@ -19,11 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record History(
         Plan plan,
+        Salts salts,
         KeyIndex keys,
         List<Section> sections,
         @Nullable NewestMinute newest) {
     public static History ofArchive(Plan plan, DayContents archive) {
-        return new History(plan, archive.directory().orElseThrow(), archive.sections(), null);
+        return new History(plan, archive.commit().salts(), archive.directory().orElseThrow(), archive.sections(), null);
     }
 
     /** What follows the runs, if it is this minute of the day or an earlier one. */

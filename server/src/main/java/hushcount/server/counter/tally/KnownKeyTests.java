@@ -1,6 +1,7 @@
 package hushcount.server.counter.tally;
 
 import hushcount.privacy.KnownKeys;
+import hushcount.privacy.Salts;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.KeyId;
@@ -35,7 +36,7 @@ final class KnownKeyTests {
     }
 
     /** Does the work that is due by this minute, which is open. {@code listed} has ordinals. */
-    void prepare(int minute, BitSet listed) {
+    void prepare(int minute, Salts salts, BitSet listed) {
         int test = KnownKeys.nextTest(minute);
         int due = Math.toIntExact((long) keys.size() * Math.min(SPAN - 1, minute % SPAN + 1) / (SPAN - 1));
         intern(due);
@@ -43,7 +44,7 @@ final class KnownKeyTests {
             KnownKey key = keys.get(withBar);
             bars[withBar] = listed.get(ordinals[withBar])
                     ? Long.MAX_VALUE
-                    : plan.publisher().knownKeyBar(key.bytes(), test, key.deviations());
+                    : plan.publisher(salts).knownKeyBar(key.bytes(), test, key.deviations());
         }
     }
 
@@ -59,6 +60,10 @@ final class KnownKeyTests {
                 }
             }
         }
+        dropBars();
+    }
+
+    void dropBars() {
         withBar = 0;
     }
 

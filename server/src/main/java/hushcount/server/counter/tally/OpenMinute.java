@@ -3,6 +3,7 @@ package hushcount.server.counter.tally;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KnownKeys;
+import hushcount.privacy.Salts;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.KeyHasher;
@@ -10,6 +11,7 @@ import hushcount.server.counter.file.Listings;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.shuffle.outbox.Slice;
+import hushcount.server.shuffle.outbox.TagRow;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -35,16 +37,21 @@ final class OpenMinute {
     private final long highestFloor;
 
     private int minute;
+    /** Of the closed minutes. Bars are set as if the last one went on, which it does until a ledger has another leader. */
+    private Salts salts;
+
+    private long seed;
 
     /**
      * @param content see {@link Digests}
      * @param sections all but the run
      * @param unwritten there is one even if nobody played, so that a read does not show that
      */
-    record Changes(long content, List<Section> sections, NewestMinute unwritten) {}
+    record Changes(long content, long seed, List<Section> sections, NewestMinute unwritten) {}
 
-    OpenMinute(Plan plan, KeyHasher hasher, KeyTable keys, Candidates candidates, int minute) {
+    OpenMinute(Plan plan, Salts salts, KeyHasher hasher, KeyTable keys, Candidates candidates, int minute) {
         this.plan = plan;
+        this.salts = salts;
         this.hasher = hasher;
         this.keys = keys;
         this.counts = new ChangedCounts(keys);
@@ -56,6 +63,10 @@ final class OpenMinute {
 
     int minute() {
         return minute;
+    }
+
+    Salts salts() {
+        return salts;
     }
 
     boolean lacksKnownKeys() {
@@ -86,6 +97,10 @@ final class OpenMinute {
         RowBatch rows = ROWS.get();
         rows.clear();
         for (Slice slice : slices) {
+            if (TagRow.isIn(slice)) {
+                seed += TagRow.tagOf(slice);
+                continue;
+            }
             for (rows.fill(slice); slice.hasRows(); rows.fill(slice)) {
                 count(rows);
             }
@@ -101,6 +116,9 @@ final class OpenMinute {
         BitSet listed = new BitSet(0);
         ListingBlocks listings = new ListingBlocks(Kind.LISTINGS, minute, spill);
         ListingBlocks newCandidates = new ListingBlocks(Kind.CANDIDATES, minute, spill);
+        if (salts.changeWith(seed)) {
+            takeNewSalt();
+        }
         prepareKnownKeys();
 
         Candidates.Visitor list = (ordinal, key) -> {
@@ -117,8 +135,10 @@ final class OpenMinute {
         }
         List<Section> sections = new ArrayList<>(listings.finish());
         sections.addAll(newCandidates.finish());
-        Changes changes = new Changes(counts.takeContent(), sections, new NewestMinute(minute, keys.entries(), listed));
+        Changes changes =
+                new Changes(counts.takeContent(), seed, sections, new NewestMinute(minute, keys.entries(), listed));
         minute++;
+        seed = 0;
         return changes;
     }
 
@@ -135,9 +155,17 @@ final class OpenMinute {
         counts.clear();
     }
 
+    private void takeNewSalt() {
+        salts = salts.then(minute, seed);
+        candidates.renewAll(minute, salts);
+        if (knownKeys != null) {
+            knownKeys.dropBars();
+        }
+    }
+
     private void prepareKnownKeys() {
         if (knownKeys != null) {
-            knownKeys.prepare(minute, listedToday);
+            knownKeys.prepare(minute, salts, listedToday);
         }
     }
 

@@ -3,6 +3,7 @@ package hushcount.server.counter.tally;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.Publisher;
+import hushcount.privacy.Salts;
 import java.util.LinkedHashMap;
 
 /** A day's plan with its fingerprint, and a publisher for whichever thread asks. */
@@ -19,13 +20,14 @@ public record Plan(DayPlan dayPlan, long fingerprint) {
         return dayPlan.calibration();
     }
 
-    public Publisher publisher() {
+    /** It serves until this thread asks again. */
+    public Publisher publisher(Salts salts) {
         LinkedHashMap<Long, Publisher> recent = PUBLISHERS.get();
         Publisher publisher = recent.computeIfAbsent(fingerprint, _ -> new Publisher(dayPlan));
         recent.putLast(fingerprint, publisher);
         if (recent.size() > PUBLISHERS_PER_THREAD) {
             recent.pollFirstEntry();
         }
-        return publisher;
+        return publisher.under(salts);
     }
 }

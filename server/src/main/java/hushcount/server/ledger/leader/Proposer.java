@@ -14,6 +14,7 @@ import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -61,6 +62,13 @@ public final class Proposer {
     private final Pace pace;
     private final AtomicInteger inFlight = new AtomicInteger();
     private volatile boolean sealing;
+    /**
+     * Whether the next entry needs a new tag. One tag must never seal a minute in two histories, so it is kept only in memory,
+     * and only while this replica leads and applies all that it proposes.
+     */
+    private volatile boolean tagIsSpent = true;
+
+    private long tag;
     /** When it was last idle, or gave a verdict promptly. */
     private volatile long easeNanos;
 
@@ -104,7 +112,7 @@ public final class Proposer {
                 .toList();
         boolean timeMoved = Math.min(orders.awaitedMillis(), orders.timeMillis()) > committed.timeMillis();
         if (!sealing && (minute > committed.openMinute() || timeMoved || !news.isEmpty())) {
-            seal(new Entry(news, orders.timeMillis(), orders.splitChild(), List.of()));
+            seal(entry(news, orders, List.of()));
         }
         while (entryIsDue(now)) {
             List<Part> parts = backlog.take(MOST_BATCH_BYTES);
@@ -113,10 +121,7 @@ public final class Proposer {
             }
             pace.sent(now, parts.size(), now - parts.getFirst().arrivalNanos);
             List<EventBatch> batches = parts.stream().map(part -> part.batch).toList();
-            send(
-                    new Entry(news, orders.timeMillis(), orders.splitChild(), batches),
-                    parts,
-                    isTimeInDoubt(committed, orders));
+            send(entry(news, orders, batches), parts, isTimeInDoubt(committed, orders));
         }
         long untilSeal = TimeUnit.MILLISECONDS.toNanos(Minutes.startMillis(minute + 1) - orders.timeMillis());
         boolean owesTime =
@@ -128,6 +133,7 @@ public final class Proposer {
 
     /** Turns away what waits, when the replica does not lead or must log nothing. */
     public void standBy() {
+        tagIsSpent = true;
         easeNanos = env.nanoTime();
         if (backlog.bytes() > 0) {
             answerAll(backlog.take(Backlog.MOST_BYTES * 2), replica.isLeader() ? BUSY : notLeader());
@@ -162,8 +168,24 @@ public final class Proposer {
                 : waiting > 0 && inFlight.get() == 0 && pace.untilNext(now) <= 0;
     }
 
+    private Entry entry(List<DayRules> news, Orders orders, List<EventBatch> batches) {
+        if (tagIsSpent) {
+            tagIsSpent = false;
+            tag = env.secureRandom().nextLong();
+        }
+        return new Entry(news, orders.timeMillis(), orders.splitChild(), batches, OptionalLong.of(tag));
+    }
+
+    private CompletableFuture<byte[]> propose(Entry entry) {
+        return replica.propose(entry.encode()).whenComplete((_, failure) -> {
+            if (failure != null) {
+                tagIsSpent = true;
+            }
+        });
+    }
+
     private void seal(Entry entry) {
-        CompletableFuture<byte[]> applied = replica.propose(entry.encode());
+        CompletableFuture<byte[]> applied = propose(entry);
         sealing = true;
         var _ = applied.whenComplete((_, failure) -> {
             sealing = false;
@@ -174,7 +196,7 @@ public final class Proposer {
     }
 
     private void send(Entry entry, List<Part> parts, boolean timeInDoubt) {
-        CompletableFuture<byte[]> applied = replica.propose(entry.encode());
+        CompletableFuture<byte[]> applied = propose(entry);
         inFlight.incrementAndGet();
         CompletableFuture<List<Verdicts>> judged = applied.whenComplete((_, _) -> {
                     inFlight.decrementAndGet();

@@ -6,6 +6,7 @@ import hushcount.wire.EventBatch;
 import hushcount.wire.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The one kind of entry in a ledger's log. Its parts take effect in the order below. There is no seal entry: a time in a
@@ -14,12 +15,19 @@ import java.util.List;
  * @param rules days that the shard may not know yet; the first rules given for a day stand
  * @param splitChild if not 0 and this entry seals, the shard that takes over the upper half of the range
  * @param batches already validated
+ * @param tag the leader's random number, which goes into the noise of the minutes that this entry seals. Stored formats 1 and 2 have none.
  */
-public record Entry(List<DayRules> rules, long timeMillis, int splitChild, List<EventBatch> batches) {
-    private static final int VERSION = 1;
+public record Entry(List<DayRules> rules, long timeMillis, int splitChild, List<EventBatch> batches, OptionalLong tag) {
+    private static final int UNTAGGED = 1;
+    private static final int TAGGED = 2;
+
+    public Entry(List<DayRules> rules, long timeMillis, int splitChild, List<EventBatch> batches) {
+        this(rules, timeMillis, splitChild, batches, OptionalLong.empty());
+    }
 
     public byte[] encode() {
-        ByteWriter head = new ByteWriter().writeByte(VERSION);
+        ByteWriter head = new ByteWriter().writeByte(tag.isPresent() ? TAGGED : UNTAGGED);
+        tag.ifPresent(head::writeLong);
         DayRules.writeAll(rules, head);
         head.writeLong(timeMillis).writeVarint(splitChild).writeVarint(batches.size());
         batches.forEach(batch -> head.writeVarint(batch.size()));
@@ -32,7 +40,9 @@ public record Entry(List<DayRules> rules, long timeMillis, int splitChild, List<
 
     public static Entry decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        in.expectVersion(VERSION, "a ledger entry");
+        boolean tagged = bytes[0] != UNTAGGED;
+        in.expectVersion(tagged ? TAGGED : UNTAGGED, "a ledger entry");
+        OptionalLong tag = tagged ? OptionalLong.of(in.readLong()) : OptionalLong.empty();
         List<DayRules> rules = DayRules.readAll(in);
         long timeMillis = in.readLong();
         int splitChild = in.readVarint();
@@ -45,7 +55,7 @@ public record Entry(List<DayRules> rules, long timeMillis, int splitChild, List<
             batches.add(EventBatch.wrap(bytes, in.skip(size), size));
         }
         in.expectEnd();
-        return new Entry(rules, timeMillis, splitChild, batches);
+        return new Entry(rules, timeMillis, splitChild, batches, tag);
     }
 
     public static byte[] encodeAnswer(List<Verdicts> byBatch) {

@@ -164,9 +164,9 @@ public final class Ledger implements AutoCloseable {
             // A seal must not wait for this.
             tidy();
         } else if (entry.splitChild() == 0 || standing.children().contains(entry.splitChild())) {
-            outflow.sealThrough(standing.openMinute() - 1, 0);
+            outflow.sealThrough(standing.openMinute() - 1, 0, entry.tag());
         } else {
-            outflow.sealThrough(standing.openMinute() - 1, entry.splitChild());
+            outflow.sealThrough(standing.openMinute() - 1, entry.splitChild(), entry.tag());
             split = splitOff(entry.splitChild());
         }
         outflow.follow(standing.rules());

@@ -5,11 +5,14 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.RowSums;
+import hushcount.server.shuffle.outbox.TagRow;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** Sums counted keys, holds those of future minutes back, and cuts the rest into the shard's chain of chunks. */
@@ -80,10 +83,10 @@ final class Outflow {
     }
 
     /** One seal covers a whole run of minutes without rows. The last seal names the child, if that is not 0. */
-    void sealThrough(int minute, int child) {
+    void sealThrough(int minute, int child, OptionalLong tag) {
         while (end.sealedMinute() < minute) {
             int through = future.isEmpty() ? minute : Math.min(minute, future.firstKey() - 1);
-            cut(through, through == minute ? child : 0);
+            seal(through, through == minute ? child : 0, tag);
             open = Objects.requireNonNullElse(future.remove(through + 1), open);
             futureBytes -= open.bytes();
         }
@@ -115,14 +118,37 @@ final class Outflow {
         return outflow;
     }
 
+    private void seal(int through, int child, OptionalLong tag) {
+        // A day without rules has no rows, and its number of counter shards is not known.
+        if (tag.isEmpty() || openDay().isEmpty()) {
+            cut(through, child);
+            return;
+        }
+        if (open.bytes() > 0) {
+            cut(end.sealedMinute(), 0);
+        }
+        append(List.of(TagRow.seal(end, counterShards(), through, child, tag.getAsLong())));
+    }
+
     private void cut(int sealedMinute, int child) {
-        int counterShards = rules.stream()
-                .filter(day -> day.day() == Minutes.day(end.openMinute()))
-                .mapToInt(DayRules::counterShards)
-                .filter(shards -> shards > 0)
-                .findFirst()
-                .orElse(genesis.counterShards());
-        cut.addAll(open.cut(end, counterShards, sealedMinute, child));
+        append(open.cut(end, counterShards(), sealedMinute, child));
+    }
+
+    private void append(List<Chunk> chunks) {
+        cut.addAll(chunks);
         end = cut.getLast().header().next();
+    }
+
+    private Optional<DayRules> openDay() {
+        return rules.stream()
+                .filter(day -> day.day() == Minutes.day(end.openMinute()))
+                .findFirst();
+    }
+
+    private int counterShards() {
+        return openDay()
+                .map(DayRules::counterShards)
+                .filter(shards -> shards > 0)
+                .orElse(genesis.counterShards());
     }
 }

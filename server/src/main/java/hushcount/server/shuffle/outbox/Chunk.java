@@ -138,6 +138,18 @@ public final class Chunk {
             this.starts = new int[counterShards + 1];
         }
 
+        /** Each slice is this one row. */
+        static Builder forEveryShard(int counterShards, byte[] row, long digest) {
+            Builder builder = new Builder(counterShards);
+            Arrays.fill(builder.starts, 1, counterShards + 1, row.length);
+            builder.allocate();
+            for (int position : builder.positions) {
+                System.arraycopy(row, 0, builder.body, position, row.length);
+            }
+            builder.digest = digest;
+            return builder;
+        }
+
         void measure(long keyHash, int rowBytes) {
             starts[Genesis.counterShardOf(keyHash, counterShards) + 1] += rowBytes;
         }

@@ -50,6 +50,11 @@ public final class Slice {
         return rows.remaining();
     }
 
+    /** Of the first row that is not read yet. */
+    int position() {
+        return rows.position();
+    }
+
     public boolean hasRows() {
         return rows.hasRemaining();
     }

@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Salts;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.DayContents;
@@ -78,7 +79,7 @@ class CountedDayTest {
             for (int number = 0; number < keys.size(); number++) {
                 byte[] key = keys.get(number);
                 assertThat(LookUps.one(tally.history(), HASHER, key, MIDNIGHT))
-                        .isEqualTo(PLAN.publisher().publish(key, 0, key.length, 0, counts[number]));
+                        .isEqualTo(PLAN.publisher(Salts.NONE).publish(key, 0, key.length, 0, counts[number]));
             }
         }
     }
@@ -89,7 +90,7 @@ class CountedDayTest {
             countOneMinute(tally, List.of(), 0);
             byte[] key = KEYS.getFirst();
             assertThat(LookUps.one(tally.history(), HASHER, key, MIDNIGHT))
-                    .isEqualTo(PLAN.publisher().publish(key, 0, key.length, 0, 0));
+                    .isEqualTo(PLAN.publisher(Salts.NONE).publish(key, 0, key.length, 0, 0));
         }
     }
 
@@ -134,7 +135,8 @@ class CountedDayTest {
                         counts[number] += rows.getLast()[1];
                     }
                     byte[] key = KEYS.get(number);
-                    if (PLAN.publisher().firstListed(key, 0, key.length, minute, minute, counts[number]) == minute) {
+                    if (PLAN.publisher(Salts.NONE).firstListed(key, 0, key.length, minute, minute, counts[number])
+                            == minute) {
                         expected.putIfAbsent(number, minute);
                     }
                 }

@@ -121,7 +121,7 @@ class ReadWorkTest {
                     sections.indexOf(run),
                     new Section(Kind.RUN, run.first(), run.last(), MemorySegment.ofArray(bytes), run.checksum()));
             try {
-                read.accept(new History(PLAN, sound.keys(), sections, sound.newest()));
+                read.accept(new History(PLAN, sound.salts(), sound.keys(), sections, sound.newest()));
             } catch (DamageException e) {
                 touched++;
             }

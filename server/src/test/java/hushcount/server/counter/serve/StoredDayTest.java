@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Prerequisite;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Salts;
 import hushcount.server.counter.Reference;
 import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.DayLog;
@@ -161,7 +162,7 @@ class StoredDayTest {
             try (DayLog cold = recovered(root.resolve("uncached"))) {
                 Section run = cold.contents().sections(Kind.RUN).getFirst();
                 Prerequisite.require(!run.content().isLoaded(), "a file system that is not in memory");
-                History history = new History(PLAN, tally.history().keys(), List.of(run), null);
+                History history = new History(PLAN, Salts.NONE, tally.history().keys(), List.of(run), null);
                 LookUps.one(history, HASHER, Reference.key(1001), MIDNIGHT);
                 int before = MappedFiles.absentPages(run.content()).cardinality();
                 LookUps.one(history, HASHER, Reference.key(1000), MIDNIGHT);

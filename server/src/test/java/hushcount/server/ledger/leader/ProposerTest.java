@@ -87,7 +87,31 @@ class ProposerTest {
         lead(T0 + Minutes.MILLIS);
         lead(T0 + Minutes.MILLIS);
         assertThat(entries).hasSize(before + 1).allMatch(entry -> entry.encode().length <= Replica.MAX_ENTRY_BYTES);
-        assertThat(entries.getLast()).isEqualTo(new Entry(List.of(), T0 + Minutes.MILLIS, 0, List.of()));
+        assertThat(entries.getLast())
+                .isEqualTo(new Entry(
+                        List.of(),
+                        T0 + Minutes.MILLIS,
+                        0,
+                        List.of(),
+                        entries.getFirst().tag()));
+    }
+
+    /** Two random tags are equal with a chance of 2⁻⁶⁴. */
+    @Test
+    void aTagLastsOnlyWhileTheLeaderAppliesAllThatItProposes() {
+        lead(T0 + Minutes.MILLIS);
+        answers.getLast().complete(new byte[0]);
+        lead(T0 + 2 * Minutes.MILLIS);
+        answers.getLast().completeExceptionally(new NotLeaderException(1, Optional.of("b")));
+        lead(T0 + 2 * Minutes.MILLIS);
+        answers.getLast().complete(new byte[0]);
+        proposer.standBy();
+        lead(T0 + 3 * Minutes.MILLIS);
+
+        List<Long> tags =
+                entries.stream().map(entry -> entry.tag().orElseThrow()).toList();
+        assertThat(tags.get(1)).isEqualTo(tags.get(0));
+        assertThat(tags.subList(1, 4)).doesNotHaveDuplicates();
     }
 
     @Test
